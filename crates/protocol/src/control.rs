@@ -1,0 +1,136 @@
+//! What servers and the controller say to each other, as JSON over HTTP.
+//!
+//! None of it is needed for safety, which rests on the remote index alone. Any of these messages
+//! may be lost, repeated or late: each names a generation, and a stale one changes nothing.
+
+use serde::{Deserialize, Serialize};
+use tidewell_types::{Generation, Incarnation, ServerId, TenantName, TenantSettings};
+
+use crate::http::ServerStatus;
+
+/// On the controller: takes [`Register`], answers [`Assignments`].
+pub const REGISTER_PATH: &str = "/v1/internal/register";
+/// On the controller: takes [`Heartbeat`], answers [`HeartbeatReply`].
+pub const HEARTBEAT_PATH: &str = "/v1/internal/heartbeat";
+/// On a server: takes [`Attach`], answers [`Outcome`] or a retryable error.
+pub const ATTACH_PATH: &str = "/v1/internal/attach";
+/// On a server: takes [`Detach`], answers `null`.
+pub const DETACH_PATH: &str = "/v1/internal/detach";
+/// On any server: takes [`Delete`], answers [`Outcome`] or a retryable error.
+pub const DELETE_PATH: &str = "/v1/internal/delete";
+
+/// Sent by a server that has started, until it is answered.
+///
+/// The controller raises the generation of every tenant of that server, since a restart is an
+/// attach.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Register {
+    /// The server.
+    pub server: ServerId,
+    /// Tells this run of the server from every other.
+    pub boot: u64,
+    /// Its `host:port` for the binary protocol.
+    pub address: String,
+    /// Its base URL for HTTP.
+    pub url: String,
+}
+
+/// Every tenant that a server should have. It keeps trying each until it has an [`Outcome`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Assignments {
+    /// The tenants.
+    pub tenants: Vec<Attach>,
+}
+
+/// Sent by each server every second.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The server.
+    pub server: ServerId,
+    /// As in [`Register`].
+    pub boot: u64,
+    /// How it is doing.
+    pub status: ServerStatus,
+    /// Attachments that it could not make or keep. They are repeated until a reply arrives.
+    pub lost: Vec<Lost>,
+}
+
+/// An attachment that ended, or never began, without the controller having asked.
+///
+/// If the controller still wants that tenant there in that generation, it attaches it again with a
+/// generation above `stored`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lost {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The generation that the server had been given.
+    pub generation: Generation,
+    /// The highest generation that it has seen in the tenant's index.
+    pub stored: Generation,
+}
+
+/// Answers a [`Heartbeat`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    /// Whether the controller knows this run of the server. If not, the server registers again.
+    pub registered: bool,
+}
+
+/// Tells a server to own a tenant. Repeating it is harmless.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attach {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The generation to attach with. It is given to one run of one server only.
+    pub generation: Generation,
+    /// What the index is expected to hold.
+    pub intent: Intent,
+}
+
+/// Whether an attach may make a new tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Intent {
+    /// Makes the tenant if the name has no index or a tombstone, and adopts it if it exists.
+    Create(TenantSettings),
+    /// Attaches this incarnation and nothing else. A missing index is an error.
+    Existing(Incarnation),
+}
+
+/// Tells a server to let go of a tenant, unless it has it in a generation above this one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Detach {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The generation to end.
+    pub generation: Generation,
+}
+
+/// Tells a server to replace a tenant's index with a tombstone. Repeating it is harmless.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delete {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The tombstone's generation.
+    pub generation: Generation,
+    /// Whether to answer only once the objects are gone too, not as soon as the tombstone is in.
+    pub purge: bool,
+}
+
+/// How the index settled an [`Attach`] or a [`Delete`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum Outcome {
+    /// The server serves the tenant.
+    Attached {
+        /// Which tenant of that name.
+        incarnation: Incarnation,
+    },
+    /// The index is a tombstone, or belongs to another incarnation than the one asked for.
+    Deleted,
+    /// The index already has this generation or a higher one.
+    Superseded {
+        /// The generation in the index.
+        stored: Generation,
+    },
+}

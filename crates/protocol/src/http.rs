@@ -1,0 +1,272 @@
+//! The JSON bodies and query strings of the public HTTP API.
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tidewell_types::{
+    Change, Digest, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, PageNo, ServerId,
+    TenantName, TenantSettings,
+};
+
+/// How long a read waits for its position unless the request says otherwise.
+pub const DEFAULT_WAIT_MS: u32 = 5000;
+
+/// The body of every error.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErrorBody {
+    /// What the caller should do.
+    pub code: ErrorCode,
+    /// Whether the same request may succeed later.
+    pub retryable: bool,
+    /// What happened.
+    pub message: String,
+    /// With a `conflict`, the fields of the tenant's state, beside the three above.
+    #[serde(flatten)]
+    pub state: Option<TenantState>,
+}
+
+impl From<Error> for ErrorBody {
+    fn from(Error { code, message }: Error) -> Self {
+        ErrorBody { code, retryable: code.is_retryable(), message, state: None }
+    }
+}
+
+impl From<ErrorBody> for Error {
+    fn from(ErrorBody { code, message, .. }: ErrorBody) -> Self {
+        Error { code, message }
+    }
+}
+
+/// What the controller adds to a URL when it redirects to a tenant's owner.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct TargetQuery {
+    /// Which tenant of that name. Absent: whichever the server has.
+    pub incarnation: Option<Incarnation>,
+    /// The lowest generation that may answer.
+    pub generation: Option<Generation>,
+}
+
+/// A tenant as its owner sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantState {
+    /// Its name.
+    pub tenant: TenantName,
+    /// Its owner.
+    pub server: ServerId,
+    /// Which tenant of that name.
+    pub incarnation: Incarnation,
+    /// The generation of this attachment.
+    pub generation: Generation,
+    /// The end of what can be read.
+    pub ingested_lsn: Lsn,
+    /// The digest of the log up to `ingested_lsn`.
+    pub digest: Digest,
+    /// The end of what is saved.
+    pub durable_lsn: Lsn,
+    /// The digest of the log up to `durable_lsn`.
+    pub durable_digest: Digest,
+    /// The lowest position that can be read.
+    pub horizon_lsn: Lsn,
+    /// The size of the log between `durable_lsn` and `ingested_lsn`.
+    pub undurable_bytes: u64,
+    /// How many layers its index names.
+    pub layers: u64,
+    /// Their total size.
+    pub layer_bytes: u64,
+    /// Its settings.
+    pub settings: TenantSettings,
+}
+
+/// The optional body of `PUT /v1/tenants/T`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CreateTenant {
+    /// Places the tenant on this server and pins it there.
+    pub server: Option<ServerId>,
+    /// Its first settings. `POST /v1/tenants/T/settings` replaces them.
+    pub settings: TenantSettings,
+}
+
+/// The body of `POST /v1/tenants/T/migrate`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Migrate {
+    /// The new owner.
+    pub server: ServerId,
+    /// Takes the tenant without a word to its old owner, which the index alone then fences.
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// The body of `POST /v1/tenants/T/log`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AppendLog {
+    /// The position that the entries continue.
+    pub prev_lsn: Lsn,
+    /// The digest that they continue, if the caller wants it checked.
+    pub prev_digest: Option<Digest>,
+    /// The entries.
+    pub entries: Vec<JsonEntry>,
+}
+
+/// An [`Entry`] in JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JsonEntry {
+    /// Its position.
+    pub lsn: Lsn,
+    /// Its changes.
+    pub changes: Vec<JsonChange>,
+}
+
+/// A [`Change`] and its page in JSON, with data in Base64.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+#[expect(missing_docs, reason = "`Change` describes each variant and field")]
+pub enum JsonChange {
+    Image { page: PageNo, data: String },
+    Patch { page: PageNo, offset: u16, data: String },
+    Add { page: PageNo, offset: u16, value: u64 },
+    Shift { page: PageNo, offset: u16, data: String },
+}
+
+impl TryFrom<JsonEntry> for Entry {
+    type Error = Error;
+
+    fn try_from(JsonEntry { lsn, changes }: JsonEntry) -> Result<Entry, Error> {
+        let bytes = |data: String| match BASE64_STANDARD.decode(data) {
+            Ok(data) => Ok(Bytes::from(data)),
+            Err(why) => Err(Error::invalid(format!("data at {lsn} is not Base64: {why}"))),
+        };
+        let changes = changes.into_iter().map(|change| {
+            Ok(match change {
+                JsonChange::Image { page, data } => (page, Change::Image { data: bytes(data)? }),
+                JsonChange::Patch { page, offset, data } => {
+                    (page, Change::Patch { offset, data: bytes(data)? })
+                }
+                JsonChange::Add { page, offset, value } => (page, Change::Add { offset, value }),
+                JsonChange::Shift { page, offset, data } => {
+                    (page, Change::Shift { offset, data: bytes(data)? })
+                }
+            })
+        });
+        Ok(Entry { lsn, changes: changes.collect::<Result<_, Error>>()? })
+    }
+}
+
+/// The query of `GET /v1/tenants/T/pages/P`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PageQuery {
+    /// The position to read at.
+    pub lsn: Lsn,
+    /// How long to wait for it; [`DEFAULT_WAIT_MS`] if absent.
+    pub wait_ms: Option<u32>,
+}
+
+/// The body of `POST /v1/tenants/T/horizon`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RaiseHorizon {
+    /// The new horizon.
+    pub lsn: Lsn,
+}
+
+/// The query of `GET /v1/tenants/T/lsn-at`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LsnAtQuery {
+    /// A time, in seconds since 1970 began in UTC.
+    pub unix_seconds: u64,
+}
+
+/// The answer to `GET /v1/tenants/T/lsn-at`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LsnAt {
+    /// The highest position that is known to have been durable by then.
+    pub lsn: Lsn,
+}
+
+/// One element of the answer to `GET /v1/tenants/T/layers`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LayerInfo {
+    /// Its object's key in the bucket.
+    pub object: String,
+    /// `delta` or `image`.
+    pub kind: String,
+    /// The first page that it covers.
+    pub first_page: PageNo,
+    /// The last page that it covers.
+    pub last_page: PageNo,
+    /// A delta holds the changes above this position. For an image it equals `end_lsn`.
+    pub start_lsn: Lsn,
+    /// The last position that it covers.
+    pub end_lsn: Lsn,
+    /// Its size.
+    pub bytes: u64,
+    /// How much of it is on the owner's disk.
+    pub local_bytes: u64,
+    /// Whether the remote index names it yet.
+    pub durable: bool,
+}
+
+/// Where a tenant is: the answer to the controller's `GET /v1/tenants/T/route`, and an element of
+/// its answers to `GET /v1/tenants` and `POST /v1/routes`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Route {
+    /// Its name.
+    pub tenant: TenantName,
+    /// Which tenant of that name.
+    pub incarnation: Incarnation,
+    /// The generation that its owner has, or is about to attach with.
+    pub generation: Generation,
+    /// Its owner.
+    pub server: ServerId,
+    /// The owner's `host:port` for the binary protocol.
+    pub address: String,
+    /// The owner's base URL for HTTP.
+    pub url: String,
+}
+
+/// One element of the controller's answer to `GET /v1/servers`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ServerInfo {
+    /// Its number.
+    pub server: ServerId,
+    /// Its `host:port` for the binary protocol.
+    pub address: String,
+    /// Its base URL for HTTP.
+    pub url: String,
+    /// Whether it has sent a heartbeat lately.
+    pub alive: bool,
+    /// How many tenants the controller has placed on it.
+    pub tenants: u64,
+    /// What its last heartbeat said.
+    pub status: ServerStatus,
+}
+
+/// A server's answer to `GET /v1/status`, also sent with each heartbeat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ServerStatus {
+    /// Tenants that it is serving.
+    pub attached_tenants: u64,
+    /// Log that it has acknowledged and that is not durable yet.
+    pub undurable_bytes: u64,
+    /// Memory that holds log.
+    pub log_memory_bytes: u64,
+    /// Memory that caches layers.
+    pub cache_memory_bytes: u64,
+    /// Disk that is used or reserved.
+    pub disk_bytes: u64,
+    /// The disk that it may use.
+    pub disk_budget_bytes: u64,
+}
+
+/// The body of a server's `PUT /v1/compaction`. A restart resumes compaction.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Compaction {
+    /// Whether the server starts no compaction unless it is asked for one.
+    pub paused: bool,
+}

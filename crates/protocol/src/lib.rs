@@ -1,0 +1,5 @@
+//! What clients, servers and the controller say to each other. `docs/protocol.md` is the reference.
+
+pub mod control;
+pub mod http;
+pub mod wire;

@@ -1,0 +1,23 @@
+//! The vocabulary that every other crate shares. Nothing here does I/O.
+
+mod change;
+mod cursor;
+mod error;
+mod ids;
+mod log;
+mod redo;
+mod settings;
+
+pub use change::{Change, SyntheticRedo};
+pub use cursor::{Cursor, Malformed, put_varint};
+pub use error::{Error, ErrorCode};
+pub use ids::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, ServerId, TenantName};
+pub use log::{Entry, LogRecord, scan_log};
+pub use redo::{InvalidRecord, Redo};
+pub use settings::{Retention, TenantSettings};
+
+/// The size of every page, in bytes.
+pub const PAGE_BYTES: usize = 8192;
+
+/// The contents of one page.
+pub type Page = [u8; PAGE_BYTES];

@@ -1,0 +1,126 @@
+//! Log entries and their one encoding, which is both sent on the wire and hashed into the digest.
+//!
+//! ```text
+//! entry  = lsn:u64 count:u32 change{count}
+//! change = page:u64 length:u16 record{length}
+//! ```
+
+use bytes::Bytes;
+
+use crate::{Change, Cursor, Error, Lsn, Mark, PageNo};
+
+/// Changes that are applied in order and become visible together.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry<D = Bytes> {
+    /// The entry's position, above that of every entry before it.
+    pub lsn: Lsn,
+    /// One or more changes, each with its page.
+    pub changes: Vec<(PageNo, Change<D>)>,
+}
+
+impl<D: AsRef<[u8]>> Entry<D> {
+    /// Appends the entry's encoding to `out`, or nothing if the entry is invalid.
+    pub fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error> {
+        let count = u32::try_from(self.changes.len()).unwrap_or(0);
+        if count == 0 {
+            return Err(no_changes(self.lsn));
+        }
+        for (page, change) in &self.changes {
+            change.check().map_err(|why| {
+                Error::invalid(format!("the change to page {page} at {}: {why}", self.lsn))
+            })?;
+        }
+        out.extend_from_slice(&self.lsn.0.to_le_bytes());
+        out.extend_from_slice(&count.to_le_bytes());
+        for (page, change) in &self.changes {
+            out.extend_from_slice(&page.0.to_le_bytes());
+            out.extend_from_slice(&[0; 2]);
+            let start = out.len();
+            change.encode(out);
+            let length = (out.len() - start) as u16;
+            out[start - 2..start].copy_from_slice(&length.to_le_bytes());
+        }
+        Ok(())
+    }
+}
+
+/// One record of an encoded log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogRecord<'a> {
+    /// The position of its entry.
+    pub lsn: Lsn,
+    /// The page that it changes.
+    pub page: PageNo,
+    /// Where `record` starts in the encoded log.
+    pub offset: usize,
+    /// The record, which only a [`Redo`](crate::Redo) understands.
+    pub record: &'a [u8],
+}
+
+/// Shows `visit` each record of the encoded entries that follow `previous`, and returns the mark
+/// that they reach. Fails if they are malformed or their positions do not rise.
+pub fn scan_log<'a>(
+    previous: Mark,
+    encoded: &'a [u8],
+    mut visit: impl FnMut(LogRecord<'a>) -> Result<(), Error>,
+) -> Result<Mark, Error> {
+    let malformed = |why| Error::invalid(format!("an entry is malformed: {why}"));
+    let mut fields = Cursor::new(encoded);
+    let mut mark = previous;
+    while !fields.is_empty() {
+        let entry = fields.rest();
+        let lsn = Lsn(fields.u64().map_err(malformed)?);
+        if lsn <= mark.lsn {
+            return Err(Error::invalid(format!("entry {lsn} does not follow {}", mark.lsn)));
+        }
+        let count = fields.u32().map_err(malformed)?;
+        if count == 0 {
+            return Err(no_changes(lsn));
+        }
+        for _ in 0..count {
+            let page = PageNo(fields.u64().map_err(malformed)?);
+            let length = fields.u16().map_err(malformed)?;
+            let offset = encoded.len() - fields.rest().len();
+            let record = fields.take(length.into()).map_err(malformed)?;
+            visit(LogRecord { lsn, page, offset, record })?;
+        }
+        mark = Mark { lsn, digest: mark.digest.then(&entry[..entry.len() - fields.rest().len()]) };
+    }
+    Ok(mark)
+}
+
+fn no_changes(lsn: Lsn) -> Error {
+    Error::invalid(format!("entry {lsn} must have at least one change"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn entry(lsn: u64, value: u64) -> Vec<u8> {
+        let changes = vec![(PageNo(7), Change::<Bytes>::Add { offset: 0, value })];
+        let mut encoded = Vec::new();
+        Entry { lsn: Lsn(lsn), changes }.encode(&mut encoded).unwrap();
+        encoded
+    }
+
+    fn scan(previous: Mark, encoded: &[u8]) -> Result<Mark, Error> {
+        scan_log(previous, encoded, |_| Ok(()))
+    }
+
+    #[test]
+    fn the_digest_depends_on_the_history_and_not_on_how_it_was_batched() {
+        let together = scan(Mark::default(), &[entry(1, 1), entry(5, 2)].concat()).unwrap();
+        let apart = |value| scan(scan(Mark::default(), &entry(1, value))?, &entry(5, 2));
+        assert_eq!(apart(1), Ok(together));
+        assert_ne!(apart(9), Ok(together));
+    }
+
+    #[test]
+    fn positions_must_rise_and_entries_must_be_whole() {
+        assert!(scan(Mark::default(), &entry(0, 1)).is_err());
+        assert!(scan(Mark::default(), &[entry(2, 1), entry(2, 1)].concat()).is_err());
+        let whole = entry(1, 1);
+        assert!((1..whole.len()).all(|cut| scan(Mark::default(), &whole[..cut]).is_err()));
+    }
+}
