@@ -1,0 +1,306 @@
+//! A running cluster, and the faults that can be done to its processes.
+//!
+//! Each node keeps its addresses and its directory for the cluster's whole life, and has at most
+//! one process at a time. No child outlives the [`Cluster`], nor the process that made it.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use crate::child::{OPEN_FILES_VARIABLE, PARENT_VARIABLE};
+use crate::error::LaunchError;
+use crate::options::{Launch, Logs, Node, Options, Store};
+use crate::port::Port;
+use crate::process::Process;
+
+const EMULATOR_BUCKET: &str = "tidewell";
+const READY_POLL: Duration = Duration::from_millis(10);
+
+/// A cluster of child processes. Dropping it kills them, and leaves their directories.
+///
+/// Methods may run concurrently, and panic if given a node that the cluster does not have.
+pub struct Cluster {
+    options: Options,
+    slots: BTreeMap<Node, Slot>,
+    http: reqwest::Client,
+}
+
+struct Slot {
+    process: Mutex<Option<Arc<Process>>>,
+    launch: Launch,
+    http: Port,
+    /// A server's port for the binary protocol.
+    wire: Option<Port>,
+}
+
+impl Cluster {
+    /// Starts every process, and returns once all are ready.
+    pub async fn launch(options: Options) -> Result<Cluster, LaunchError> {
+        fs::create_dir_all(&options.dir).map_err(file_error(&options.dir))?;
+        let mut launches = vec![(Node::Controller, &options.controller)];
+        if let Store::Emulator { .. } = options.store {
+            launches.push((Node::Emulator, &options.emulator));
+        }
+        launches.extend((0..).map(Node::Server).zip(&options.servers));
+
+        let mut slots = BTreeMap::new();
+        for (node, launch) in launches {
+            let reserve =
+                |port| Port::reserve(port).map_err(|why| LaunchError::Port { node, port, why });
+            let http = reserve(if node == Node::Controller { options.port } else { 0 })?;
+            let wire = matches!(node, Node::Server(_)).then(|| reserve(0)).transpose()?;
+            let process = Mutex::new(None);
+            slots.insert(node, Slot { process, launch: launch.clone(), http, wire });
+        }
+        let http = reqwest::Client::builder().no_proxy().build().map_err(LaunchError::Http)?;
+        let cluster = Cluster { options, slots, http };
+
+        let (servers, others) = cluster.servers_and_others();
+        for nodes in [others, servers] {
+            try_join_all(nodes.iter().map(|&node| cluster.start(node))).await?;
+            try_join_all(nodes.iter().map(|&node| cluster.wait_ready(node))).await?;
+        }
+        Ok(cluster)
+    }
+
+    /// Asks every process to stop, the servers first, while they can still reach the store.
+    pub async fn shut_down(&self) {
+        let (servers, others) = self.servers_and_others();
+        for nodes in [servers, others] {
+            join_all(nodes.iter().map(|&node| self.stop(node))).await;
+        }
+    }
+
+    /// Starts a node that is not running, and returns once it listens. It may not be ready yet.
+    pub async fn start(&self, node: Node) -> Result<(), LaunchError> {
+        let process = {
+            let slot = self.slot(node);
+            let mut current = slot.process.lock();
+            if current.as_ref().is_some_and(|process| process.is_running()) {
+                return Err(LaunchError::Running(node));
+            }
+            let process = Process::spawn(self.command(node)?, slot.launch.cpus.clone())
+                .map_err(|why| LaunchError::Spawn { node, why })?;
+            current.insert(Arc::new(process)).clone()
+        };
+        match timeout(self.options.patience, process.listening()).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(self.ended_early(node, process.ended().await)),
+            Err(_) => Err(LaunchError::NotReady { node, waited: self.options.patience }),
+        }
+    }
+
+    /// Waits until a node's `/readyz` says yes.
+    pub async fn wait_ready(&self, node: Node) -> Result<(), LaunchError> {
+        let process = self.process(node).ok_or(LaunchError::NotRunning(node))?;
+        let url = format!("{}/readyz", self.url_of(node));
+        let ready = async {
+            while !self.http.get(&url).send().await.is_ok_and(|reply| reply.status().is_success()) {
+                sleep(READY_POLL).await;
+            }
+        };
+        let waited = self.options.patience;
+        tokio::select! {
+            ready = timeout(waited, ready) => ready.or(Err(LaunchError::NotReady { node, waited })),
+            how = process.ended() => Err(self.ended_early(node, how)),
+        }
+    }
+
+    /// Sends `SIGKILL`, and returns once the node is gone. Harmless if it is not running.
+    pub async fn kill(&self, node: Node) {
+        if let Some(process) = self.process(node) {
+            process.signal(Signal::KILL);
+            process.ended().await;
+        }
+    }
+
+    /// Sends `SIGTERM`, and returns once the node is gone. Kills one that takes too long.
+    pub async fn stop(&self, node: Node) {
+        if let Some(process) = self.process(node) {
+            process.signal(Signal::TERM);
+            process.signal(Signal::CONT);
+            _ = timeout(self.options.patience, process.ended()).await;
+        }
+        self.kill(node).await;
+    }
+
+    /// Kills a node, and erases its directory.
+    pub async fn wipe(&self, node: Node) -> Result<(), LaunchError> {
+        self.kill(node).await;
+        let dir = self.dir_of(node);
+        match tokio::fs::remove_dir_all(&dir).await {
+            Err(why) if why.kind() != io::ErrorKind::NotFound => Err(file_error(&dir)(why)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Sends `SIGSTOP`, and returns once none of the node's threads runs.
+    pub async fn pause(&self, node: Node) -> Result<(), LaunchError> {
+        let process = self.running(node)?;
+        _ = spawn_blocking(move || process.pause()).await;
+        Ok(())
+    }
+
+    /// Sends `SIGCONT`.
+    pub fn resume(&self, node: Node) -> Result<(), LaunchError> {
+        self.running(node).map(|process| process.signal(Signal::CONT))
+    }
+
+    /// Waits until a node's latest process has ended, and says how: `exit status 0`, `signal 9`.
+    pub async fn ended(&self, node: Node) -> String {
+        match self.process(node) {
+            Some(process) => process.ended().await,
+            None => "never started".into(),
+        }
+    }
+
+    /// Every node, running or not.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + '_ {
+        self.slots.keys().copied()
+    }
+
+    /// A node's process id, while it is running or paused.
+    pub fn pid(&self, node: Node) -> Option<u32> {
+        self.running(node).ok().map(|process| process.pid())
+    }
+
+    /// The controller's base URL, which is all that a client needs.
+    pub fn url(&self) -> String {
+        self.url_of(Node::Controller)
+    }
+
+    /// A node's base URL.
+    pub fn url_of(&self, node: Node) -> String {
+        format!("http://{}", self.slot(node).http.address)
+    }
+
+    /// A server's `host:port` for the binary protocol. Other nodes have none.
+    pub fn address_of(&self, node: Node) -> Option<String> {
+        self.slot(node).wire.as_ref().map(|port| port.address.to_string())
+    }
+
+    /// A node's directory.
+    pub fn dir_of(&self, node: Node) -> PathBuf {
+        match (node, &self.options.store) {
+            (Node::Emulator, Store::Emulator { dir: Some(dir) }) => dir.clone(),
+            (Node::Emulator, _) => self.options.dir.join("store"),
+            _ => self.options.dir.join(node.to_string()),
+        }
+    }
+
+    /// The file that holds a node's log under [`Logs::Files`]. Restarts and wipes keep it.
+    pub fn log_of(&self, node: Node) -> PathBuf {
+        self.options.dir.join(format!("{node}.log"))
+    }
+
+    /// The store, as `s3://BUCKET[/PREFIX]`.
+    pub fn store_url(&self) -> String {
+        match &self.options.store {
+            Store::Emulator { .. } => format!("s3://{EMULATOR_BUCKET}"),
+            Store::Bucket { url, .. } => url.clone(),
+        }
+    }
+
+    /// The `AWS_*` variables that reach the store. An emulator knows their user as `caller`.
+    pub fn store_env(&self, caller: &str) -> Vec<(String, String)> {
+        if let Store::Bucket { env, .. } = &self.options.store {
+            return env.clone();
+        }
+        let endpoint = self.url_of(Node::Emulator);
+        let variables = [
+            ("AWS_ENDPOINT_URL", endpoint.as_str()),
+            ("AWS_ALLOW_HTTP", "true"),
+            ("AWS_REGION", "us-east-1"),
+            ("AWS_ACCESS_KEY_ID", caller),
+            ("AWS_SECRET_ACCESS_KEY", "emulator"),
+        ];
+        variables.map(|(name, value)| (name.into(), value.into())).into()
+    }
+
+    fn command(&self, node: Node) -> Result<Command, LaunchError> {
+        let slot = self.slot(node);
+        let listen = slot.http.address.to_string();
+        let mut command = Command::new(&self.options.executable);
+        match node {
+            Node::Emulator => _ = command.args(["emulator", "--listen", &listen]),
+            Node::Controller => _ = command.args(["controller", "--listen", &listen]),
+            Node::Server(id) => self.add_server_arguments(id, &mut command),
+        }
+        command.arg("--dir").arg(self.dir_of(node)).args(&slot.launch.args);
+        command.env(PARENT_VARIABLE, std::process::id().to_string());
+        command.envs(slot.launch.open_files.map(|limit| (OPEN_FILES_VARIABLE, limit.to_string())));
+        command.envs(slot.launch.env.clone());
+        if self.options.logs == Logs::Files {
+            let path = self.log_of(node);
+            let log = File::options().create(true).append(true).open(&path);
+            command.stderr(log.map_err(file_error(&path))?);
+        }
+        Ok(command)
+    }
+
+    fn add_server_arguments(&self, id: u32, command: &mut Command) {
+        let node = Node::Server(id);
+        let flags = [
+            ("--id", Some(id.to_string())),
+            ("--listen", self.address_of(node)),
+            ("--http-listen", Some(self.slot(node).http.address.to_string())),
+            ("--controller", Some(self.url())),
+            ("--store", Some(self.store_url())),
+            ("--memory-mb", self.options.memory_mb.map(|mb| mb.to_string())),
+            ("--disk-mb", self.options.disk_mb.map(|mb| mb.to_string())),
+        ];
+        command.arg("server");
+        for (flag, value) in flags {
+            command.args(value.iter().flat_map(|value| [flag, value]));
+        }
+        if let Store::Emulator { .. } = self.options.store {
+            // The user's own settings must neither reach the emulator nor lead a server past it.
+            let inherited = std::env::vars_os().map(|(name, _)| name);
+            for name in inherited.filter(|name| name.as_encoded_bytes().starts_with(b"AWS_")) {
+                command.env_remove(name);
+            }
+        }
+        command.envs(self.store_env(&node.to_string()));
+    }
+
+    fn ended_early(&self, node: Node, how: String) -> LaunchError {
+        let log = match self.options.logs {
+            Logs::Files => fs::read_to_string(self.log_of(node)).unwrap_or_default(),
+            Logs::Inherit => String::new(),
+        };
+        let last_line = log.lines().rfind(|line| !line.trim().is_empty());
+        let last_words = last_line.map_or(how.clone(), |line| format!("{how}, after \"{line}\""));
+        LaunchError::Ended { node, last_words }
+    }
+
+    fn servers_and_others(&self) -> (Vec<Node>, Vec<Node>) {
+        self.nodes().partition(|node| matches!(node, Node::Server(_)))
+    }
+
+    fn slot(&self, node: Node) -> &Slot {
+        self.slots.get(&node).unwrap_or_else(|| panic!("this cluster has no {node}"))
+    }
+
+    fn process(&self, node: Node) -> Option<Arc<Process>> {
+        self.slot(node).process.lock().clone()
+    }
+
+    fn running(&self, node: Node) -> Result<Arc<Process>, LaunchError> {
+        let process = self.process(node).filter(|process| process.is_running());
+        process.ok_or(LaunchError::NotRunning(node))
+    }
+}
+
+fn file_error(path: &Path) -> impl FnOnce(io::Error) -> LaunchError {
+    move |why| LaunchError::File { path: path.into(), why }
+}

@@ -1,0 +1,119 @@
+//! What a cluster is made of.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tidewell_types::ServerId;
+
+/// One process of a cluster. As text it is `emulator`, `controller` or `server-N`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Node {
+    /// The object-store emulator.
+    Emulator,
+    /// The controller.
+    Controller,
+    /// The page server with this number.
+    Server(u32),
+}
+
+impl From<ServerId> for Node {
+    fn from(ServerId(number): ServerId) -> Node {
+        Node::Server(number)
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Node::Emulator => f.write_str("emulator"),
+            Node::Controller => f.write_str("controller"),
+            Node::Server(number) => write!(f, "server-{number}"),
+        }
+    }
+}
+
+/// How to run one process, beyond what the cluster itself tells it.
+#[derive(Clone, Debug, Default)]
+pub struct Launch {
+    /// More arguments.
+    pub args: Vec<String>,
+    /// More environment. It wins over what the cluster sets.
+    pub env: Vec<(String, String)>,
+    /// The CPUs that it may use from its first instruction on. Empty: those of the caller.
+    pub cpus: Vec<usize>,
+    /// Its limit on open files, soft and hard.
+    pub open_files: Option<u64>,
+}
+
+/// Where a cluster keeps its objects.
+#[derive(Clone, Debug)]
+pub enum Store {
+    /// In an emulator of its own, which knows each server by the access key id `server-N`.
+    Emulator {
+        /// The emulator's directory. `None`: `store/` in the cluster's.
+        dir: Option<PathBuf>,
+    },
+    /// In a bucket that exists.
+    Bucket {
+        /// `s3://BUCKET[/PREFIX]`.
+        url: String,
+        /// `AWS_*` variables, on top of those that the servers inherit.
+        env: Vec<(String, String)>,
+    },
+}
+
+/// Where the processes' standard error goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Logs {
+    /// To the end of `NODE.log` in the cluster's directory.
+    Files,
+    /// To the caller's.
+    Inherit,
+}
+
+/// Everything that [`Cluster::launch`](crate::Cluster::launch) needs.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `tidewell` executable.
+    pub executable: PathBuf,
+    /// Holds `store/`, `controller/`, `server-0/` and so on. What is there is resumed.
+    pub dir: PathBuf,
+    /// The controller's port; 0 for any that is free.
+    pub port: u16,
+    /// Where objects go.
+    pub store: Store,
+    /// Where logs go.
+    pub logs: Logs,
+    /// Each server's memory budget. `None` leaves it to the server.
+    pub memory_mb: Option<u64>,
+    /// Each server's disk budget. `None` leaves it to the server.
+    pub disk_mb: Option<u64>,
+    /// How long a process may take to listen, to become ready, or to stop when asked.
+    pub patience: Duration,
+    /// The emulator, if there is one.
+    pub emulator: Launch,
+    /// The controller.
+    pub controller: Launch,
+    /// One element for each server, numbered from 0.
+    pub servers: Vec<Launch>,
+}
+
+impl Options {
+    /// An emulator, a controller on a free port and `servers` servers, all logging to files.
+    pub fn new(executable: impl Into<PathBuf>, dir: impl Into<PathBuf>, servers: u32) -> Options {
+        Options {
+            executable: executable.into(),
+            dir: dir.into(),
+            port: 0,
+            store: Store::Emulator { dir: None },
+            logs: Logs::Files,
+            memory_mb: None,
+            disk_mb: None,
+            patience: Duration::from_secs(120),
+            emulator: Launch::default(),
+            controller: Launch::default(),
+            servers: vec![Launch::default(); servers as usize],
+        }
+    }
+}

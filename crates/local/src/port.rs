@@ -1,0 +1,52 @@
+//! Keeps a port for a process, also while that process is down.
+//!
+//! A socket that is bound with `SO_REUSEADDR` and never listens accepts nothing, and lets the
+//! process listen on the same port; yet the kernel gives that port to nobody who asks for a free
+//! one. So a restart always gets its address back, and a stale route never reaches another cluster.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+
+use tokio::net::TcpSocket;
+
+pub(crate) struct Port {
+    pub(crate) address: SocketAddr,
+    _placeholder: TcpSocket,
+}
+
+impl Port {
+    /// Reserves `port` on loopback, or any free one if it is 0.
+    pub(crate) fn reserve(port: u16) -> io::Result<Port> {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, port).into())?;
+        Ok(Port { address: socket.local_addr()?, _placeholder: socket })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn a_reserved_port_refuses_connections_unless_its_process_listens() {
+        let port = Port::reserve(0).unwrap();
+        for _ in 0..2 {
+            assert!(TcpStream::connect(port.address).is_err());
+            let _listener = TcpListener::bind(port.address).unwrap();
+            assert!(TcpStream::connect(port.address).is_ok());
+            assert!(Port::reserve(port.address.port()).is_err());
+        }
+    }
+
+    #[test]
+    fn a_reserved_port_is_not_handed_out_as_a_free_one() {
+        let reserved: Vec<Port> = (0..100).map(|_| Port::reserve(0).unwrap()).collect();
+        for _ in 0..2000 {
+            let free = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+            assert!(reserved.iter().all(|port| port.address != free));
+        }
+    }
+}
