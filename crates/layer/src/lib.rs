@@ -1,7 +1,21 @@
 //! Layers: the immutable files that hold a tenant's history. `docs/formats.md` has the bytes.
+//!
+//! A layer is a list of *versions* (a page, a position and a record) sorted by page and then by
+//! position, cut into checksummed blocks and followed by a table of what each block holds. Delta
+//! and image layers have this one format: an image layer has a single base for each page.
+//! Nothing here does I/O.
 
+mod block;
+mod frame;
 mod name;
 mod stratum;
+mod table;
+mod verify;
+mod writer;
 
+pub use block::{Block, Version, Versions};
 pub use name::{Layer, LayerId, Namespace, ObjectName, PageMask};
 pub use stratum::{Stratum, StratumKind, Tile};
+pub use table::{Chain, Footer, Table};
+pub use verify::{checksum, verify, walk};
+pub use writer::{Finished, LayerWriter};

@@ -1,0 +1,76 @@
+//! The wrapping of every block and of the table: compression, and a checksum tied to its place.
+//!
+//! ```text
+//! frame = payload plain_length:u32 codec:u8 checksum:u32
+//! ```
+
+use tidewell_types::{Cursor, Malformed};
+
+use crate::LayerId;
+
+const TRAILER_BYTES: usize = 9;
+const PLAIN: u8 = 0;
+const LZ4: u8 = 1;
+/// LZ4 cannot expand its input further, which bounds what a forged length can make us allocate.
+const MAX_EXPANSION: usize = 255;
+
+/// Appends to `out` the frame that holds `plain` at `offset` in a layer.
+pub fn put(out: &mut Vec<u8>, layer: LayerId, offset: u64, plain: &[u8]) {
+    let start = out.len();
+    out.resize(start + lz4_flex::block::get_maximum_output_size(plain.len()), 0);
+    let codec = match lz4_flex::compress_into(plain, &mut out[start..]) {
+        // A smaller gain is not worth decompressing at every read.
+        Ok(length) if length < plain.len() - plain.len() / 16 => {
+            out.truncate(start + length);
+            LZ4
+        }
+        _ => {
+            out.truncate(start);
+            out.extend_from_slice(plain);
+            PLAIN
+        }
+    };
+    out.extend_from_slice(&(plain.len() as u32).to_le_bytes());
+    out.push(codec);
+    let checksum = checksum(layer, offset, &out[start..]);
+    out.extend_from_slice(&checksum.to_le_bytes());
+}
+
+/// Fails unless `frame` is what was written at `offset` in `layer`.
+pub fn check(layer: LayerId, offset: u64, frame: &[u8]) -> Result<(), Malformed> {
+    match frame.split_last_chunk() {
+        Some((covered, stored)) if checksum(layer, offset, covered).to_le_bytes() == *stored => {
+            Ok(())
+        }
+        _ => Err(Malformed("a checksum does not match")),
+    }
+}
+
+/// What a checked frame holds. It is decompressed into `scratch` if it has to be.
+pub fn open<'a>(frame: &'a [u8], scratch: &'a mut Vec<u8>) -> Result<&'a [u8], Malformed> {
+    let (payload, trailer) =
+        frame.split_last_chunk::<TRAILER_BYTES>().ok_or(Malformed("a frame is too short"))?;
+    let mut trailer = Cursor::new(trailer);
+    let length = trailer.u32()? as usize;
+    match trailer.u8()? {
+        PLAIN if length == payload.len() => Ok(payload),
+        LZ4 if length <= payload.len() * MAX_EXPANSION => {
+            if scratch.len() < length {
+                scratch.resize(length, 0);
+            }
+            match lz4_flex::decompress_into(payload, &mut scratch[..length]) {
+                Ok(written) if written == length => Ok(&scratch[..length]),
+                _ => Err(Malformed("a frame does not decompress")),
+            }
+        }
+        _ => Err(Malformed("a frame's codec or length is wrong")),
+    }
+}
+
+/// Mixing in the layer and the offset catches intact bytes in the wrong file or the wrong place.
+fn checksum(layer: LayerId, offset: u64, covered: &[u8]) -> u32 {
+    let mut place = [0; 24];
+    place[..16].copy_from_slice(&layer.0);
+    place[16..].copy_from_slice(&offset.to_le_bytes());
+    crc_fast::crc32_iscsi(covered) ^ crc_fast::crc32_iscsi(&place)
+}

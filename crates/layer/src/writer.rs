@@ -1,0 +1,121 @@
+//! Builds a layer file front to back, handing its bytes over as they are ready.
+
+use std::mem;
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
+
+use crate::block::put_version;
+use crate::{Layer, LayerId, ObjectName, PageMask, Table, Version, frame};
+
+/// Room for one whole page and a little more, so that reading a page decompresses little else.
+const BLOCK_BYTES: usize = PAGE_BYTES + 256;
+
+/// Takes versions in order of page and then of position.
+pub struct LayerWriter {
+    object: ObjectName,
+    id: LayerId,
+    table: Table,
+    mask: PageMask,
+    last: Option<(PageNo, Lsn)>,
+    /// The block being built.
+    block: Vec<u8>,
+    /// Finished blocks that have not been taken.
+    ready: Vec<u8>,
+    taken_bytes: u64,
+    checksum: Digest,
+}
+
+/// What is left of a layer when its last version has been added.
+pub struct Finished {
+    /// Its description.
+    pub layer: Layer,
+    /// Its table.
+    pub table: Table,
+    /// Its bytes that were not taken earlier, down to the footer.
+    pub rest: Bytes,
+}
+
+impl LayerWriter {
+    /// Starts an empty layer.
+    pub fn new(object: ObjectName, id: LayerId) -> Self {
+        LayerWriter {
+            object,
+            id,
+            table: Table::default(),
+            mask: PageMask::default(),
+            last: None,
+            block: Vec::new(),
+            ready: Vec::new(),
+            taken_bytes: 0,
+            checksum: Digest::new(CrcAlgorithm::Crc32Iscsi),
+        }
+    }
+
+    /// Adds a version. Those at one position of one page are applied in the order they are added.
+    ///
+    /// # Panics
+    /// If it belongs before the last one.
+    pub fn add(&mut self, version: Version, is_base: bool) {
+        let Version { page, lsn, record } = version;
+        assert!(self.last <= Some((page, lsn)), "versions must be added in order");
+        if self.block.len() + record.len() > BLOCK_BYTES {
+            self.end_block();
+        }
+        let previous = self.last.filter(|_| !self.block.is_empty());
+        put_version(&mut self.block, previous, version);
+        self.table.note_version(page, lsn, is_base);
+        self.mask.insert(page);
+        self.last = Some((page, lsn));
+    }
+
+    /// The size of its finished blocks.
+    pub fn bytes(&self) -> u64 {
+        self.taken_bytes + self.ready.len() as u64
+    }
+
+    /// How many runs its table has.
+    pub fn runs(&self) -> usize {
+        self.table.runs()
+    }
+
+    /// Takes the next `count` bytes of the file, if that many are ready.
+    pub fn take(&mut self, count: usize) -> Option<Bytes> {
+        let beyond = self.ready.get(count..)?;
+        let mut next = Vec::with_capacity(count + 16 * BLOCK_BYTES);
+        next.extend_from_slice(beyond);
+        let mut taken = mem::replace(&mut self.ready, next);
+        taken.truncate(count);
+        self.checksum.update(&taken);
+        self.taken_bytes += count as u64;
+        Some(taken.into())
+    }
+
+    /// Adds the table and the footer.
+    pub fn finish(mut self) -> Finished {
+        self.end_block();
+        let tail = self.table.finish(self.id);
+        self.ready.extend_from_slice(&tail);
+        self.ready.shrink_to_fit();
+        self.checksum.update(&self.ready);
+        let layer = Layer {
+            bytes: self.bytes(),
+            object: self.object,
+            id: self.id,
+            tail_bytes: tail.len() as u32,
+            checksum: self.checksum.finalize() as u32,
+            mask: self.mask,
+        };
+        Finished { layer, table: self.table, rest: self.ready.into() }
+    }
+
+    fn end_block(&mut self) {
+        if !self.block.is_empty() {
+            let offset = self.bytes();
+            frame::put(&mut self.ready, self.id, offset, &self.block);
+            self.table.note_block_end(self.bytes());
+            self.block.clear();
+        }
+    }
+}
