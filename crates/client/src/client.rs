@@ -1,0 +1,147 @@
+//! The client itself, and the calls that concern the cluster and not one tenant's owner.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use reqwest::Method;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use tidewell_protocol::http::{Compaction, CreateTenant, Migrate, Route, ServerInfo, ServerStatus};
+use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
+
+use crate::backoff::Backoff;
+use crate::http::{Call, Http, parse_url};
+use crate::options::ClientOptions;
+use crate::pool::Pools;
+use crate::routes::Router;
+use crate::tenant::{Context, Tenant};
+
+/// A client of one cluster. Clones share routes and connections.
+///
+/// Its calls follow redirects, and retry retryable errors until their deadline.
+///
+/// ```no_run
+/// use tidewell_client::{Client, ClientOptions};
+/// use tidewell_protocol::http::Migrate;
+/// use tidewell_types::ServerId;
+///
+/// # async fn example() -> Result<(), tidewell_types::Error> {
+/// let client = Client::new("http://127.0.0.1:7400", ClientOptions::default())?;
+/// for route in client.list_tenants().await? {
+///     client.tenant(&route.tenant).flush().await?;
+///     client.migrate(&route.tenant, &Migrate { server: ServerId(1), force: false }).await?;
+/// }
+/// # Ok(()) }
+/// ```
+#[derive(Clone, Debug)]
+pub struct Client {
+    context: Context,
+}
+
+impl Client {
+    /// A client of the cluster whose controller has this base URL. Nothing is sent yet.
+    pub fn new(controller_url: &str, options: ClientOptions) -> Result<Self, Error> {
+        parse_url(controller_url)?;
+        let router = Router::new(controller_url.to_owned(), Http::new()?, Pools::new(&options));
+        let context = Context {
+            router: Arc::new(router),
+            backoff: Arc::new(Backoff::new(options.seed)),
+            deadline: options.deadline,
+            work_deadline: options.work_deadline,
+        };
+        Ok(Client { context })
+    }
+
+    /// The same client with another deadline for all its calls, and for the handles that it makes.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Duration) -> Self {
+        Client { context: Context { deadline, work_deadline: deadline, ..self.context.clone() } }
+    }
+
+    /// A handle to a tenant, which is looked up when the handle is first used.
+    pub fn tenant(&self, name: &TenantName) -> Tenant {
+        Tenant::new(self.context.clone(), name)
+    }
+
+    /// How many connections of the binary protocol are open, for reads and for log.
+    pub fn open_connections(&self) -> usize {
+        self.context.router.pools.open_connections()
+    }
+
+    /// Creates a tenant unless it exists, and returns a handle to it.
+    pub async fn create_tenant(
+        &self,
+        name: &TenantName,
+        create: &CreateTenant,
+    ) -> Result<Tenant, Error> {
+        let call = Call::new(Method::PUT, format!("/v1/tenants/{name}")).with_body(create);
+        self.ask_controller::<IgnoredAny>(call).await?;
+        let tenant = self.tenant(name);
+        tenant.route().await?;
+        Ok(tenant)
+    }
+
+    /// Deletes a tenant and, in time, its objects.
+    pub async fn delete_tenant(&self, name: &TenantName) -> Result<(), Error> {
+        let Context { router, backoff, .. } = &self.context;
+        let call = Call::new(Method::DELETE, format!("/v1/tenants/{name}"));
+        let attempts = AtomicU32::new(0);
+        let attempt = || {
+            attempts.fetch_add(1, Relaxed);
+            router.http.follow::<IgnoredAny>(&call, &router.controller)
+        };
+        match backoff.retry(&router.controller, self.context.deadline_of(&call), attempt).await {
+            // An earlier attempt may have succeeded and lost its answer.
+            Err(error) if error.code == ErrorCode::NoSuchTenant && attempts.into_inner() > 1 => {}
+            outcome => drop(outcome?),
+        }
+        router.whereabouts(name).forget_owner();
+        Ok(())
+    }
+
+    /// Moves a tenant, and returns its route once the new owner serves it.
+    pub async fn migrate(&self, name: &TenantName, migrate: &Migrate) -> Result<Route, Error> {
+        let call = Call::new(Method::POST, format!("/v1/tenants/{name}/migrate"));
+        self.ask_controller::<IgnoredAny>(call.with_body(migrate)).await?;
+        self.tenant(name).route().await
+    }
+
+    /// Every tenant's route.
+    pub async fn list_tenants(&self) -> Result<Vec<Route>, Error> {
+        self.ask_controller(Call::new(Method::GET, "/v1/tenants")).await
+    }
+
+    /// Every server that the controller knows.
+    pub async fn servers(&self) -> Result<Vec<ServerInfo>, Error> {
+        self.ask_controller(Call::new(Method::GET, "/v1/servers")).await
+    }
+
+    /// A server's status as of now, and not as of its last heartbeat.
+    pub async fn server_status(&self, server: ServerId) -> Result<ServerStatus, Error> {
+        self.ask_server(server, Call::new(Method::GET, "/v1/status")).await
+    }
+
+    /// Stops or resumes the compactions that a server starts by itself.
+    pub async fn set_compaction(&self, server: ServerId, to: Compaction) -> Result<(), Error> {
+        let call = Call::new(Method::PUT, "/v1/compaction").with_body(&to);
+        self.ask_server::<IgnoredAny>(server, call).await.map(drop)
+    }
+
+    async fn ask_controller<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
+        let Context { router, backoff, .. } = &self.context;
+        let attempt = || router.http.follow(&call, &router.controller);
+        backoff.retry(&router.controller, self.context.deadline_of(&call), attempt).await
+    }
+
+    /// Finds the server anew for each attempt, because it may come back on another port.
+    async fn ask_server<T: DeserializeOwned>(&self, id: ServerId, call: Call) -> Result<T, Error> {
+        let Context { router, backoff, .. } = &self.context;
+        let attempt = || async {
+            let server = self.servers().await?.into_iter().find(|server| server.server == id);
+            let server =
+                server.ok_or_else(|| Error::invalid(format!("there is no server {id}")))?;
+            router.http.follow(&call, &server.url).await
+        };
+        backoff.retry(&format!("server {id}"), self.context.deadline_of(&call), attempt).await
+    }
+}

@@ -1,0 +1,220 @@
+//! The task that owns a connection's socket and its one timer.
+//!
+//! Each turn sends what has gathered, takes what has arrived, and looks at the clock. However the
+//! task ends, even with its runtime, the link is closed, so that no call waits for ever.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use tidewell_protocol::wire::{CONNECTION_ID, Frame, GREETING, Request, Response};
+use tidewell_types::Malformed;
+use tokio::io::AsyncWrite;
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep_until};
+use tokio_util::io::poll_read_buf;
+
+use super::link::{Link, PING_ID};
+use super::liveness::{Liveness, Verdict};
+
+/// The receive buffer starts small, for there may be thousands, and doubles whenever it is filled.
+const FIRST_BUFFER_BYTES: usize = 32 << 10;
+const LARGEST_BUFFER_BYTES: usize = 512 << 10;
+/// A send buffer that one enormous entry grew beyond this is not kept.
+const KEPT_SEND_BYTES: usize = 16 << 20;
+/// Finding overdue calls visits every call, so it is not done more often than this.
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Debug, thiserror::Error)]
+enum Failure {
+    #[error("{0}")]
+    Io(#[from] io::Error),
+    #[error("it was closed")]
+    Closed,
+    #[error("the server fell silent")]
+    Silent,
+    #[error("the server broke the protocol: {0}")]
+    Malformed(#[from] Malformed),
+    #[error("the server ended it with {0}")]
+    Refused(tidewell_types::Error),
+}
+
+pub(super) struct Driver {
+    link: Arc<Link>,
+    sending: BytesMut,
+    send_is_blocked: bool,
+    received: BytesMut,
+    buffer_bytes: usize,
+    greeted: bool,
+    liveness: Liveness,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.link.close("its runtime shut down", false);
+    }
+}
+
+impl Driver {
+    pub fn new(link: Arc<Link>) -> Self {
+        Driver {
+            link,
+            sending: BytesMut::from(&GREETING[..]),
+            send_is_blocked: false,
+            received: BytesMut::new(),
+            buffer_bytes: FIRST_BUFFER_BYTES,
+            greeted: false,
+            liveness: Liveness::Idle,
+            timer: Box::pin(sleep_until(Instant::now())),
+        }
+    }
+
+    pub async fn run(mut self) {
+        let mut connecting = pin!(TcpStream::connect(self.link.address.to_string()));
+        let mut socket = None;
+        let mut step = |context: &mut Context| {
+            if socket.is_none()
+                && let Poll::Ready(stream) = connecting.as_mut().poll(context)?
+            {
+                stream.set_nodelay(true)?;
+                socket = Some(stream);
+            }
+            self.turn(socket.as_mut(), context)
+        };
+        let ended = poll_fn(|context| step(context).map_or_else(Poll::Ready, |()| Poll::Pending));
+        let failure = ended.await;
+        self.link.close(&failure.to_string(), matches!(failure, Failure::Silent));
+    }
+
+    fn turn(&mut self, socket: Option<&mut TcpStream>, cx: &mut Context) -> Result<(), Failure> {
+        let agenda = self.link.check_in(cx.waker(), &mut self.sending).ok_or(Failure::Closed)?;
+        let now = Instant::now();
+        if !self.sending.is_empty() {
+            self.liveness.sent(now);
+        }
+        if let Some(socket) = socket {
+            self.send(socket, cx, now)?;
+            if agenda.more_to_send && self.sending.is_empty() {
+                cx.waker().wake_by_ref();
+            }
+            self.receive(socket, cx, now)?;
+        }
+        self.keep_time(agenda.first_deadline, cx, now)
+    }
+
+    fn send(&mut self, socket: &mut TcpStream, cx: &mut Context, now: Instant) -> io::Result<()> {
+        while !self.sending.is_empty() {
+            let Poll::Ready(count) = Pin::new(&mut *socket).poll_write(cx, &self.sending)? else {
+                self.send_is_blocked = true;
+                break;
+            };
+            // A ping cannot pass a long append on a slow link, but a full socket that drains shows
+            // that the server is reading. A write that never blocked shows nothing.
+            if std::mem::take(&mut self.send_is_blocked) {
+                self.liveness.heard(now);
+            }
+            self.sending.advance(count);
+            if self.sending.is_empty() && self.sending.try_reclaim(KEPT_SEND_BYTES) {
+                self.sending = BytesMut::new();
+            }
+        }
+        Ok(())
+    }
+
+    fn receive(
+        &mut self,
+        socket: &mut TcpStream,
+        cx: &mut Context,
+        now: Instant,
+    ) -> Result<(), Failure> {
+        while socket.poll_read_ready(cx)?.is_ready() {
+            self.make_room();
+            let room = self.received.capacity() - self.received.len();
+            let Poll::Ready(count) = poll_read_buf(Pin::new(&mut *socket), cx, &mut self.received)?
+            else {
+                break;
+            };
+            if count == 0 {
+                return Err(Failure::Closed);
+            }
+            self.liveness.heard(now);
+            self.hand_out()?;
+            if count == room {
+                // More is waiting. Callers run first, so that they use their pages while those are
+                // in the processor's cache, and let go of the buffer in time for it to be reused.
+                self.buffer_bytes = LARGEST_BUFFER_BYTES.min(2 * self.buffer_bytes);
+                cx.waker().wake_by_ref();
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Pages point into the buffer, so it is reused from its start only if none of them is alive.
+    fn make_room(&mut self) {
+        let rewound = self.received.is_empty() && self.received.try_reclaim(self.buffer_bytes);
+        if !rewound && self.received.capacity() - self.received.len() < self.buffer_bytes / 8 {
+            self.received.reserve(self.buffer_bytes);
+        }
+    }
+
+    fn hand_out(&mut self) -> Result<(), Failure> {
+        if !self.greeted {
+            if !self.received.iter().zip(&GREETING).all(|(got, expected)| got == expected) {
+                return Err(Malformed("its greeting is not that of this version").into());
+            }
+            if self.received.len() < GREETING.len() {
+                return Ok(());
+            }
+            self.received.advance(GREETING.len());
+            self.greeted = true;
+            self.link.greeted();
+        }
+        while let Some(frame) = Frame::split_from(&mut self.received)? {
+            match (frame.id, Response::decode(&frame)?) {
+                (CONNECTION_ID, Response::Refused { error, .. }) => {
+                    return Err(Failure::Refused(error));
+                }
+                (id, response) => self.link.answer(id, response),
+            }
+        }
+        Ok(())
+    }
+
+    /// The timer is only ever brought forward. On a busy connection the alarm keeps receding, and
+    /// it costs less to let the timer ring early twice a second than to move it with each response.
+    fn keep_time(
+        &mut self,
+        first_deadline: Option<Instant>,
+        cx: &mut Context,
+        now: Instant,
+    ) -> Result<(), Failure> {
+        let Some(alarm) = self.liveness.alarm().into_iter().chain(first_deadline).min() else {
+            return Ok(());
+        };
+        if alarm > now {
+            if alarm < self.timer.deadline() || self.timer.deadline() <= now {
+                self.timer.as_mut().reset(alarm);
+            }
+            if self.timer.as_mut().poll(cx).is_ready() {
+                cx.waker().wake_by_ref();
+            }
+            return Ok(());
+        }
+        if first_deadline.is_some_and(|deadline| deadline <= now) {
+            self.link.expire(now, now + EXPIRY_INTERVAL);
+        }
+        match self.liveness.judge(now, !self.greeted || self.link.has_calls()) {
+            Verdict::Wait => {}
+            Verdict::Ping => Request::Ping.encode(PING_ID, &mut self.sending),
+            Verdict::GiveUp => return Err(Failure::Silent),
+        }
+        cx.waker().wake_by_ref();
+        Ok(())
+    }
+}

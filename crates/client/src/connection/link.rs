@@ -1,0 +1,231 @@
+//! What a connection's callers and its driver share: the outbox and the table of waiting calls.
+//!
+//! The outbox holds whole frames, and takes no more once it is full. A call leaves the table only
+//! through its own [`Ticket`], and its id holds a serial number as well as its place in the table,
+//! so the late response to an abandoned call never reaches the next call in that place.
+
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use bytes::BytesMut;
+use parking_lot::Mutex;
+use slab::Slab;
+use tidewell_protocol::wire::{Request, Response};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+const OUTBOX_BYTES: usize = 4 << 20;
+/// An id that no call has, because its serial number is 0.
+pub(super) const PING_ID: u64 = 1;
+
+/// Why a call has no response. Either way, the server may have carried the request out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ConnectionError {
+    /// The connection could not be made, broke, fell silent or carried nonsense.
+    #[error("{0}")]
+    Failed(Arc<str>),
+    /// The call's deadline passed. The connection goes on.
+    #[error("no answer came before the deadline")]
+    TimedOut,
+}
+
+/// Where a connection is in its life.
+#[derive(Clone, Debug)]
+pub(crate) enum Health {
+    Connecting,
+    Open { unsent_requests: usize },
+    Failed { error: ConnectionError, at: Instant, was_silent: bool },
+}
+
+#[derive(Debug)]
+pub(super) struct Link {
+    pub address: Box<str>,
+    state: Mutex<State>,
+    room: Notify,
+}
+
+#[derive(Debug)]
+struct State {
+    health: Health,
+    outbox: BytesMut,
+    calls: Slab<Call>,
+    serial: NonZeroU32,
+    /// No call's deadline is earlier. The call that set it may be gone.
+    first_deadline: Option<Instant>,
+    driver: Option<Waker>,
+}
+
+#[derive(Debug)]
+struct Call {
+    id: u64,
+    deadline: Instant,
+    waker: Option<Waker>,
+    outcome: Option<Result<Response, ConnectionError>>,
+}
+
+impl Call {
+    fn settle(&mut self, outcome: Result<Response, ConnectionError>) -> Option<Waker> {
+        self.outcome.get_or_insert(outcome);
+        self.waker.take()
+    }
+}
+
+/// What the driver learns each time that it runs.
+pub(super) struct Agenda {
+    /// Whether requests were left in the outbox, because earlier ones are still being sent.
+    pub more_to_send: bool,
+    pub first_deadline: Option<Instant>,
+}
+
+impl Link {
+    pub fn new(address: &str) -> Self {
+        let state = State {
+            health: Health::Connecting,
+            outbox: BytesMut::new(),
+            calls: Slab::new(),
+            serial: NonZeroU32::MIN,
+            first_deadline: None,
+            driver: None,
+        };
+        Link { address: address.into(), state: Mutex::new(state), room: Notify::new() }
+    }
+
+    pub fn health(&self) -> Health {
+        self.state.lock().health.clone()
+    }
+
+    /// Queues a request, unless the outbox is full.
+    pub fn submit(
+        &self,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<Option<Ticket<'_>>, ConnectionError> {
+        let mut state = self.state.lock();
+        let full = state.outbox.len() >= OUTBOX_BYTES;
+        match &mut state.health {
+            Health::Failed { error, .. } => return Err(error.clone()),
+            _ if full => return Ok(None),
+            Health::Open { unsent_requests } => *unsent_requests += 1,
+            Health::Connecting => {}
+        }
+        state.serial = state.serial.checked_add(1).unwrap_or(NonZeroU32::MIN);
+        let id = u64::from(state.serial.get()) << 32 | state.calls.vacant_key() as u64;
+        let key = state.calls.insert(Call { id, deadline, waker: None, outcome: None });
+        state.first_deadline = state.first_deadline.into_iter().chain([deadline]).min();
+        request.encode(id, &mut state.outbox);
+        let driver = state.driver.take();
+        drop(state);
+        driver.into_iter().for_each(Waker::wake);
+        Ok(Some(Ticket { link: self, key: Some(key) }))
+    }
+
+    /// Waits until the outbox is not full.
+    pub async fn room(&self) {
+        let emptied = self.room.notified();
+        if self.state.lock().outbox.len() >= OUTBOX_BYTES {
+            emptied.await;
+        }
+    }
+
+    /// Has the driver woken by the next request, and gives it the outbox if `sending` is empty.
+    /// Returns `None` once the connection is closed.
+    pub fn check_in(&self, driver: &Waker, sending: &mut BytesMut) -> Option<Agenda> {
+        let mut state = self.state.lock();
+        match &mut state.health {
+            Health::Failed { .. } => return None,
+            Health::Open { unsent_requests } if sending.is_empty() => *unsent_requests = 0,
+            _ => {}
+        }
+        state.driver.get_or_insert_with(|| driver.clone());
+        if sending.is_empty() && !state.outbox.is_empty() {
+            std::mem::swap(sending, &mut state.outbox);
+            if sending.len() >= OUTBOX_BYTES {
+                self.room.notify_waiters();
+            }
+        }
+        let more_to_send = !state.outbox.is_empty();
+        Some(Agenda { more_to_send, first_deadline: state.first_deadline })
+    }
+
+    pub fn greeted(&self) {
+        let mut state = self.state.lock();
+        if let Health::Connecting = state.health {
+            state.health = Health::Open { unsent_requests: 0 };
+        }
+    }
+
+    /// Gives a response to the call with this id, if it still waits.
+    pub fn answer(&self, id: u64, response: Response) {
+        let mut state = self.state.lock();
+        let call = state.calls.get_mut(id as u32 as usize).filter(|call| call.id == id);
+        let waker = call.and_then(|call| call.settle(Ok(response)));
+        drop(state);
+        waker.into_iter().for_each(Waker::wake);
+    }
+
+    pub fn has_calls(&self) -> bool {
+        !self.state.lock().calls.is_empty()
+    }
+
+    /// Fails the calls whose deadline has passed. Looks again no sooner than `next_look`.
+    pub fn expire(&self, now: Instant, next_look: Instant) {
+        let mut state = self.state.lock();
+        let overdue = state.calls.iter_mut().filter(|(_, call)| call.deadline <= now);
+        let wakers: Vec<_> =
+            overdue.filter_map(|(_, call)| call.settle(Err(ConnectionError::TimedOut))).collect();
+        let waiting = state.calls.iter().filter(|(_, call)| call.outcome.is_none());
+        state.first_deadline = waiting.map(|(_, call)| call.deadline.max(next_look)).min();
+        drop(state);
+        wakers.into_iter().for_each(Waker::wake);
+    }
+
+    /// Fails every call, now and from now on. The first reason given is the one that is kept.
+    pub fn close(&self, reason: &str, was_silent: bool) {
+        let mut state = self.state.lock();
+        if let Health::Failed { .. } = state.health {
+            return;
+        }
+        let message = format!("the connection to {} failed: {reason}", self.address);
+        let error = ConnectionError::Failed(message.into());
+        let mut wakers: Vec<_> = state
+            .calls
+            .iter_mut()
+            .filter_map(|(_, call)| call.settle(Err(error.clone())))
+            .collect();
+        wakers.extend(state.driver.take());
+        state.health = Health::Failed { error, at: Instant::now(), was_silent };
+        state.outbox = BytesMut::new();
+        drop(state);
+        self.room.notify_waiters();
+        wakers.into_iter().for_each(Waker::wake);
+    }
+}
+
+/// A call's place in the table, which it gives up when it is answered or dropped.
+pub(super) struct Ticket<'a> {
+    link: &'a Link,
+    key: Option<usize>,
+}
+
+impl Ticket<'_> {
+    pub fn poll(&mut self, context: &Context) -> Poll<Result<Response, ConnectionError>> {
+        let key = self.key.expect("a call is not polled after it has ended");
+        let mut state = self.link.state.lock();
+        let Some(outcome) = state.calls[key].outcome.take() else {
+            state.calls[key].waker = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        state.calls.remove(key);
+        self.key = None;
+        Poll::Ready(outcome)
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        if let Some(key) = self.key {
+            self.link.state.lock().calls.remove(key);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! One pipelined connection to one server.
+//!
+//! A caller writes its frame into a shared outbox and waits in a table. One task owns the socket:
+//! it sends all that has gathered in one write, hands out responses, and keeps the only timer. So
+//! a request costs no task, no channel and no timer of its own.
+//!
+//! A connection that fails stays failed, and fails every call that was waiting on it.
+
+mod driver;
+mod link;
+mod liveness;
+
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use tidewell_protocol::wire::{Request, Response};
+use tokio::time::{Instant, timeout_at};
+
+use driver::Driver;
+pub use link::ConnectionError;
+pub(crate) use link::Health;
+use link::Link;
+
+/// A connection that carries any [`Request`], with no routing and no retries.
+///
+/// Clones share the socket, which closes when the last is dropped.
+///
+/// ```no_run
+/// use std::time::Duration;
+/// use tidewell_client::Connection;
+/// use tidewell_protocol::wire::{Request, Response};
+///
+/// # async fn example() -> Result<(), tidewell_client::ConnectionError> {
+/// let connection = Connection::open("127.0.0.1:7401");
+/// let deadline = tokio::time::Instant::now() + Duration::from_secs(1);
+/// assert_eq!(connection.call(&Request::Ping, deadline).await?, Response::Pong);
+/// # Ok(()) }
+/// ```
+#[derive(Clone, Debug)]
+pub struct Connection(Arc<CloseOnDrop>);
+
+#[derive(Debug)]
+struct CloseOnDrop(Arc<Link>);
+
+impl Drop for CloseOnDrop {
+    fn drop(&mut self) {
+        self.0.close("its user let go of it", false);
+    }
+}
+
+impl Connection {
+    /// Starts connecting to `host:port`. Calls may be made at once, and tell of any failure.
+    ///
+    /// # Panics
+    ///
+    /// Outside a Tokio runtime.
+    pub fn open(address: &str) -> Self {
+        let link = Arc::new(Link::new(address));
+        tokio::spawn(Driver::new(link.clone()).run());
+        Connection(Arc::new(CloseOnDrop(link)))
+    }
+
+    /// Sends a request and waits for its response, which may be a refusal.
+    ///
+    /// If the future is dropped the request may still be sent, and its response is thrown away.
+    pub async fn call(
+        &self,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<Response, ConnectionError> {
+        let link = &*self.0.0;
+        let mut ticket = loop {
+            match link.submit(request, deadline)? {
+                Some(ticket) => break ticket,
+                None => Box::pin(timeout_at(deadline, link.room()))
+                    .await
+                    .map_err(|_| ConnectionError::TimedOut)?,
+            }
+        };
+        poll_fn(|context| ticket.poll(context)).await
+    }
+
+    /// Whether the server has sent its greeting, and the connection has not failed since.
+    pub fn is_open(&self) -> bool {
+        matches!(self.health(), Health::Open { .. })
+    }
+
+    pub(crate) fn health(&self) -> Health {
+        self.0.0.health()
+    }
+}

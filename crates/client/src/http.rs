@@ -1,0 +1,110 @@
+//! One attempt at an HTTP call, with every way that it can fail turned into an [`Error`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::header::{CONTENT_TYPE, LOCATION};
+use reqwest::{Method, StatusCode, Url};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewell_protocol::http::ErrorBody;
+use tidewell_types::Error;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_REDIRECTS: usize = 4;
+
+/// A request, apart from whom it is sent to.
+#[derive(Debug)]
+pub(crate) struct Call {
+    pub method: Method,
+    /// The path, and the query if there is one.
+    pub path: String,
+    body: Option<Bytes>,
+}
+
+impl Call {
+    pub fn new(method: Method, path: impl Into<String>) -> Self {
+        Call { method, path: path.into(), body: None }
+    }
+
+    pub fn with_body(self, body: &impl Serialize) -> Self {
+        let body = serde_json::to_vec(body).expect("the API's bodies are plain JSON");
+        Call { body: Some(body.into()), ..self }
+    }
+
+    pub fn url(&self, base: &str) -> Result<Url, Error> {
+        parse_url(&format!("{}{}", base.trim_end_matches('/'), self.path))
+    }
+}
+
+pub(crate) fn parse_url(text: &str) -> Result<Url, Error> {
+    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or_else(|| Error::invalid(format!("{text:?} is not a URL like http://HOST:PORT")))
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Http(reqwest::Client);
+
+impl Http {
+    pub fn new() -> Result<Self, Error> {
+        let builder = reqwest::Client::builder()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_TIMEOUT)
+            .no_proxy();
+        builder.build().map(Http).map_err(|why| Error::invalid(format!("HTTP cannot start: {why}")))
+    }
+
+    /// Sends the call to `url` alone: a redirect is returned as `moved`.
+    pub async fn send<T: DeserializeOwned>(&self, call: &Call, url: Url) -> Result<T, Error> {
+        decode(self.request(call, url).await?).await
+    }
+
+    /// Sends the call to `base`, and on to wherever that redirects it.
+    pub async fn follow<T: DeserializeOwned>(&self, call: &Call, base: &str) -> Result<T, Error> {
+        let mut response = self.request(call, call.url(base)?).await?;
+        for _ in 0..MAX_REDIRECTS {
+            let Some(next) = redirection(&response) else { break };
+            response = self.request(call, next).await?;
+        }
+        decode(response).await
+    }
+
+    async fn request(&self, call: &Call, url: Url) -> Result<reqwest::Response, Error> {
+        let mut request = self.0.request(call.method.clone(), url.clone());
+        if let Some(body) = &call.body {
+            request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
+        }
+        request.send().await.map_err(|why| unanswered(&url, &why))
+    }
+}
+
+fn redirection(response: &reqwest::Response) -> Option<Url> {
+    let location = response.headers().get(LOCATION)?.to_str().ok()?;
+    response.url().join(location).ok().filter(|_| response.status().is_redirection())
+}
+
+async fn decode<T: DeserializeOwned>(response: reqwest::Response) -> Result<T, Error> {
+    let (status, url) = (response.status(), response.url().clone());
+    let body = response.bytes().await.map_err(|why| unanswered(&url, &why))?;
+    if status.is_success() {
+        return serde_json::from_slice(if body.is_empty() { b"null" } else { &body })
+            .map_err(|why| Error::invalid(format!("{url} gave an unexpected answer: {why}")));
+    }
+    if let Ok(refusal) = serde_json::from_slice::<ErrorBody>(&body) {
+        return Err(refusal.into());
+    }
+    // Without a body of ours it may come from a proxy, whose 404 says nothing about any tenant.
+    let message = format!("{url} answered {status}");
+    Err(match status {
+        StatusCode::TOO_MANY_REQUESTS => Error::overloaded(message),
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Error::unauthorized(message),
+        _ if status.is_redirection() => Error::moved(message),
+        _ if status.is_server_error() => Error::unavailable(message),
+        _ => Error::invalid(message),
+    })
+}
+
+fn unanswered(url: &Url, error: &dyn std::error::Error) -> Error {
+    let cause = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
+    Error::unavailable(format!("{url} did not answer: {cause}"))
+}

@@ -1,0 +1,122 @@
+//! The operator's calls on one tenant, over HTTP.
+//!
+//! They go straight to the owner by the cached route, naming incarnation and generation as the
+//! controller's redirect would, so they work while the controller is down. Each is safe to repeat.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+use tidewell_protocol::http::{LayerInfo, LsnAt, RaiseHorizon, TenantState};
+use tidewell_types::{Error, Generation, Lsn, Mark, TenantSettings};
+use tokio::time::{timeout, timeout_at};
+
+use crate::http::Call;
+use crate::routes::Owner;
+use crate::tenant::{Setback, Tenant};
+
+/// How often the route is checked while a call waits. HTTP has no pings, so only the tenant's
+/// move shows that its server has frozen.
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Tenant {
+    /// The tenant's state as its owner sees it.
+    pub async fn state(&self) -> Result<TenantState, Error> {
+        self.ask_for_state(self.call(Method::GET, "")).await
+    }
+
+    /// Saves whatever the server holds. The answer's `durable_lsn` tells how much that was.
+    pub async fn flush(&self) -> Result<TenantState, Error> {
+        self.ask_for_state(self.call(Method::POST, "/flush")).await
+    }
+
+    /// Saves one history, or fails with `conflict` if the server does not hold it.
+    pub async fn flush_through(&self, mark: Mark) -> Result<TenantState, Error> {
+        self.ask_for_state(self.call(Method::POST, "/flush").with_body(&mark)).await
+    }
+
+    /// Flushes, makes images at the newest position, and collects what is below the horizon.
+    pub async fn compact(&self) -> Result<TenantState, Error> {
+        self.ask_for_state(self.call(Method::POST, "/compact")).await
+    }
+
+    /// Drops the tenant's durable layers from its owner's disk and memory.
+    pub async fn evict(&self) -> Result<TenantState, Error> {
+        self.ask_for_state(self.call(Method::POST, "/evict")).await
+    }
+
+    /// Gives up the history below `lsn`. A lower horizon than the present one changes nothing.
+    pub async fn raise_horizon(&self, lsn: Lsn) -> Result<TenantState, Error> {
+        let call = self.call(Method::POST, "/horizon").with_body(&RaiseHorizon { lsn });
+        self.ask_for_state(call).await
+    }
+
+    /// Replaces the tenant's settings.
+    pub async fn set_settings(&self, settings: TenantSettings) -> Result<TenantState, Error> {
+        self.ask_for_state(self.call(Method::POST, "/settings").with_body(&settings)).await
+    }
+
+    /// Deletes the tenant's objects that nothing can reach any more.
+    pub async fn sweep(&self) -> Result<TenantState, Error> {
+        self.ask_for_state(self.call(Method::POST, "/sweep")).await
+    }
+
+    /// The tenant's layers.
+    pub async fn layers(&self) -> Result<Vec<LayerInfo>, Error> {
+        self.ask_owner(self.call(Method::GET, "/layers"), |_| None).await
+    }
+
+    /// The highest position that is known to have been durable at a time.
+    pub async fn lsn_at(&self, unix_seconds: u64) -> Result<Lsn, Error> {
+        let call = self.call(Method::GET, &format!("/lsn-at?unix_seconds={unix_seconds}"));
+        self.ask_owner(call, |_: &LsnAt| None).await.map(|answer| answer.lsn)
+    }
+
+    fn call(&self, method: Method, suffix: &str) -> Call {
+        Call::new(method, format!("/v1/tenants/{}{suffix}", self.name()))
+    }
+
+    async fn ask_for_state(&self, call: Call) -> Result<TenantState, Error> {
+        self.ask_owner(call, |state: &TenantState| Some(state.generation)).await
+    }
+
+    async fn ask_owner<T: DeserializeOwned>(
+        &self,
+        call: Call,
+        generation_of: fn(&T) -> Option<Generation>,
+    ) -> Result<T, Error> {
+        let deadline = self.context.deadline_of(&call);
+        let call = &call;
+        let attempt = |owner: Arc<Owner>, _| async move {
+            let answer = timeout_at(deadline, self.ask_once(call, &owner)).await;
+            let answer = answer.map_err(|_| Setback::TimedOut)??;
+            let generation = generation_of(&answer);
+            self.accept(&owner, generation.unwrap_or_else(|| self.whereabouts.generation()))?;
+            Ok(answer)
+        };
+        self.persist(deadline, attempt).await.0
+    }
+
+    async fn ask_once<T: DeserializeOwned>(&self, call: &Call, owner: &Owner) -> Result<T, Error> {
+        let generation = self.whereabouts.generation().max(owner.route.generation);
+        let mut url = call.url(&owner.route.url)?;
+        url.query_pairs_mut()
+            .append_pair("incarnation", &owner.route.incarnation.to_string())
+            .append_pair("generation", &generation.to_string());
+        let moved = async {
+            while timeout(ROUTE_CHECK_INTERVAL, self.whereabouts.superseded(generation))
+                .await
+                .is_err()
+            {
+                self.context.router.doubt(&self.whereabouts);
+            }
+            Err(Error::moved(format!("{} has left generation {generation}", self.name())))
+        };
+        tokio::select! {
+            biased;
+            answer = self.context.router.http.send(call, url) => answer,
+            moved = moved => moved,
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! What the user of a client may choose.
+
+use std::time::Duration;
+
+/// How a [`Client`](crate::Client) behaves.
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// How long a read or a question may take, retries included. The default is 10 s.
+    pub deadline: Duration,
+    /// The same for calls that make a server work, such as a compaction. The default is 120 s.
+    pub work_deadline: Duration,
+    /// Which connections carry reads. The default is two for each server.
+    pub read_connections: ReadConnections,
+    /// How many further connections to each server carry log. The default is one.
+    pub log_connections: usize,
+    /// Seeds the jitter of retries. Give each client its own, so that they do not retry in step.
+    pub seed: u64,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        ClientOptions {
+            deadline: Duration::from_secs(10),
+            work_deadline: Duration::from_secs(120),
+            read_connections: ReadConnections::PerServer(2),
+            log_connections: 1,
+            seed: 0,
+        }
+    }
+}
+
+/// How reads are spread over connections. A connection is opened when it is first used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadConnections {
+    /// All tenants of a server share this many, and any one tenant may use them all.
+    PerServer(usize),
+    /// Each tenant has one of its own, as it would if each had its own compute.
+    PerTenant,
+}

@@ -1,0 +1,126 @@
+//! Chooses the connection for a request, and replaces connections that have failed.
+//!
+//! Reads and log never share a connection, so that no read queues behind a megabyte of log. A
+//! connection lives for as long as some tenant's route leads to it.
+
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewell_protocol::http::Route;
+
+use crate::connection::{Connection, ConnectionError, Health};
+use crate::options::{ClientOptions, ReadConnections};
+
+/// A connection that has failed is not replaced sooner than this.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
+/// How many reads may join one that has not been sent yet. They save both sides a system call
+/// each, but one server thread then works through them in turn.
+const GATHERED_READS: usize = 8;
+
+/// Which kind of traffic a request is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Lane {
+    Read,
+    Log,
+}
+
+/// Every pool of one client. Only a change of route takes its lock.
+#[derive(Debug)]
+pub(crate) struct Pools {
+    reads: ReadConnections,
+    log_connections: usize,
+    pools: Mutex<HashMap<String, Weak<Pool>>>,
+}
+
+impl Pools {
+    pub fn new(options: &ClientOptions) -> Self {
+        let ClientOptions { read_connections: reads, log_connections, .. } = *options;
+        Pools { reads, log_connections, pools: Mutex::default() }
+    }
+
+    /// The connections for one lane of a route.
+    pub fn get(&self, route: &Route, lane: Lane) -> Arc<Pool> {
+        let Route { address, tenant, .. } = route;
+        let (key, size) = match (lane, self.reads) {
+            (Lane::Log, _) => (format!("log {address}"), self.log_connections),
+            (Lane::Read, ReadConnections::PerServer(size)) => (format!("read {address}"), size),
+            (Lane::Read, ReadConnections::PerTenant) => (format!("read {address} {tenant}"), 1),
+        };
+        let mut pools = self.pools.lock();
+        if let Some(pool) = pools.get(&key).and_then(Weak::upgrade) {
+            return pool;
+        }
+        if pools.len() == pools.capacity() {
+            pools.retain(|_, pool| pool.strong_count() > 0);
+        }
+        let slots = (0..size.max(1)).map(|_| Mutex::default()).collect();
+        let pool = Arc::new(Pool { address: address.clone(), slots, current: AtomicUsize::new(0) });
+        pools.insert(key, Arc::downgrade(&pool));
+        pool
+    }
+
+    pub fn open_connections(&self) -> usize {
+        let pools: Vec<_> = self.pools.lock().values().filter_map(Weak::upgrade).collect();
+        let slots = pools.iter().flat_map(|pool| &pool.slots);
+        slots
+            .filter(|slot| slot.lock().connection.as_ref().is_some_and(Connection::is_open))
+            .count()
+    }
+}
+
+/// Connections to one server that are used in turn.
+#[derive(Debug)]
+pub(crate) struct Pool {
+    address: String,
+    slots: Box<[Mutex<Slot>]>,
+    current: AtomicUsize,
+}
+
+impl Pool {
+    pub fn connection(&self) -> Result<Connection, ConnectionError> {
+        let mut index = self.current.load(Relaxed);
+        if self.slots.len() > 1 && !self.slots[index].lock().is_gathering() {
+            index = (index + 1) % self.slots.len();
+            self.current.store(index, Relaxed);
+        }
+        self.slots[index].lock().connection(&self.address)
+    }
+}
+
+#[derive(Debug, Default)]
+struct Slot {
+    connection: Option<Connection>,
+    /// Set if the previous connection fell silent. A frozen server's kernel still accepts
+    /// connections, and a request put on one would be stuck while its tenant moves on, so requests
+    /// fail at once until the server itself has spoken.
+    suspicion: Option<ConnectionError>,
+}
+
+impl Slot {
+    fn is_gathering(&self) -> bool {
+        let health = self.connection.as_ref().map(Connection::health);
+        matches!(health, Some(Health::Open { unsent_requests: 1..GATHERED_READS }))
+    }
+
+    fn connection(&mut self, address: &str) -> Result<Connection, ConnectionError> {
+        if let Some(connection) = &self.connection {
+            match connection.health() {
+                Health::Open { .. } => return Ok(connection.clone()),
+                Health::Connecting => {
+                    return self.suspicion.clone().map_or_else(|| Ok(connection.clone()), Err);
+                }
+                Health::Failed { error, at, .. } if at.elapsed() < RECONNECT_INTERVAL => {
+                    return Err(error);
+                }
+                Health::Failed { error, was_silent, .. } => {
+                    self.suspicion = was_silent.then_some(error);
+                }
+            }
+        }
+        let connection = self.connection.insert(Connection::open(address));
+        self.suspicion.clone().map_or_else(|| Ok(connection.clone()), Err)
+    }
+}

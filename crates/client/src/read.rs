@@ -1,0 +1,164 @@
+//! Reads of pages at a position.
+
+use bytes::Bytes;
+use futures::StreamExt;
+use tidewell_protocol::wire::{MAX_READ_PAGES, Operation, Pages, Response};
+use tidewell_types::{Error, Generation, Lsn, PageNo};
+use tokio::time::Instant;
+
+use crate::tenant::{Tenant, misfit};
+
+/// How many requests of one long batch are in flight at a time.
+const PARTS_IN_FLIGHT: usize = 4;
+
+/// What a writer hands to its readers: a position, and the generation that acknowledged it.
+///
+/// An owner that has been replaced may not know it yet, and may hold a different log above its
+/// durable position. The generation keeps a read away from it. A bare [`Lsn`] converts into a
+/// position that asks for no generation, which is enough at or below the durable position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position {
+    /// The position in the log.
+    pub lsn: Lsn,
+    /// The lowest generation that may answer.
+    pub generation: Generation,
+}
+
+impl From<Lsn> for Position {
+    fn from(lsn: Lsn) -> Self {
+        Position { lsn, generation: Generation::default() }
+    }
+}
+
+/// One page that was read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PageRead {
+    /// Its 8,192 bytes. They point into a receive buffer, commonly of 512 KiB, and keep all of it
+    /// alive: copy a page that is to be kept for long.
+    pub bytes: Bytes,
+    /// Whether the server had to wait for the object store.
+    pub waited_on_store: bool,
+    /// How many times the request that carried it was sent again.
+    pub retries: u32,
+}
+
+/// The pages of one read.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Batch {
+    /// The pages, in the order that they were asked for.
+    pub pages: Vec<PageRead>,
+    /// How many times its requests were sent again, in all.
+    pub retries: u32,
+}
+
+/// A read that was refused for good, or that ran out of time.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{error}")]
+pub struct ReadError {
+    /// The refusal. At the deadline it is the last one that came, such as `not_yet_ingested`, or
+    /// `unavailable` if none did.
+    pub error: Error,
+    /// How many times the read was sent again.
+    pub retries: u32,
+}
+
+impl From<ReadError> for Error {
+    fn from(failed: ReadError) -> Self {
+        failed.error
+    }
+}
+
+impl Tenant {
+    /// Reads one page at an [`Lsn`] or a [`Position`].
+    pub async fn read_page(
+        &self,
+        at: impl Into<Position>,
+        page: PageNo,
+    ) -> Result<PageRead, ReadError> {
+        Ok(self.read(at, &[page]).await?.pages.swap_remove(0))
+    }
+
+    /// Reads any number of pages at one [`Lsn`] or [`Position`].
+    ///
+    /// It waits for a position that has not been ingested yet, follows the tenant if it moves, and
+    /// retries whatever can be retried, until the handle's deadline.
+    ///
+    /// ```no_run
+    /// use tidewell_types::{ErrorCode, Lsn, PageNo};
+    ///
+    /// # async fn example(tenant: tidewell_client::Tenant) {
+    /// match tenant.read(Lsn(10), &[PageNo(1), PageNo(2)]).await {
+    ///     Ok(batch) => assert_eq!(batch.pages.len(), 2),
+    ///     Err(failed) if failed.error.code == ErrorCode::BelowHorizon => println!("too old"),
+    ///     Err(failed) => println!("{failed}, after {} retries", failed.retries),
+    /// }
+    /// # }
+    /// ```
+    pub async fn read(
+        &self,
+        at: impl Into<Position>,
+        pages: &[PageNo],
+    ) -> Result<Batch, ReadError> {
+        self.read_until(at, pages, Instant::now() + self.context.deadline).await
+    }
+
+    /// [`Tenant::read`] with a deadline of its own.
+    pub async fn read_until(
+        &self,
+        at: impl Into<Position>,
+        pages: &[PageNo],
+        deadline: Instant,
+    ) -> Result<Batch, ReadError> {
+        let at = at.into();
+        self.whereabouts.see(at.generation);
+        if (1..=MAX_READ_PAGES).contains(&pages.len()) {
+            self.read_part(at, pages, deadline).await
+        } else {
+            Box::pin(self.read_in_parts(at, pages, deadline)).await
+        }
+    }
+
+    async fn read_in_parts(
+        &self,
+        at: Position,
+        pages: &[PageNo],
+        deadline: Instant,
+    ) -> Result<Batch, ReadError> {
+        let parts: Vec<_> =
+            pages.chunks(MAX_READ_PAGES).map(|part| self.read_part(at, part, deadline)).collect();
+        let mut parts = futures::stream::iter(parts).buffered(PARTS_IN_FLIGHT);
+        let mut whole = Batch { pages: Vec::with_capacity(pages.len()), retries: 0 };
+        while let Some(part) = parts.next().await {
+            let part = part.map_err(|failed| ReadError {
+                retries: whole.retries + failed.retries,
+                ..failed
+            })?;
+            whole.pages.extend(part.pages);
+            whole.retries += part.retries;
+        }
+        Ok(whole)
+    }
+
+    async fn read_part(
+        &self,
+        at: Position,
+        pages: &[PageNo],
+        deadline: Instant,
+    ) -> Result<Batch, ReadError> {
+        let attempts = self.persist(deadline, |owner, wait| async move {
+            // An incarnation is the generation that created it, so a lower one was another tenant's.
+            if (1..owner.route.incarnation.0).contains(&at.generation.0) {
+                return Err(self.replaced().into());
+            }
+            let read = Operation::Read { lsn: at.lsn, pages: pages.to_vec() };
+            match self.send(&owner, read, wait, deadline).await? {
+                Response::Pages(answer) if answer.iter().len() == pages.len() => Ok(answer),
+                _ => Err(misfit(&owner)),
+            }
+        });
+        let (answer, retries): (Result<Pages, _>, _) = attempts.await;
+        let answer = answer.map_err(|error| ReadError { error, retries })?;
+        let page = |(bytes, waited_on_store)| PageRead { bytes, waited_on_store, retries };
+        Ok(Batch { pages: answer.iter().map(page).collect(), retries })
+    }
+}

@@ -1,0 +1,251 @@
+//! Where each tenant is, and the highest generation that this client has seen of it.
+//!
+//! That generation never falls. A cached route is dropped only on the controller's word, so reads
+//! and log go on while the controller is down. One lookup is in flight at a time, and carries
+//! every tenant that was asked about meanwhile.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
+use reqwest::Method;
+use tidewell_protocol::http::Route;
+use tidewell_types::{Error, Generation, TenantName};
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::http::{Call, Http};
+use crate::pool::{Lane, Pool, Pools};
+
+/// The pause between two lookups, in which the next gathers its tenants.
+const LOOKUP_INTERVAL: Duration = Duration::from_millis(5);
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+const LOOKUP_TENANTS: usize = 4096;
+/// How often failures may have one tenant looked up.
+const DOUBT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A route, with the connections that follow it.
+#[derive(Debug)]
+pub(crate) struct Owner {
+    pub route: Route,
+    reads: Arc<Pool>,
+    log: Arc<Pool>,
+}
+
+impl Owner {
+    pub fn pool(&self, lane: Lane) -> &Pool {
+        match lane {
+            Lane::Read => &self.reads,
+            Lane::Log => &self.log,
+        }
+    }
+}
+
+/// What a client knows of one tenant name. All of its handles for that name share it.
+#[derive(Debug)]
+pub(crate) struct Whereabouts {
+    pub name: TenantName,
+    owner: ArcSwapOption<Owner>,
+    generation: AtomicU64,
+    /// Whether some request is pausing until the tenant answers again.
+    missed: AtomicBool,
+    /// Rung when the owner changes, the generation rises, or a missed tenant answers.
+    news: Notify,
+    doubted_at: Mutex<Option<Instant>>,
+    /// Held during a pause by requests that retry in turns.
+    pub turn: tokio::sync::Mutex<()>,
+}
+
+impl Whereabouts {
+    fn new(name: TenantName) -> Self {
+        Whereabouts {
+            name,
+            owner: ArcSwapOption::empty(),
+            generation: AtomicU64::new(0),
+            missed: AtomicBool::new(false),
+            news: Notify::new(),
+            doubted_at: Mutex::new(None),
+            turn: tokio::sync::Mutex::new(()),
+        }
+    }
+
+    pub fn owner(&self) -> Option<Arc<Owner>> {
+        self.owner.load_full()
+    }
+
+    pub fn generation(&self) -> Generation {
+        Generation(self.generation.load(SeqCst))
+    }
+
+    /// Notes a generation, and returns the highest that has been seen.
+    pub fn see(&self, generation: Generation) -> Generation {
+        let known = self.generation();
+        if generation <= known {
+            return known;
+        }
+        let known = self.generation.fetch_max(generation.0, SeqCst);
+        self.news.notify_waiters();
+        generation.max(Generation(known))
+    }
+
+    /// Notes that the owner has answered, which ends the pause of every request that missed it.
+    pub fn answered(&self) {
+        if self.missed.load(SeqCst) && self.missed.swap(false, SeqCst) {
+            self.news.notify_waiters();
+        }
+    }
+
+    /// Waits for a reason to think that a request which failed at `owner` would now do better.
+    pub async fn news_of(&self, owner: &Arc<Owner>) {
+        let news = self.news.notified();
+        self.missed.store(true, SeqCst);
+        if self.owner().is_some_and(|current| Arc::ptr_eq(&current, owner)) {
+            news.await;
+        }
+    }
+
+    /// Waits until a generation above `known` has been seen.
+    pub async fn superseded(&self, known: Generation) {
+        loop {
+            let news = self.news.notified();
+            if self.generation() > known {
+                return;
+            }
+            news.await;
+        }
+    }
+
+    pub fn forget_owner(&self) {
+        self.owner.store(None);
+        self.news.notify_waiters();
+    }
+}
+
+/// A client's routes.
+#[derive(Debug)]
+pub(crate) struct Router {
+    pub controller: String,
+    pub http: Http,
+    pub pools: Pools,
+    tenants: Mutex<HashMap<TenantName, Arc<Whereabouts>>>,
+    lookups: Mutex<Lookups>,
+}
+
+#[derive(Debug, Default)]
+struct Lookups {
+    next: Option<Lookup>,
+    task: Option<JoinHandle<()>>,
+}
+
+#[derive(Debug, Default)]
+struct Lookup {
+    tenants: BTreeMap<TenantName, Arc<Whereabouts>>,
+    outcome: watch::Sender<Option<Result<(), Error>>>,
+}
+
+impl Router {
+    pub fn new(controller: String, http: Http, pools: Pools) -> Self {
+        Router { controller, http, pools, tenants: Mutex::default(), lookups: Mutex::default() }
+    }
+
+    pub fn whereabouts(&self, name: &TenantName) -> Arc<Whereabouts> {
+        let mut tenants = self.tenants.lock();
+        if tenants.len() == tenants.capacity() {
+            tenants.retain(|_, tenant| Arc::strong_count(tenant) > 1 || tenant.owner().is_some());
+        }
+        let fresh = || Arc::new(Whereabouts::new(name.clone()));
+        tenants.entry(name.clone()).or_insert_with(fresh).clone()
+    }
+
+    /// Takes a route from the controller, unless it is older than the one that is cached.
+    pub fn learn(&self, tenant: &Whereabouts, route: Route) {
+        let is_news = |cached: &Option<Arc<Owner>>| {
+            cached.as_ref().is_none_or(|owner| {
+                owner.route.generation <= route.generation && owner.route != route
+            })
+        };
+        if !is_news(&tenant.owner()) {
+            return;
+        }
+        let [reads, log] = [Lane::Read, Lane::Log].map(|lane| self.pools.get(&route, lane));
+        let owner = Arc::new(Owner { route: route.clone(), reads, log });
+        tenant
+            .owner
+            .rcu(|cached| if is_news(cached) { Some(owner.clone()) } else { cached.clone() });
+        tenant.generation.fetch_max(route.generation.0, SeqCst);
+        tenant.news.notify_waiters();
+    }
+
+    /// Has the tenant looked up in the background, unless that was asked a moment ago.
+    pub fn doubt(self: &Arc<Self>, tenant: &Arc<Whereabouts>) {
+        let mut doubted_at = tenant.doubted_at.lock();
+        if doubted_at.is_none_or(|at| at.elapsed() >= DOUBT_INTERVAL) {
+            *doubted_at = Some(Instant::now());
+            self.enqueue(tenant);
+        }
+    }
+
+    /// Waits for a lookup that starts after this call, and returns the owner if the tenant exists.
+    pub async fn look_up(self: &Arc<Self>, tenant: &Arc<Whereabouts>) -> Result<Arc<Owner>, Error> {
+        let mut outcome = self.enqueue(tenant);
+        let outcome = outcome.wait_for(Option::is_some).await.ok().and_then(|done| done.clone());
+        outcome.unwrap_or_else(|| Err(Error::unavailable("a lookup ended with its runtime")))?;
+        tenant
+            .owner()
+            .ok_or_else(|| Error::no_such_tenant(format!("{} does not exist", tenant.name)))
+    }
+
+    fn enqueue(
+        self: &Arc<Self>,
+        tenant: &Arc<Whereabouts>,
+    ) -> watch::Receiver<Option<Result<(), Error>>> {
+        let mut lookups = self.lookups.lock();
+        if lookups.task.as_ref().is_none_or(JoinHandle::is_finished) {
+            lookups.task = Some(tokio::spawn(self.clone().run_lookups()));
+        }
+        let next = lookups.next.get_or_insert_default();
+        next.tenants.insert(tenant.name.clone(), tenant.clone());
+        next.outcome.subscribe()
+    }
+
+    async fn run_lookups(self: Arc<Self>) {
+        while let Some(Lookup { tenants, outcome }) = self.next_lookup() {
+            outcome.send_replace(Some(self.ask_controller(tenants).await));
+            sleep(LOOKUP_INTERVAL).await;
+        }
+    }
+
+    fn next_lookup(&self) -> Option<Lookup> {
+        let mut lookups = self.lookups.lock();
+        if lookups.next.is_none() {
+            lookups.task = None;
+        }
+        lookups.next.take()
+    }
+
+    async fn ask_controller(
+        &self,
+        mut tenants: BTreeMap<TenantName, Arc<Whereabouts>>,
+    ) -> Result<(), Error> {
+        let names: Vec<_> = tenants.keys().cloned().collect();
+        for names in names.chunks(LOOKUP_TENANTS) {
+            let call = Call::new(Method::POST, "/v1/routes").with_body(&names);
+            let answer = timeout(LOOKUP_TIMEOUT, self.http.follow(&call, &self.controller)).await;
+            let routes: Vec<Route> = answer.map_err(|_| {
+                Error::unavailable(format!("the controller at {} is silent", self.controller))
+            })??;
+            for route in routes {
+                if let Some(tenant) = tenants.remove(&route.tenant) {
+                    self.learn(&tenant, route);
+                }
+            }
+        }
+        tenants.values().for_each(|missing| missing.forget_owner());
+        Ok(())
+    }
+}

@@ -1,0 +1,285 @@
+//! A handle to one tenant, and the loop that gets a request through to its owner.
+//!
+//! Every request names the highest generation that the client has seen, and an answer from a lower
+//! one is thrown away as if the server had said `moved`. A handle binds to an incarnation when it
+//! first hears of one at first hand, and never follows the name to a later tenant.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use tidewell_protocol::http::Route;
+use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
+use tidewell_types::{Error, ErrorCode, Generation, Incarnation, TenantName};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::backoff::Backoff;
+use crate::connection::ConnectionError;
+use crate::http::Call;
+use crate::pool::Lane;
+use crate::routes::{Owner, Router, Whereabouts};
+
+/// The longest that one attempt waits at a server. The route is checked between attempts, in case
+/// the log that it waits for is going to another server.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// A server's wait ends this long before the deadline at most, so that its refusal arrives in time.
+const LONGEST_MARGIN: Duration = Duration::from_millis(50);
+
+/// What a client passes on to its handles.
+#[derive(Clone, Debug)]
+pub(crate) struct Context {
+    pub router: Arc<Router>,
+    pub backoff: Arc<Backoff>,
+    pub deadline: Duration,
+    pub work_deadline: Duration,
+}
+
+impl Context {
+    pub fn deadline_of(&self, call: &Call) -> Instant {
+        Instant::now() + if call.method.is_safe() { self.deadline } else { self.work_deadline }
+    }
+}
+
+/// A handle to one tenant, from [`Client::tenant`](crate::Client::tenant). It is cheap to clone.
+///
+/// Once it has reached a tenant it stays with that one: if the tenant is deleted, the handle gets
+/// `no_such_tenant` even after the name has been used again. While idle it costs no wake-ups.
+#[derive(Clone, Debug)]
+pub struct Tenant {
+    pub(crate) context: Context,
+    pub(crate) whereabouts: Arc<Whereabouts>,
+    incarnation: Arc<OnceLock<Incarnation>>,
+}
+
+/// Why one attempt failed.
+#[derive(Debug)]
+pub(crate) enum Setback {
+    /// The owner was reached, and said no. The marks come with a `conflict`.
+    Refused(Error, Option<Marks>),
+    /// The owner was not reached, so the tenant's other requests are failing too.
+    Astray(Error),
+    TimedOut,
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Self {
+        match error.code {
+            ErrorCode::Moved => Setback::Astray(error),
+            _ => Setback::Refused(error, None),
+        }
+    }
+}
+
+impl From<ConnectionError> for Setback {
+    fn from(error: ConnectionError) -> Self {
+        match error {
+            ConnectionError::Failed(why) => Setback::Astray(Error::unavailable(why)),
+            ConnectionError::TimedOut => Setback::TimedOut,
+        }
+    }
+}
+
+impl Tenant {
+    pub(crate) fn new(context: Context, name: &TenantName) -> Self {
+        let whereabouts = context.router.whereabouts(name);
+        Tenant { context, whereabouts, incarnation: Arc::default() }
+    }
+
+    /// The tenant's name.
+    pub fn name(&self) -> &TenantName {
+        &self.whereabouts.name
+    }
+
+    /// The same handle with another deadline for all its calls.
+    #[must_use]
+    pub fn with_deadline(&self, deadline: Duration) -> Self {
+        let context = Context { deadline, work_deadline: deadline, ..self.context.clone() };
+        Tenant { context, ..self.clone() }
+    }
+
+    /// Asks the controller where the tenant is now, and caches the answer.
+    pub async fn route(&self) -> Result<Route, Error> {
+        Ok(self.look_up(Instant::now() + self.context.deadline).await?.route.clone())
+    }
+
+    /// The owner as far as is known, which is looked up only if nothing is.
+    pub(crate) async fn owner(&self, deadline: Instant) -> Result<Arc<Owner>, Error> {
+        let Some(owner) = self.whereabouts.owner() else {
+            return Box::pin(self.look_up(deadline)).await;
+        };
+        self.check(self.incarnation.get().unwrap_or(&owner.route.incarnation), &owner)?;
+        Ok(owner)
+    }
+
+    async fn look_up(&self, deadline: Instant) -> Result<Arc<Owner>, Error> {
+        let Context { router, backoff, .. } = &self.context;
+        let attempt = || router.look_up(&self.whereabouts);
+        let owner = backoff.retry(&router.controller, deadline, attempt).await?;
+        self.bind(&owner)?;
+        Ok(owner)
+    }
+
+    fn bind(&self, owner: &Owner) -> Result<(), Error> {
+        self.check(self.incarnation.get_or_init(|| owner.route.incarnation), owner)
+    }
+
+    fn check(&self, bound: &Incarnation, owner: &Owner) -> Result<(), Error> {
+        if *bound == owner.route.incarnation { Ok(()) } else { Err(self.replaced()) }
+    }
+
+    pub(crate) fn replaced(&self) -> Error {
+        Error::no_such_tenant(format!("{} was deleted, and its name used again", self.name()))
+    }
+
+    /// Accepts an answer that `owner` gave in `generation`, unless a higher one has been seen.
+    pub(crate) fn accept(&self, owner: &Owner, generation: Generation) -> Result<(), Error> {
+        let highest = self.whereabouts.see(generation);
+        if generation < highest {
+            return Err(Error::moved(format!(
+                "server {} answered for {} in generation {generation}, but {highest} has begun",
+                owner.route.server,
+                self.name(),
+            )));
+        }
+        self.whereabouts.answered();
+        self.bind(owner)
+    }
+
+    /// Sends one request once. The response is pages or marks, of a generation that is accepted.
+    pub(crate) async fn send(
+        &self,
+        owner: &Owner,
+        operation: Operation,
+        wait: Duration,
+        deadline: Instant,
+    ) -> Result<Response, Setback> {
+        let lane = if let Operation::Read { .. } = operation { Lane::Read } else { Lane::Log };
+        let target = Target {
+            tenant: self.name().clone(),
+            incarnation: owner.route.incarnation,
+            generation: self.whereabouts.generation().max(owner.route.generation),
+        };
+        let wait_ms = u32::try_from(wait.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
+        let request = Request::Tenant { target, wait_ms, operation };
+        let response = owner.pool(lane).connection()?.call(&request, deadline).await?;
+        match response {
+            Response::Pages(ref pages) => self.accept(owner, pages.generation)?,
+            Response::Marks(marks) => self.accept(owner, marks.generation)?,
+            Response::Refused { error, marks: Some(marks) } => {
+                self.accept(owner, marks.generation)?;
+                return Err(Setback::Refused(error, Some(marks)));
+            }
+            Response::Refused { error, marks: None } => return Err(error.into()),
+            Response::Pong => return Err(misfit(owner)),
+        }
+        Ok(response)
+    }
+
+    /// Makes attempts until one succeeds, one is refused for good, or the deadline comes; the
+    /// error is then that of the last attempt that was not cut short. Also counts the retries.
+    ///
+    /// An attempt is given the owner, and how long it may ask that server to wait.
+    pub(crate) async fn persist<T, F: Future<Output = Result<T, Setback>>>(
+        &self,
+        deadline: Instant,
+        mut attempt: impl FnMut(Arc<Owner>, Duration) -> F,
+    ) -> (Result<T, Error>, u32) {
+        let mut started = Instant::now();
+        let margin = LONGEST_MARGIN.min(deadline.saturating_duration_since(started) / 10);
+        let mut run = Run { cutoff: deadline - margin, retries: 0, last: None };
+        loop {
+            let owner = match self.owner(deadline).await {
+                Ok(owner) => owner,
+                Err(error) => return (Err(error), run.retries),
+            };
+            // The first attempt takes half the time, so that there is a real refusal to report
+            // even if the answer to the last one is late.
+            let left = run.cutoff.saturating_duration_since(started);
+            let wait = LONGEST_WAIT.min(if run.last.is_none() { left / 2 } else { left });
+            let setback = match attempt(owner.clone(), wait).await {
+                Ok(answer) => return (Ok(answer), run.retries),
+                Err(setback) => setback,
+            };
+            if let Err(error) = Box::pin(self.recover(&mut run, &owner, setback, started)).await {
+                return (Err(error), run.retries);
+            }
+            started = Instant::now();
+        }
+    }
+
+    /// Waits until the next attempt is due, or fails if there is to be none.
+    async fn recover(
+        &self,
+        run: &mut Run,
+        owner: &Arc<Owner>,
+        setback: Setback,
+        started: Instant,
+    ) -> Result<(), Error> {
+        let (error, in_turns) = match setback {
+            Setback::Refused(error, _) => (error, false),
+            Setback::Astray(error) => (error, true),
+            Setback::TimedOut => {
+                self.context.router.doubt(&self.whereabouts);
+                return Err(run.last.take().unwrap_or_else(|| late(owner)));
+            }
+        };
+        if error.code == ErrorCode::NoSuchTenant && self.incarnation.get().is_none() {
+            // The cached route may be that of an earlier tenant, which this handle never meant.
+            self.look_up(run.cutoff).await?;
+        } else if error.code.is_retryable() {
+            let pause = self.pause(owner, run.retries, started, in_turns);
+            if timeout_at(run.cutoff, pause).await.is_err() || Instant::now() >= run.cutoff {
+                return Err(error);
+            }
+        } else {
+            return Err(error);
+        }
+        run.last = Some(error);
+        run.retries += 1;
+        Ok(())
+    }
+
+    /// Has the route checked, and pauses after an attempt that began at `started` has failed.
+    ///
+    /// Requests that pause `in_turns` do so one after another, so that thousands of reads of a lost
+    /// tenant send one probe at a time. News of the tenant ends the pauses of them all.
+    pub(crate) async fn pause(
+        &self,
+        owner: &Arc<Owner>,
+        retries: u32,
+        started: Instant,
+        in_turns: bool,
+    ) {
+        self.context.router.doubt(&self.whereabouts);
+        let pause = self.context.backoff.pause(retries).saturating_sub(started.elapsed());
+        let rest = async {
+            let _turn = if in_turns { Some(self.whereabouts.turn.lock().await) } else { None };
+            sleep(pause).await;
+        };
+        tokio::select! {
+            biased;
+            () = self.whereabouts.news_of(owner) => {}
+            () = rest => {}
+        }
+    }
+}
+
+/// The attempts of one request so far.
+struct Run {
+    /// When the last attempt's wait must end.
+    cutoff: Instant,
+    retries: u32,
+    last: Option<Error>,
+}
+
+/// The setback of a response that does not answer its request.
+pub(crate) fn misfit(owner: &Owner) -> Setback {
+    let server = owner.route.server;
+    Error::unavailable(format!("server {server} gave an answer that does not fit the request"))
+        .into()
+}
+
+/// The error of a request that `owner` has not answered in time.
+pub(crate) fn late(owner: &Owner) -> Error {
+    let Route { server, tenant, .. } = &owner.route;
+    Error::unavailable(format!("server {server} did not answer for {tenant} before the deadline"))
+}

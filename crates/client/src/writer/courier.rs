@@ -1,0 +1,158 @@
+//! The two loops that carry a writer's requests: one sends appends, one sees to durability.
+//!
+//! Both retry for ever, and end only when the writer fails. After any doubt about which attachment
+//! it is talking to, a loop first reads the marks. A new attachment has lost the log above durable
+//! but reports no change in durable, so a watch parked there would hear nothing; and an append
+//! sent blindly would be a megabyte wasted on every retry.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_protocol::wire::{Marks, Operation, Response};
+use tidewell_types::{Error, ErrorCode, Lsn};
+use tokio::time::Instant;
+
+use super::desk::Desk;
+use super::ledger::Chore;
+use crate::routes::Owner;
+use crate::tenant::{Setback, Tenant, late, misfit};
+
+/// How long a server may hold an append for which it has no room.
+const APPEND_WAIT: Duration = Duration::from_secs(2);
+/// How long a server may hold a watch or a flush.
+const DURABILITY_WAIT: Duration = Duration::from_secs(10);
+/// How long after its wait a request is given up, on a connection that still answers pings.
+const GRACE: Duration = Duration::from_secs(30);
+
+/// With no wait, this reads the marks.
+pub(super) const READ_MARKS: Operation = Operation::Watch { durable_above: Lsn(0) };
+
+/// Sends a request that is answered with marks.
+pub(super) async fn ask_for_marks(
+    tenant: &Tenant,
+    owner: &Owner,
+    operation: Operation,
+    wait: Duration,
+    deadline: Instant,
+) -> Result<Marks, Setback> {
+    match tenant.send(owner, operation, wait, deadline).await? {
+        Response::Marks(marks) => Ok(marks),
+        _ => Err(misfit(owner)),
+    }
+}
+
+pub(super) struct Courier {
+    tenant: Tenant,
+    desk: Arc<Desk>,
+    /// Whether the next request might reach another attachment than the one last heard from.
+    in_doubt: bool,
+    retries: u32,
+}
+
+impl Drop for Courier {
+    fn drop(&mut self) {
+        self.desk.fail(Error::unavailable("the writer was dropped, or its runtime shut down"));
+    }
+}
+
+impl Courier {
+    pub fn new(tenant: Tenant, desk: Arc<Desk>) -> Self {
+        Courier { tenant, desk, in_doubt: false, retries: 0 }
+    }
+
+    /// Keeps one append in flight for as long as there is log that the server lacks.
+    pub async fn send_log(mut self) {
+        let Err(error) = self.append_for_ever().await;
+        self.fail(error);
+    }
+
+    /// Keeps a watch or a flush in flight for as long as the server holds log that it could lose.
+    pub async fn see_to_durability(mut self) {
+        let Err(error) = self.watch_for_ever().await;
+        self.fail(error);
+    }
+
+    fn fail(&self, Error { code, message }: Error) {
+        let message = format!("the writer of {} has stopped: {message}", self.tenant.name());
+        self.desk.fail(Error { code, message });
+    }
+
+    async fn append_for_ever(&mut self) -> Result<Infallible, Error> {
+        loop {
+            self.desk.unsent().await;
+            self.settle_doubt().await?;
+            if let Some(append) = self.desk.next_append() {
+                self.exchange(append, APPEND_WAIT).await?;
+            }
+        }
+    }
+
+    async fn watch_for_ever(&mut self) -> Result<Infallible, Error> {
+        let (desk, whereabouts) = (self.desk.clone(), self.tenant.whereabouts.clone());
+        loop {
+            desk.chore_other_than(Chore::Rest).await?;
+            self.settle_doubt().await?;
+            let (chore, known) = desk.chore()?;
+            let operation = match chore {
+                Chore::Rest => continue,
+                Chore::Watch => Operation::Watch { durable_above: known.durable.lsn },
+                Chore::Flush => Operation::Flush { through: known.ingested },
+            };
+            // Another request of this client may be the first to hear of a new attachment.
+            tokio::select! {
+                biased;
+                () = whereabouts.superseded(known.generation) => self.in_doubt = true,
+                outcome = self.exchange(operation, DURABILITY_WAIT) => outcome?,
+                changed = desk.chore_other_than(chore) => changed?,
+            }
+        }
+    }
+
+    async fn settle_doubt(&mut self) -> Result<(), Error> {
+        while self.in_doubt {
+            self.exchange(READ_MARKS, Duration::ZERO).await?;
+        }
+        Ok(())
+    }
+
+    /// Sends one request and learns from the answer. If that taught nothing, it has the route
+    /// checked and pauses, though for no time after a wait that ran its course.
+    async fn exchange(&mut self, operation: Operation, wait: Duration) -> Result<(), Error> {
+        let started = Instant::now();
+        let deadline = started + wait + GRACE;
+        let owner = match self.tenant.owner(deadline).await {
+            Ok(owner) => owner,
+            Err(error) => return self.note(error),
+        };
+        match ask_for_marks(&self.tenant, &owner, operation, wait, deadline).await {
+            Ok(marks)
+            | Err(Setback::Refused(Error { code: ErrorCode::Conflict, .. }, Some(marks))) => {
+                self.desk.set_trouble(None);
+                let is_news = self.desk.observe(marks)?;
+                if std::mem::take(&mut self.in_doubt) {
+                    return Ok(());
+                }
+                if is_news {
+                    self.retries = 0;
+                    return Ok(());
+                }
+            }
+            Err(Setback::Refused(error, _) | Setback::Astray(error)) => self.note(error)?,
+            Err(Setback::TimedOut) => self.note(late(&owner))?,
+        }
+        // A writer takes no turns: the reads ahead of it might be waiting for its log.
+        self.tenant.pause(&owner, self.retries, started, false).await;
+        self.retries = self.retries.saturating_add(1);
+        Ok(())
+    }
+
+    fn note(&mut self, error: Error) -> Result<(), Error> {
+        if !error.code.is_retryable() {
+            return Err(error);
+        }
+        self.in_doubt |= error.code != ErrorCode::Overloaded;
+        self.desk.set_trouble(Some(error));
+        Ok(())
+    }
+}

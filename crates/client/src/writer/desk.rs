@@ -1,0 +1,224 @@
+//! What a writer's user and its two tasks share: the ledger, and who to wake when it changes.
+//!
+//! Every change goes through [`Desk::change`], which keeps the budget's accounts, asks for a flush
+//! when memory calls for one, and wakes only those who have something new to do. A writer that has
+//! failed stays failed, and holds no log.
+
+use std::fmt;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewell_protocol::wire::{Marks, Operation};
+use tidewell_types::{Entry, Error, Mark};
+use tokio::sync::Notify;
+
+use super::budget::{LogBudget, Share};
+use super::ledger::{Chore, Ledger, Progress};
+
+/// See [`WriterOptions::on_progress`].
+pub type OnProgress = Arc<dyn Fn(Progress) + Send + Sync>;
+
+/// How a [`LogWriter`](crate::LogWriter) behaves.
+#[derive(Clone)]
+pub struct WriterOptions {
+    /// How much log the writer holds before it makes its user wait; the append that fills it may
+    /// overshoot. It asks for a flush at half of this. The default is 256 MiB.
+    pub capacity_bytes: usize,
+    /// A further bound, shared with other writers.
+    pub budget: Option<LogBudget>,
+    /// Called, in order, whenever an answer moves the generation or a mark, and before any waiter
+    /// is woken. It runs on the writer's tasks, so it must not block.
+    pub on_progress: Option<OnProgress>,
+}
+
+impl Default for WriterOptions {
+    fn default() -> Self {
+        WriterOptions { capacity_bytes: 256 << 20, budget: None, on_progress: None }
+    }
+}
+
+impl fmt::Debug for WriterOptions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("WriterOptions")
+            .field("capacity_bytes", &self.capacity_bytes)
+            .field("budget", &self.budget)
+            .finish_non_exhaustive()
+    }
+}
+
+pub(super) struct Desk {
+    state: Mutex<State>,
+    capacity_bytes: usize,
+    share: Share,
+    /// Locked from before marks are observed until they are reported, to keep reports in order.
+    on_progress: Mutex<Option<OnProgress>>,
+    /// Wakes the user.
+    progressed: Notify,
+    /// Wakes the task that sends appends.
+    unsent: Notify,
+    /// Wakes the task that sees to durability.
+    chore_changed: Notify,
+}
+
+struct State {
+    ledger: Ledger,
+    failure: Option<Error>,
+    trouble: Option<Error>,
+}
+
+impl Desk {
+    pub fn new(ledger: Ledger, options: WriterOptions) -> Self {
+        Desk {
+            state: Mutex::new(State { ledger, failure: None, trouble: None }),
+            capacity_bytes: options.capacity_bytes.max(1),
+            share: Share::of(options.budget.unwrap_or_else(|| LogBudget::new(usize::MAX))),
+            on_progress: Mutex::new(options.on_progress),
+            progressed: Notify::new(),
+            unsent: Notify::new(),
+            chore_changed: Notify::new(),
+        }
+    }
+
+    fn change<T>(&self, change: impl FnOnce(&mut Ledger) -> Result<T, Error>) -> Result<T, Error> {
+        let mut state = self.state.lock();
+        state.failure.clone().map_or(Ok(()), Err)?;
+        let ledger = &mut state.ledger;
+        let (held, chore, had_unsent) = (ledger.held_bytes(), ledger.chore(), ledger.has_unsent());
+        let outcome = change(ledger);
+        self.share.account(held, ledger.held_bytes());
+        self.flush_if_pressed(ledger);
+        let (chore_changed, has_unsent) = (ledger.chore() != chore, ledger.has_unsent());
+        drop(state);
+        if chore_changed {
+            self.chore_changed.notify_waiters();
+        }
+        if has_unsent && !had_unsent {
+            self.unsent.notify_one();
+        }
+        outcome
+    }
+
+    fn flush_if_pressed(&self, ledger: &mut Ledger) {
+        let held = ledger.held_bytes();
+        let is_pressed = held >= self.capacity_bytes / 2 || self.share.is_exceeded_by(held);
+        if is_pressed && !ledger.is_flushing() {
+            ledger.want_flush();
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.state.lock().ledger.progress()
+    }
+
+    /// Takes the entries if there is room, and says whether there was.
+    pub fn try_push<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<bool, Error> {
+        self.change(|ledger| {
+            let has_room = ledger.held_bytes() < self.capacity_bytes && self.share.has_room();
+            if has_room { ledger.push(entries).map(|()| true) } else { Ok(false) }
+        })
+    }
+
+    pub async fn push<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<(), Error> {
+        loop {
+            let (own, shared) = (self.progressed.notified(), self.share.room().notified());
+            if self.try_push(entries)? {
+                return Ok(());
+            }
+            tokio::select! { biased; () = own => {} () = shared => {} }
+        }
+    }
+
+    /// Asks for a flush, and returns the mark that it will cover.
+    pub fn want_flush(&self) -> Mark {
+        let asked = self.change(|ledger| {
+            ledger.want_flush();
+            Ok(ledger.progress())
+        });
+        asked.unwrap_or_else(|_| self.progress()).appended
+    }
+
+    /// Waits until `reached` holds, or the writer has failed short of it.
+    pub async fn wait(&self, reached: impl Fn(&Progress) -> bool) -> Result<Progress, Error> {
+        loop {
+            let progressed = self.progressed.notified();
+            {
+                let state = self.state.lock();
+                let progress = state.ledger.progress();
+                if reached(&progress) {
+                    return Ok(progress);
+                }
+                state.failure.clone().map_or(Ok(()), Err)?;
+            }
+            progressed.await;
+        }
+    }
+
+    /// Waits until there is log that the server is not believed to hold.
+    pub async fn unsent(&self) {
+        while !self.state.lock().ledger.has_unsent() {
+            self.unsent.notified().await;
+        }
+    }
+
+    pub fn next_append(&self) -> Option<Operation> {
+        self.state.lock().ledger.next_append()
+    }
+
+    /// Waits until the chore is not `current`.
+    pub async fn chore_other_than(&self, current: Chore) -> Result<(), Error> {
+        loop {
+            let changed = self.chore_changed.notified();
+            let tightened = self.share.tightened().notified();
+            if self.chore()?.0 != current {
+                return Ok(());
+            }
+            tokio::select! {
+                biased;
+                () = changed => {}
+                () = tightened, if current != Chore::Rest => {}
+            }
+        }
+    }
+
+    pub fn chore(&self) -> Result<(Chore, Progress), Error> {
+        self.change(|ledger| {
+            // The budget may have become tight through the appends of other writers.
+            self.flush_if_pressed(ledger);
+            Ok((ledger.chore(), ledger.progress()))
+        })
+    }
+
+    /// Learns from a server's marks, and says whether they were news.
+    pub fn observe(&self, marks: Marks) -> Result<bool, Error> {
+        let on_progress = self.on_progress.lock();
+        let (before, verdict, after) = self
+            .change(|ledger| Ok((ledger.progress(), ledger.observe(marks), ledger.progress())))?;
+        let is_news = before != after;
+        if is_news {
+            on_progress.iter().for_each(|report| report(after));
+            self.progressed.notify_waiters();
+        }
+        verdict.map(|()| is_news)
+    }
+
+    /// Notes why the last request must be retried, or that it need not be.
+    pub fn set_trouble(&self, trouble: Option<Error>) {
+        self.state.lock().trouble = trouble;
+    }
+
+    pub fn trouble(&self) -> Option<Error> {
+        let state = self.state.lock();
+        state.failure.clone().or_else(|| state.trouble.clone())
+    }
+
+    /// Ends the writer for good. The first reason given is the one that is kept.
+    pub fn fail(&self, error: Error) {
+        let mut state = self.state.lock();
+        self.share.account(state.ledger.held_bytes(), 0);
+        state.ledger.abandon();
+        state.failure.get_or_insert(error);
+        drop(state);
+        self.progressed.notify_waiters();
+        self.chore_changed.notify_waiters();
+    }
+}

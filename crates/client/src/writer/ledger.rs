@@ -1,0 +1,268 @@
+//! The log that a writer holds, and what it believes the server has. Nothing here does I/O.
+//!
+//! ```text
+//! durable          ingested                     appended
+//!    | segment | segment | segment | segment | open |
+//! ```
+//!
+//! Everything above `durable` is held. An append is always a run of whole segments, and a server's
+//! marks are always ends of appends, so a mark is on this history exactly if it is `durable` or
+//! the end of a segment. No other mark is ever believed.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidewell_protocol::wire::{MAX_APPEND_BYTES, Marks, Operation};
+use tidewell_types::{Entry, Error, Generation, Lsn, Mark};
+
+use crate::read::Position;
+
+/// The most log in one append, unless a single entry is larger.
+pub(super) const APPEND_BYTES: usize = 1 << 20;
+/// The open segment's buffer is used again unless it has grown beyond this.
+const KEPT_BUFFER_BYTES: usize = 16 << 10;
+
+/// Where a writer's log stands: `durable <= ingested <= appended`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// The generation of the attachment that was last heard from.
+    pub generation: Generation,
+    /// The end of what the writer has been given.
+    pub appended: Mark,
+    /// The end of what can be read. It falls after a crash or a move, until the log is resent.
+    pub ingested: Mark,
+    /// The end of what is saved. It never falls.
+    pub durable: Mark,
+    /// The size of the log between `durable` and `appended`, all of which the writer holds.
+    pub held_bytes: usize,
+}
+
+impl Progress {
+    /// The newest position that can be read.
+    pub fn position(&self) -> Position {
+        Position { lsn: self.ingested.lsn, generation: self.generation }
+    }
+}
+
+/// What a writer should be doing about durability.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Chore {
+    /// The server holds nothing that it could lose.
+    Rest,
+    /// Wait to hear that the server has saved or lost what it holds.
+    Watch,
+    /// Ask the server to save what it holds.
+    Flush,
+}
+
+#[derive(Debug)]
+struct Segment {
+    entries: Bytes,
+    end: Mark,
+}
+
+#[derive(Debug)]
+pub(super) struct Ledger {
+    generation: Generation,
+    durable: Mark,
+    segments: VecDeque<Segment>,
+    /// How many of the segments the server holds.
+    ingested_segments: usize,
+    open: Vec<u8>,
+    appended: Mark,
+    held_bytes: usize,
+    /// What the next flush must cover. It waits until that much is ingested, so it must not follow
+    /// later requests, which could keep it out of reach for ever.
+    flush_due: Lsn,
+    /// What the flush after that must cover.
+    flush_wanted: Lsn,
+}
+
+impl Ledger {
+    /// A ledger that continues a durable history.
+    pub fn new(generation: Generation, durable: Mark) -> Self {
+        Ledger {
+            generation,
+            durable,
+            segments: VecDeque::new(),
+            ingested_segments: 0,
+            open: Vec::new(),
+            appended: durable,
+            held_bytes: 0,
+            flush_due: durable.lsn,
+            flush_wanted: durable.lsn,
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        let Ledger { generation, appended, durable, held_bytes, .. } = *self;
+        Progress { generation, appended, ingested: self.ingested(), durable, held_bytes }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    fn ingested(&self) -> Mark {
+        self.ingested_segments.checked_sub(1).map_or(self.durable, |last| self.segments[last].end)
+    }
+
+    /// Takes all of the entries, or none if one is invalid.
+    pub fn push<D: AsRef<[u8]>>(&mut self, entries: &[Entry<D>]) -> Result<(), Error> {
+        let before = self.open.len();
+        let (mut end, mut cuts, mut last_cut) = (self.appended, Vec::new(), 0);
+        for entry in entries {
+            let start = self.open.len();
+            let next = encode(entry, end, &mut self.open).inspect_err(|_| {
+                self.open.truncate(before);
+                self.open.shrink_to(APPEND_BYTES);
+            })?;
+            if self.open.len() - last_cut > APPEND_BYTES && start > last_cut {
+                cuts.push((last_cut..start, end));
+                last_cut = start;
+            }
+            end = next;
+        }
+        self.held_bytes += self.open.len() - before;
+        self.appended = end;
+        for (range, end) in cuts {
+            let entries = Bytes::copy_from_slice(&self.open[range]);
+            self.segments.push_back(Segment { entries, end });
+        }
+        self.open.drain(..last_cut);
+        Ok(())
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.ingested_segments < self.segments.len() || !self.open.is_empty()
+    }
+
+    /// The append that continues what the server is believed to hold.
+    pub fn next_append(&mut self) -> Option<Operation> {
+        self.seal();
+        let unsent = self.segments.range(self.ingested_segments..).map(|segment| &segment.entries);
+        let first = unsent.clone().next()?;
+        let mut size = 0;
+        let fitting = unsent.take_while(move |entries| {
+            size += entries.len();
+            size <= APPEND_BYTES
+        });
+        let entries = match fitting.clone().nth(1) {
+            None => first.clone(),
+            Some(_) => fitting.map(|entries| &entries[..]).collect::<Vec<_>>().concat().into(),
+        };
+        Some(Operation::Append { previous: self.ingested(), entries })
+    }
+
+    /// Segments are held for a long time, so each gets an allocation of exactly its size.
+    fn seal(&mut self) {
+        if self.open.is_empty() {
+            return;
+        }
+        let entries = if self.open.capacity() > KEPT_BUFFER_BYTES {
+            std::mem::take(&mut self.open).into_boxed_slice().into()
+        } else {
+            Bytes::copy_from_slice(&self.open)
+        };
+        self.open.clear();
+        self.segments.push_back(Segment { entries, end: self.appended });
+    }
+
+    /// Asks that everything appended so far be made durable.
+    pub fn want_flush(&mut self) {
+        self.flush_wanted = self.appended.lsn;
+        self.advance_flush();
+    }
+
+    pub fn is_flushing(&self) -> bool {
+        self.flush_due > self.durable.lsn
+    }
+
+    fn advance_flush(&mut self) {
+        if !self.is_flushing() {
+            self.flush_due = self.flush_wanted;
+        }
+    }
+
+    pub fn chore(&self) -> Chore {
+        if self.ingested_segments == 0 {
+            Chore::Rest
+        } else if self.is_flushing() && self.flush_due <= self.ingested().lsn {
+            Chore::Flush
+        } else {
+            Chore::Watch
+        }
+    }
+
+    /// Learns from a server's marks, which may be older than some already seen.
+    ///
+    /// Fails if the server holds a history other than this one. Whatever part of this one it has
+    /// saved is still noted.
+    pub fn observe(&mut self, marks: Marks) -> Result<(), Error> {
+        if marks.generation < self.generation {
+            return Ok(());
+        }
+        let is_new = marks.generation > self.generation;
+        if marks.durable.lsn >= self.durable.lsn {
+            let saved = self.segments_through(marks.durable)?;
+            self.held_bytes -= self.segments.drain(..saved).map(|s| s.entries.len()).sum::<usize>();
+            self.ingested_segments = self.ingested_segments.saturating_sub(saved);
+            self.durable = marks.durable;
+            self.advance_flush();
+        } else if is_new {
+            return Err(Error::corrupt(format!(
+                "generation {} has saved only {}, though {} was reported durable",
+                marks.generation, marks.durable, self.durable,
+            )));
+        }
+        // Within one attachment the marks only rise. A new one starts again from what was saved.
+        if is_new {
+            (self.generation, self.ingested_segments) = (marks.generation, 0);
+        }
+        if marks.ingested.lsn >= self.ingested().lsn {
+            self.ingested_segments = self.segments_through(marks.ingested)?;
+        }
+        Ok(())
+    }
+
+    /// Lets go of the log above `durable`, which then counts as neither held nor ingested.
+    pub fn abandon(&mut self) {
+        *self = Ledger { appended: self.appended, ..Ledger::new(self.generation, self.durable) };
+    }
+
+    /// How many segments lead up to a mark.
+    fn segments_through(&self, mark: Mark) -> Result<usize, Error> {
+        if mark == self.durable {
+            return Ok(0);
+        }
+        // Nearly every mark is that of the newest append, which is found without a search.
+        let count = match self.segments.back() {
+            Some(last) if last.end == mark => self.segments.len(),
+            _ => self.segments.partition_point(|segment| segment.end.lsn <= mark.lsn),
+        };
+        if count == 0 || self.segments[count - 1].end != mark {
+            return Err(Error::conflict(format!(
+                "the server's log reaches {mark}, which this writer did not write: \
+                 the tenant has a second writer"
+            )));
+        }
+        Ok(count)
+    }
+}
+
+/// Appends the entry's encoding to `out`, and returns the mark that it leads to from `previous`.
+fn encode<D: AsRef<[u8]>>(
+    entry: &Entry<D>,
+    previous: Mark,
+    out: &mut Vec<u8>,
+) -> Result<Mark, Error> {
+    let (lsn, start) = (entry.lsn, out.len());
+    if lsn <= previous.lsn {
+        return Err(Error::invalid(format!("entry {lsn} does not follow {}", previous.lsn)));
+    }
+    entry.encode(out)?;
+    if out.len() - start > MAX_APPEND_BYTES {
+        return Err(Error::invalid(format!("entry {lsn} is larger than 64 MiB")));
+    }
+    Ok(Mark { lsn, digest: previous.digest.then(&out[start..]) })
+}

@@ -1,0 +1,150 @@
+//! The log writer: it keeps everything above the durable position, and sends it again if need be.
+//!
+//! `ledger` decides, `desk` shares the ledger between the user and two tasks, and `courier` is
+//! those tasks. `journal/who-keeps-the-log.md` says why this is the client's job.
+
+mod budget;
+mod courier;
+mod desk;
+mod ledger;
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_protocol::wire::Operation;
+use tidewell_types::{Entry, Error, ErrorCode, Lsn};
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::read::Position;
+use crate::routes::Owner;
+use crate::tenant::Tenant;
+pub use budget::LogBudget;
+use courier::{Courier, READ_MARKS, ask_for_marks};
+use desk::Desk;
+pub use desk::{OnProgress, WriterOptions};
+use ledger::Ledger;
+pub use ledger::Progress;
+
+/// The one writer of a tenant's log, from [`Tenant::open_writer`].
+///
+/// It holds every entry until the server reports it durable. After a crash or a move it finds the
+/// new owner and sends them again, whether or not its user is calling it. It retries for ever, so
+/// its waits have no deadline; [`LogWriter::trouble`] tells what is holding them up.
+///
+/// It fails for good if the server's log is not the one that it wrote (`conflict`: there is a
+/// second writer), or on another error that cannot be retried, such as the tenant's deletion.
+///
+/// Dropping it stops the resending, so whatever is not durable by then may be lost.
+///
+/// ```no_run
+/// use tidewell_client::WriterOptions;
+/// use tidewell_types::{Change, Entry, Lsn, PageNo};
+///
+/// # async fn example(tenant: tidewell_client::Tenant) -> Result<(), tidewell_types::Error> {
+/// let writer = tenant.open_writer(WriterOptions::default()).await?;
+/// let last = writer.progress().appended.lsn;
+/// for step in 1..=1000 {
+///     let count: Change = Change::Add { offset: 0, value: 1 };
+///     writer.append(&Entry { lsn: Lsn(last.0 + step), changes: vec![(PageNo(0), count)] }).await?;
+/// }
+/// let saved = writer.flush().await?;
+/// assert_eq!(saved.lsn, Lsn(last.0 + 1000));
+/// # Ok(()) }
+/// ```
+pub struct LogWriter {
+    desk: Arc<Desk>,
+    _tasks: [AbortOnDropHandle<()>; 2],
+}
+
+impl fmt::Debug for LogWriter {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("LogWriter").field(&self.progress()).finish()
+    }
+}
+
+impl Tenant {
+    /// Opens a writer that continues the log where the server's ends.
+    ///
+    /// Log that an earlier writer left above the durable position could not be sent again, so it is
+    /// made durable first. If it is lost before that, this fails with `conflict`; opening again then
+    /// continues from what was saved.
+    pub async fn open_writer(&self, options: WriterOptions) -> Result<LogWriter, Error> {
+        let deadline = Instant::now() + self.context.deadline;
+        let read_marks = |owner: Arc<Owner>, _| async move {
+            ask_for_marks(self, &owner, READ_MARKS, Duration::ZERO, deadline).await
+        };
+        let mut marks = self.persist(deadline, read_marks).await.0?;
+        let start = marks.ingested;
+        if marks.durable != start {
+            let flush = |owner: Arc<Owner>, wait| async move {
+                ask_for_marks(self, &owner, Operation::Flush { through: start }, wait, deadline)
+                    .await
+            };
+            let not_saved = || {
+                Error::conflict(format!(
+                    "the log of {} reached {start}, but was lost or changed before it was saved",
+                    self.name()
+                ))
+            };
+            marks = match self.persist(deadline, flush).await.0 {
+                Ok(marks) if marks.durable == start => marks,
+                Err(error) if error.code != ErrorCode::Conflict => return Err(error),
+                _ => return Err(not_saved()),
+            };
+        }
+        let desk = Arc::new(Desk::new(Ledger::new(marks.generation, start), options));
+        let courier = || Courier::new(self.clone(), desk.clone());
+        let tasks =
+            [tokio::spawn(courier().send_log()), tokio::spawn(courier().see_to_durability())];
+        Ok(LogWriter { desk, _tasks: tasks.map(AbortOnDropHandle::new) })
+    }
+}
+
+impl LogWriter {
+    /// Takes one entry, waiting while the writer is full. It is sent in the background.
+    pub async fn append<D: AsRef<[u8]>>(&self, entry: &Entry<D>) -> Result<(), Error> {
+        self.desk.push(std::slice::from_ref(entry)).await
+    }
+
+    /// Takes several entries, waiting while the writer is full.
+    ///
+    /// It takes all or none: none if one is `invalid`, which leaves the writer usable, and none if
+    /// the future is dropped. They may become readable and durable in parts, but never an entry.
+    pub async fn append_all<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<(), Error> {
+        self.desk.push(entries).await
+    }
+
+    /// [`LogWriter::append_all`] without the wait: returns `false`, and takes nothing, if it is full.
+    pub fn try_append_all<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<bool, Error> {
+        self.desk.try_push(entries)
+    }
+
+    /// Waits until `lsn` can be read, and returns the position to give to its readers.
+    pub async fn wait_ingested(&self, lsn: Lsn) -> Result<Position, Error> {
+        let progress = self.desk.wait(|progress| progress.ingested.lsn >= lsn).await?;
+        Ok(Position { lsn, generation: progress.generation })
+    }
+
+    /// Waits until `lsn` is saved, without hurrying the server, which may take a minute or more.
+    pub async fn wait_durable(&self, lsn: Lsn) -> Result<Position, Error> {
+        let progress = self.desk.wait(|progress| progress.durable.lsn >= lsn).await?;
+        Ok(Position { lsn, generation: progress.generation })
+    }
+
+    /// Has everything that was appended before this call saved now, and returns where that ends.
+    pub async fn flush(&self) -> Result<Position, Error> {
+        self.wait_durable(self.desk.want_flush().lsn).await
+    }
+
+    /// Where the log stands now.
+    pub fn progress(&self) -> Progress {
+        self.desk.progress()
+    }
+
+    /// The error that stopped the writer, or else the one that it is retrying after, if any.
+    pub fn trouble(&self) -> Option<Error> {
+        self.desk.trouble()
+    }
+}
