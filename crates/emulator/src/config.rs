@@ -1,0 +1,63 @@
+//! How to start an emulator, and how to reach it.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use crate::faults::Faults;
+
+/// The secret of every access key id. It tells clients apart and protects nothing.
+pub const SECRET_ACCESS_KEY: &str = "tidewell-emulator";
+
+/// The bucket's name, unless [`Config::bucket`] says otherwise.
+pub const DEFAULT_BUCKET: &str = "tidewell";
+
+const ANY_LOOPBACK_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+const DEFAULT_SEED: u64 = 1;
+
+/// An emulator's settings.
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "emulator")]
+pub struct Config {
+    /// The directory that holds the objects; created if missing.
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The address to listen on. Whoever can reach it can read and change everything.
+    #[arg(long, default_value_t = ANY_LOOPBACK_PORT)]
+    pub listen: SocketAddr,
+    /// The name of the one bucket.
+    #[arg(long, default_value = DEFAULT_BUCKET)]
+    pub bucket: String,
+    /// Fixes the delays and faults that each client's requests draw, in order of arrival.
+    #[arg(long, default_value_t = DEFAULT_SEED)]
+    pub seed: u64,
+    /// The faults to start with.
+    #[command(flatten, next_help_heading = "Faults")]
+    pub faults: Faults,
+}
+
+impl Config {
+    /// A store in `dir`, on a free loopback port, with no delay and no faults.
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        Self {
+            dir: dir.into(),
+            listen: ANY_LOOPBACK_PORT,
+            bucket: DEFAULT_BUCKET.to_owned(),
+            seed: DEFAULT_SEED,
+            faults: Faults::default(),
+        }
+    }
+}
+
+/// The environment with which a process reaches the emulator at `url` as `access_key`.
+pub fn aws_variables(url: &str, access_key: &str) -> Vec<(&'static str, String)> {
+    [
+        ("AWS_ENDPOINT_URL", url),
+        ("AWS_ACCESS_KEY_ID", access_key),
+        ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY),
+        ("AWS_REGION", "us-east-1"),
+        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_UNSIGNED_PAYLOAD", "true"),
+    ]
+    .map(|(name, value)| (name, value.to_owned()))
+    .into()
+}

@@ -1,0 +1,367 @@
+//! The S3 operations. `s3s` parses requests and checks their signatures; this runs them.
+//!
+//! Each operation announces itself, takes in its body and awaits its turn before it touches what
+//! others can see. File I/O of one piece at a time runs on the request's own thread, since the
+//! directory is expected to be in memory; only copying and freeing whole objects is handed off.
+
+mod rules;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as TOKEN_ENCODING, Engine};
+use s3s::auth::{S3Auth, SecretKey};
+use s3s::dto::{self, StreamingBlob};
+use s3s::service::{S3Service, S3ServiceBuilder};
+use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use tokio_util::task::TaskTracker;
+
+use self::rules::{ReadConditions, etag, put_rules};
+use crate::api::Method;
+use crate::config::SECRET_ACCESS_KEY;
+use crate::store::{Draft, ListQuery, Listed, Meta, Store};
+use crate::traffic::{Call, Traffic};
+
+/// The most entries in a page of a listing, and the most keys in a batch delete.
+const MAX_KEYS: usize = 1_000;
+const MAX_PART_NUMBER: i32 = 10_000;
+
+type Reply<T> = S3Result<S3Response<T>>;
+
+pub struct Backend {
+    pub bucket: String,
+    pub store: Arc<Store>,
+    pub traffic: Arc<Traffic>,
+    pub tasks: TaskTracker,
+}
+
+struct AnyAccessKey;
+
+#[async_trait::async_trait]
+impl S3Auth for AnyAccessKey {
+    async fn get_secret_key(&self, _access_key: &str) -> S3Result<SecretKey> {
+        Ok(SECRET_ACCESS_KEY.into())
+    }
+}
+
+impl Backend {
+    pub fn into_service(self) -> S3Service {
+        let mut builder = S3ServiceBuilder::new(self);
+        builder.set_auth(AnyAccessKey);
+        builder.build()
+    }
+
+    fn arrive<T>(
+        &self,
+        request: &S3Request<T>,
+        method: Method,
+        bucket: &str,
+        keys: impl IntoIterator<Item = impl Into<String>>,
+    ) -> S3Result<Arc<Call>> {
+        if bucket != self.bucket {
+            return Err(s3_error!(NoSuchBucket, "the only bucket is `{}`", self.bucket));
+        }
+        self.traffic.arrive(request, method, keys.into_iter().map(Into::into).collect())
+    }
+
+    async fn blocking<T: Send + 'static, E: Into<S3Error>>(
+        &self,
+        work: impl FnOnce(&Store) -> Result<T, E> + Send + 'static,
+    ) -> S3Result<T> {
+        let store = self.store.clone();
+        let task = self.tasks.spawn_blocking(move || work(&store).map_err(Into::into));
+        task.await.map_err(S3Error::internal_error)?
+    }
+
+    async fn delete(&self, call: Arc<Call>, keys: Vec<String>) -> S3Result<()> {
+        call.await_turn().await?;
+        self.blocking(move |store| {
+            let delete =
+                |key: &String| store.objects.delete(key, Some(call.access_key())).map(drop);
+            keys.iter().try_for_each(delete)
+        })
+        .await
+    }
+}
+
+async fn upload(call: &Call, body: Option<StreamingBlob>, draft: &mut Draft) -> S3Result<()> {
+    call.receive(body, |piece| Ok(draft.append(piece)?)).await?;
+    call.await_turn().await
+}
+
+/// The bytes that a read asks for, and the `Content-Range` of its reply.
+fn select(meta: &Meta, range: Option<dto::Range>) -> S3Result<(Range<u64>, Option<String>)> {
+    let Some(range) = range else { return Ok((0..meta.size, None)) };
+    let range = range.check(meta.size)?;
+    let last = range.end.checked_sub(1).ok_or(s3_error!(InvalidRange))?;
+    let header = format!("bytes {}-{last}/{}", range.start, meta.size);
+    Ok((range, Some(header)))
+}
+
+fn page_limit(asked: Option<i32>) -> S3Result<usize> {
+    let limit = asked.map_or(Ok(MAX_KEYS), usize::try_from);
+    Ok(limit.map_err(|_| s3_error!(InvalidArgument, "the page size is negative"))?.min(MAX_KEYS))
+}
+
+fn decode_token(token: &str) -> S3Result<String> {
+    let name = TOKEN_ENCODING.decode(token).ok().and_then(|name| String::from_utf8(name).ok());
+    name.ok_or(s3_error!(InvalidArgument, "the continuation token is not one of ours"))
+}
+
+#[async_trait::async_trait]
+impl S3 for Backend {
+    async fn get_object(
+        &self,
+        request: S3Request<dto::GetObjectInput>,
+    ) -> Reply<dto::GetObjectOutput> {
+        let call =
+            self.arrive(&request, Method::Get, &request.input.bucket, [&request.input.key])?;
+        call.await_turn().await?;
+        let dto::GetObjectInput {
+            key,
+            range,
+            if_match,
+            if_none_match,
+            if_modified_since,
+            if_unmodified_since,
+            ..
+        } = request.input;
+        let object = self.store.objects.get(&key)?.ok_or(s3_error!(NoSuchKey))?;
+        ReadConditions { if_match, if_none_match, if_modified_since, if_unmodified_since }
+            .check(&object.meta)?;
+        let (range, content_range) = select(&object.meta, range)?;
+        Ok(S3Response::new(dto::GetObjectOutput {
+            content_length: Some((range.end - range.start) as i64),
+            content_range,
+            e_tag: etag(&object.meta),
+            last_modified: Some(object.meta.modified().into()),
+            body: Some(StreamingBlob::wrap(futures::stream::iter(object.pieces(range)))),
+            ..Default::default()
+        }))
+    }
+
+    async fn head_object(
+        &self,
+        request: S3Request<dto::HeadObjectInput>,
+    ) -> Reply<dto::HeadObjectOutput> {
+        let call =
+            self.arrive(&request, Method::Head, &request.input.bucket, [&request.input.key])?;
+        call.await_turn().await?;
+        let dto::HeadObjectInput {
+            key,
+            range,
+            if_match,
+            if_none_match,
+            if_modified_since,
+            if_unmodified_since,
+            ..
+        } = request.input;
+        let meta = self.store.objects.head(&key).ok_or(s3_error!(NoSuchKey))?;
+        ReadConditions { if_match, if_none_match, if_modified_since, if_unmodified_since }
+            .check(&meta)?;
+        let (range, content_range) = select(&meta, range)?;
+        Ok(S3Response::new(dto::HeadObjectOutput {
+            content_length: Some((range.end - range.start) as i64),
+            content_range,
+            e_tag: etag(&meta),
+            last_modified: Some(meta.modified().into()),
+            ..Default::default()
+        }))
+    }
+
+    async fn put_object(
+        &self,
+        request: S3Request<dto::PutObjectInput>,
+    ) -> Reply<dto::PutObjectOutput> {
+        let call =
+            self.arrive(&request, Method::Put, &request.input.bucket, [&request.input.key])?;
+        let input = request.input;
+        let mut draft = self.store.objects.draft(&input.key)?;
+        upload(&call, input.body, &mut draft).await?;
+        let rules = put_rules(&call, input.if_match, input.if_none_match)?;
+        let meta = self.store.objects.put(draft, &rules)?;
+        Ok(S3Response::new(dto::PutObjectOutput { e_tag: etag(&meta), ..Default::default() }))
+    }
+
+    async fn delete_object(
+        &self,
+        request: S3Request<dto::DeleteObjectInput>,
+    ) -> Reply<dto::DeleteObjectOutput> {
+        let input = &request.input;
+        if input.if_match.is_some() {
+            return Err(s3_error!(NotImplemented, "deletes take no conditions"));
+        }
+        let call = self.arrive(&request, Method::Delete, &input.bucket, [&input.key])?;
+        self.delete(call, vec![request.input.key]).await?;
+        Ok(S3Response::new(dto::DeleteObjectOutput::default()))
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<dto::DeleteObjectsInput>,
+    ) -> Reply<dto::DeleteObjectsOutput> {
+        let dto::Delete { objects, quiet } = &request.input.delete;
+        if !(1..=MAX_KEYS).contains(&objects.len()) {
+            return Err(s3_error!(MalformedXML, "a batch has 1 to {MAX_KEYS} keys"));
+        }
+        if objects.iter().any(|object| object.e_tag.is_some()) {
+            return Err(s3_error!(NotImplemented, "deletes take no conditions"));
+        }
+        let keys: Vec<String> = objects.iter().map(|object| object.key.clone()).collect();
+        let call = self.arrive(&request, Method::Delete, &request.input.bucket, &keys)?;
+        self.delete(call, keys.clone()).await?;
+        let report = |key| dto::DeletedObject { key: Some(key), ..Default::default() };
+        let deleted = (*quiet != Some(true)).then(|| keys.into_iter().map(report).collect());
+        Ok(S3Response::new(dto::DeleteObjectsOutput { deleted, ..Default::default() }))
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<dto::ListObjectsV2Input>,
+    ) -> Reply<dto::ListObjectsV2Output> {
+        let input = &request.input;
+        let prefix = input.prefix.as_deref().unwrap_or_default();
+        self.arrive(&request, Method::List, &input.bucket, [prefix])?.await_turn().await?;
+        let resume = input.continuation_token.as_deref().map(decode_token).transpose()?;
+        let limit = page_limit(input.max_keys)?;
+        let page = self.store.objects.list(&ListQuery {
+            prefix,
+            delimiter: input.delimiter.as_deref().unwrap_or_default(),
+            after: resume.as_deref().or(input.start_after.as_deref()).unwrap_or_default(),
+            limit,
+        });
+        let last = page.entries.last().filter(|_| page.truncated);
+        let mut output = dto::ListObjectsV2Output {
+            name: Some(request.input.bucket),
+            prefix: request.input.prefix,
+            delimiter: request.input.delimiter,
+            start_after: request.input.start_after,
+            continuation_token: request.input.continuation_token,
+            next_continuation_token: last.map(|entry| TOKEN_ENCODING.encode(entry.name())),
+            is_truncated: Some(page.truncated),
+            key_count: Some(page.entries.len() as i32),
+            max_keys: Some(limit as i32),
+            ..Default::default()
+        };
+        for entry in page.entries {
+            match entry {
+                Listed::Object(meta) => output.contents.get_or_insert_default().push(dto::Object {
+                    key: Some(meta.key.to_string()),
+                    size: Some(meta.size as i64),
+                    e_tag: etag(&meta),
+                    last_modified: Some(meta.modified().into()),
+                    ..Default::default()
+                }),
+                Listed::CommonPrefix(prefix) => {
+                    let prefixes = output.common_prefixes.get_or_insert_default();
+                    prefixes.push(dto::CommonPrefix { prefix: Some(prefix) });
+                }
+            }
+        }
+        Ok(S3Response::new(output))
+    }
+
+    async fn create_multipart_upload(
+        &self,
+        request: S3Request<dto::CreateMultipartUploadInput>,
+    ) -> Reply<dto::CreateMultipartUploadOutput> {
+        let call =
+            self.arrive(&request, Method::Part, &request.input.bucket, [&request.input.key])?;
+        call.await_turn().await?;
+        Ok(S3Response::new(dto::CreateMultipartUploadOutput {
+            upload_id: Some(self.store.uploads.start(&request.input.key)?),
+            bucket: Some(request.input.bucket),
+            key: Some(request.input.key),
+            ..Default::default()
+        }))
+    }
+
+    async fn upload_part(
+        &self,
+        request: S3Request<dto::UploadPartInput>,
+    ) -> Reply<dto::UploadPartOutput> {
+        let call =
+            self.arrive(&request, Method::Part, &request.input.bucket, [&request.input.key])?;
+        let input = request.input;
+        if !(1..=MAX_PART_NUMBER).contains(&input.part_number) {
+            return Err(s3_error!(InvalidArgument, "parts are numbered 1 to {MAX_PART_NUMBER}"));
+        }
+        let mut draft = self.store.uploads.draft_part(&input.upload_id, input.part_number)?;
+        upload(&call, input.body, &mut draft).await?;
+        let meta = self.store.uploads.put_part(&input.key, &input.upload_id, draft)?;
+        Ok(S3Response::new(dto::UploadPartOutput { e_tag: etag(&meta), ..Default::default() }))
+    }
+
+    async fn complete_multipart_upload(
+        &self,
+        request: S3Request<dto::CompleteMultipartUploadInput>,
+    ) -> Reply<dto::CompleteMultipartUploadOutput> {
+        let call =
+            self.arrive(&request, Method::Put, &request.input.bucket, [&request.input.key])?;
+        call.await_turn().await?;
+        let input = request.input;
+        let rules = put_rules(&call, input.if_match, input.if_none_match)?;
+        let parts = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
+        let parts =
+            parts.into_iter().map(|part| Some((part.part_number?, part.e_tag?.into_value())));
+        let parts: Vec<_> = parts.collect::<Option<_>>().ok_or(s3_error!(MalformedXML))?;
+        let meta = self.blocking(move |store| {
+            store.uploads.complete(&input.key, &input.upload_id, &parts, &store.objects, &rules)
+        });
+        let meta = meta.await?;
+        Ok(S3Response::new(dto::CompleteMultipartUploadOutput {
+            bucket: Some(self.bucket.clone()),
+            key: Some(meta.key.to_string()),
+            e_tag: etag(&meta),
+            ..Default::default()
+        }))
+    }
+
+    async fn abort_multipart_upload(
+        &self,
+        request: S3Request<dto::AbortMultipartUploadInput>,
+    ) -> Reply<dto::AbortMultipartUploadOutput> {
+        let call =
+            self.arrive(&request, Method::Delete, &request.input.bucket, [&request.input.key])?;
+        call.await_turn().await?;
+        let input = request.input;
+        self.blocking(move |store| store.uploads.abort(&input.key, &input.upload_id)).await?;
+        Ok(S3Response::new(dto::AbortMultipartUploadOutput::default()))
+    }
+
+    async fn list_multipart_uploads(
+        &self,
+        request: S3Request<dto::ListMultipartUploadsInput>,
+    ) -> Reply<dto::ListMultipartUploadsOutput> {
+        let input = &request.input;
+        if input.delimiter.as_ref().is_some_and(|delimiter| !delimiter.is_empty()) {
+            return Err(s3_error!(NotImplemented, "uploads are listed without a delimiter"));
+        }
+        let prefix = input.prefix.as_deref().unwrap_or_default();
+        self.arrive(&request, Method::List, &input.bucket, [prefix])?.await_turn().await?;
+        let limit = page_limit(input.max_uploads)?;
+        let after_key = input.key_marker.as_deref().unwrap_or_default();
+        let mut rest =
+            self.store.uploads.list(prefix).filter(|upload| match &input.upload_id_marker {
+                Some(after_id) => (upload.key.as_str(), &upload.id) > (after_key, after_id),
+                None => upload.key.as_str() > after_key,
+            });
+        let page: Vec<_> = rest.by_ref().take(limit).collect();
+        let last = page.last().filter(|_| rest.next().is_some());
+        Ok(S3Response::new(dto::ListMultipartUploadsOutput {
+            bucket: Some(self.bucket.clone()),
+            prefix: input.prefix.clone(),
+            max_uploads: Some(limit as i32),
+            is_truncated: Some(last.is_some()),
+            next_key_marker: last.map(|upload| upload.key.clone()),
+            next_upload_id_marker: last.map(|upload| upload.id.clone()),
+            uploads: Some(Vec::from_iter(page.into_iter().map(|upload| dto::MultipartUpload {
+                key: Some(upload.key),
+                upload_id: Some(upload.id),
+                initiated: Some(upload.started.into()),
+                ..Default::default()
+            }))),
+            ..Default::default()
+        }))
+    }
+}

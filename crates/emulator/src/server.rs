@@ -1,0 +1,213 @@
+//! Owns the directory and the socket, and gives each S3 request a task of its own.
+//!
+//! That task outlives the connection, so a request runs even if its sender is gone. Only shutdown
+//! cancels it, and when [`Emulator::serve`] returns, nothing touches the directory any more.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
+use hyper::{Request, Response};
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use s3s::service::S3Service;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tracing::instrument::WithSubscriber;
+
+use crate::config::Config;
+use crate::faults::InvalidFault;
+use crate::routes;
+use crate::s3::Backend;
+use crate::store::{FileError, Store};
+use crate::traffic::{CallSlot, ConnectionCut, Traffic, deliver};
+
+/// Thousands of clients may connect at once, and one that does not fit retries only after a second.
+const LISTEN_BACKLOG: u32 = 16_384;
+/// Connections and open requests together. Past this, a request loses its connection.
+const MAX_TASKS: usize = 200_000;
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+/// Why an emulator did not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// A fault setting is out of range.
+    #[error(transparent)]
+    Fault(#[from] InvalidFault),
+    /// S3 does not allow the bucket's name.
+    #[error("`{0}` is not a valid bucket name")]
+    BucketName(String),
+    /// Another emulator has the directory.
+    #[error("another emulator is using {}; stop it, or choose another directory", .0.display())]
+    DirectoryInUse(PathBuf),
+    /// The directory, or a file in it, cannot be used.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The address cannot be used.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+}
+
+/// An emulator that has loaded its directory and is listening. Connections wait for [`Self::serve`].
+pub struct Emulator {
+    listener: TcpListener,
+    address: SocketAddr,
+    url: String,
+    bucket: String,
+    lock: File,
+    store: Arc<Store>,
+    traffic: Arc<Traffic>,
+}
+
+impl Emulator {
+    /// Takes the directory and the address. Also raises the process's limit on open files as far
+    /// as it may, since every open request needs one or two.
+    pub async fn bind(config: Config) -> Result<Self, StartError> {
+        let Config { dir, listen, bucket, seed, faults } = config;
+        faults.validate()?;
+        if !s3s::path::check_bucket_name(&bucket) {
+            return Err(StartError::BucketName(bucket));
+        }
+        raise_open_file_limit();
+        let lock = lock_directory(&dir)?;
+        let store = tokio::task::spawn_blocking({
+            let dir = dir.clone();
+            move || Store::open(&dir)
+        });
+        let store = Arc::new(store.await.map_err(|error| FileError::at(&dir)(error.into()))??);
+        let (listener, address) =
+            bind(listen).map_err(|error| StartError::Listen(listen, error))?;
+        let (url, traffic) = (format!("http://{address}"), Arc::new(Traffic::new(seed, faults)));
+        Ok(Self { listener, address, url, bucket, lock, store, traffic })
+    }
+
+    /// The address that it listens on.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Its base URL, for S3 and for [`Control`](crate::Control) alike.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Serves until `shutdown` fires. Requests that are open then, held ones too, are dropped.
+    pub async fn serve(self, shutdown: CancellationToken) {
+        let Self { listener, bucket, lock, store, traffic, .. } = self;
+        let tasks = TaskTracker::new();
+        let front = Arc::new(Front {
+            routes: TowerToHyperService::new(routes::router(store.clone(), traffic.clone())),
+            s3: Backend { bucket, store, traffic, tasks: tasks.clone() }.into_service(),
+            tasks: tasks.clone(),
+        });
+        while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
+            match accepted {
+                Ok((socket, _)) => {
+                    // A token for each connection, so that requests do not all contend for one.
+                    tasks.spawn(front.clone().converse(socket, shutdown.child_token()));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY).await;
+                }
+            }
+        }
+        drop(listener);
+        tasks.close();
+        tasks.wait().await;
+        // Closing is not enough while a child that is being spawned still shares the descriptor.
+        if let Err(error) = lock.unlock() {
+            tracing::warn!(%error, "cannot unlock the directory");
+        }
+    }
+}
+
+struct Front {
+    routes: TowerToHyperService<axum::Router>,
+    s3: S3Service,
+    tasks: TaskTracker,
+}
+
+impl Front {
+    async fn converse(self: Arc<Self>, socket: TcpStream, shutdown: CancellationToken) {
+        if let Err(error) = socket.set_nodelay(true) {
+            tracing::debug!(%error, "cannot set TCP_NODELAY");
+        }
+        let service = service_fn(|request| self.clone().answer(request, shutdown.clone()));
+        let connection = hyper::server::conn::http1::Builder::new()
+            .serve_connection(TokioIo::new(socket), service);
+        if let Some(Err(error)) = shutdown.run_until_cancelled(connection).await {
+            tracing::debug!(%error, "a connection ended early");
+        }
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        shutdown: CancellationToken,
+    ) -> Result<Response<Body>, ConnectionCut> {
+        if routes::claims(&request) {
+            let Ok(response) = self.routes.call(request).await;
+            return Ok(response);
+        }
+        if self.tasks.len() >= MAX_TASKS {
+            return Err(ConnectionCut);
+        }
+        let task =
+            self.tasks.spawn(shutdown.run_until_cancelled_owned(run(self.s3.clone(), request)));
+        task.await.ok().flatten().unwrap_or(Err(ConnectionCut))
+    }
+}
+
+async fn run(
+    s3: S3Service,
+    mut request: Request<Incoming>,
+) -> Result<Response<Body>, ConnectionCut> {
+    let slot = CallSlot::default();
+    request.extensions_mut().insert(slot.clone());
+    // `s3s` logs every 404, 412 and injected failure as an error, and here they are routine.
+    let reply = Service::call(&s3, request).with_subscriber(tracing::Dispatch::none()).await;
+    let call = slot.get().cloned();
+    match (reply, call) {
+        (Ok(reply), Some(call)) => deliver(call, reply).await,
+        (Ok(reply), None) => Ok(reply.map(Body::new)),
+        (Err(error), _) => {
+            tracing::error!(?error, "cannot encode a reply");
+            Err(ConnectionCut)
+        }
+    }
+}
+
+fn lock_directory(dir: &Path) -> Result<File, StartError> {
+    fs::create_dir_all(dir).map_err(FileError::at(dir))?;
+    let path = dir.join("lock");
+    let file = File::create(&path).map_err(FileError::at(&path))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(StartError::DirectoryInUse(dir.to_owned())),
+        Err(TryLockError::Error(error)) => Err(FileError::at(&path)(error).into()),
+    }
+}
+
+fn bind(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let address = socket.local_addr()?;
+    Ok((socket.listen(LISTEN_BACKLOG)?, address))
+}
+
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

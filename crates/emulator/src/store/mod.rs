@@ -1,0 +1,32 @@
+//! The objects, on disk. Nothing here knows of HTTP, delays or chance.
+
+mod bucket;
+mod feed;
+mod file;
+mod listing;
+mod uploads;
+
+use std::path::Path;
+use std::sync::Arc;
+
+pub use bucket::{Bucket, Condition, PutError, PutRules};
+pub use feed::Feed;
+pub use file::{Draft, FileError, Meta};
+pub use listing::{ListQuery, Listed};
+pub use uploads::{UploadError, Uploads};
+
+/// Everything in the emulator's directory.
+pub struct Store {
+    pub objects: Bucket,
+    pub uploads: Uploads,
+    pub feed: Arc<Feed>,
+}
+
+impl Store {
+    /// Reads the key of every file in `dir`, which blocks for a while if there are many.
+    pub fn open(dir: &Path) -> Result<Self, FileError> {
+        let feed = Arc::new(Feed::default());
+        let objects = Bucket::open(dir.join("objects"), feed.clone())?;
+        Ok(Self { objects, uploads: Uploads::open(dir.join("uploads"))?, feed })
+    }
+}
