@@ -8,7 +8,7 @@ use std::{env, io};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 
 pub(crate) const PARENT_VARIABLE: &str = "TIDEWELL_LAUNCHED_BY";
-pub(crate) const OPEN_FILES_VARIABLE: &str = "TIDEWELL_OPEN_FILES";
+pub(crate) const OPEN_FILES_VARIABLE: &str = "TIDEWELL_OPEN_FILE_LIMIT";
 
 /// To be called first in `main`. Raises the limit on open files as far as is allowed and, in a
 /// process that a [`Cluster`](crate::Cluster) started, arranges to be killed when the parent ends.

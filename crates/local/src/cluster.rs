@@ -222,7 +222,7 @@ impl Cluster {
             ("AWS_ALLOW_HTTP", "true"),
             ("AWS_REGION", "us-east-1"),
             ("AWS_ACCESS_KEY_ID", caller),
-            ("AWS_SECRET_ACCESS_KEY", "emulator"),
+            ("AWS_SECRET_ACCESS_KEY", "tidewell-emulator"),
         ];
         variables.map(|(name, value)| (name.into(), value.into())).into()
     }

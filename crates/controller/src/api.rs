@@ -1,0 +1,180 @@
+//! The controller's HTTP paths. Every refusal, of a bad path, name or body too, is an [`ErrorBody`].
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{FromRequestParts, Path, State};
+use axum::http::header::{CONTENT_TYPE, LOCATION};
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode, Uri};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{any, get, post, put};
+use axum::{Json, Router};
+use futures::StreamExt;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tidewell_protocol::control::{
+    Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
+};
+use tidewell_protocol::http::{ErrorBody, Route, ServerInfo, TenantState};
+use tidewell_types::{Error, TenantName};
+use tokio::time::Instant;
+
+use crate::lifecycle::Lifecycle;
+use crate::metrics::Metrics;
+use crate::placement::no_such_tenant;
+use crate::redirect::locate;
+
+/// Enough to ask for the routes of 100,000 tenants with the longest names.
+const MOST_BODY_BYTES: usize = 8 << 20;
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) struct Api {
+    pub(crate) lifecycle: Lifecycle,
+    pub(crate) metrics: Arc<Metrics>,
+}
+
+type Shared = State<Arc<Api>>;
+type Answer<T> = Result<Json<T>, Refusal>;
+
+pub(crate) fn router(api: Api) -> Router {
+    Router::new()
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(ready))
+        .route("/metrics", get(metrics))
+        .route(REGISTER_PATH, post(register))
+        .route(HEARTBEAT_PATH, post(heartbeat))
+        .route("/v1/servers", get(servers))
+        .route("/v1/routes", post(routes))
+        .route("/v1/tenants", get(tenants))
+        .route("/v1/tenants/{tenant}", put(create).delete(delete).get(redirect))
+        .route("/v1/tenants/{tenant}/route", get(route))
+        .route("/v1/tenants/{tenant}/migrate", post(migrate))
+        .route("/v1/tenants/{tenant}/{*rest}", any(redirect))
+        .method_not_allowed_fallback(unknown)
+        .fallback(unknown)
+        .with_state(Arc::new(api))
+}
+
+async fn ready(api: Shared) -> Result<&'static str, Refusal> {
+    Ok(api.lifecycle.ledger.with(|_| "ready\n").await?)
+}
+
+async fn metrics(api: Shared) -> Result<impl IntoResponse, Refusal> {
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], api.metrics.render(&api.lifecycle.ledger).await?))
+}
+
+async fn register(api: Shared, body: Body) -> Answer<Assignments> {
+    let run: Register = parse(body).await?;
+    if reqwest::Url::parse(&run.url).is_err() || !run.url.bytes().all(|c| c.is_ascii_graphic()) {
+        return Err(Error::invalid(format!("{:?} is not a URL", run.url)).into());
+    }
+    let assigned = api.lifecycle.ledger.with(|placement| placement.register(&run, Instant::now()));
+    let assigned = assigned.await??;
+    api.metrics.registrations.inc();
+    tracing::info!(server = %run.server, url = run.url, tenants = assigned.tenants.len(), "registered");
+    Ok(Json(assigned))
+}
+
+async fn heartbeat(api: Shared, body: Body) -> Answer<HeartbeatReply> {
+    let heartbeat = parse(body).await?;
+    let reply =
+        api.lifecycle.ledger.with(|placement| placement.heartbeat(&heartbeat, Instant::now()));
+    Ok(Json(reply.await?))
+}
+
+async fn servers(api: Shared) -> Answer<Vec<ServerInfo>> {
+    let servers =
+        api.lifecycle.ledger.with(|placement| placement.roster().describe(Instant::now()));
+    Ok(Json(servers.await?))
+}
+
+async fn tenants(api: Shared) -> Answer<Vec<Route>> {
+    Ok(Json(api.lifecycle.ledger.with(|placement| placement.routes()).await?))
+}
+
+async fn routes(api: Shared, body: Body) -> Answer<Vec<Route>> {
+    let names: Vec<TenantName> = parse(body).await?;
+    let routes = api
+        .lifecycle
+        .ledger
+        .with(|placement| names.iter().filter_map(|name| placement.route(name)).collect());
+    Ok(Json(routes.await?))
+}
+
+async fn route(api: Shared, Named(name): Named) -> Answer<Route> {
+    let route = api.lifecycle.ledger.with(|placement| placement.route(&name)).await?;
+    Ok(Json(route.ok_or_else(|| no_such_tenant(&name))?))
+}
+
+async fn create(api: Shared, Named(name): Named, body: Body) -> Answer<TenantState> {
+    Ok(Json(api.lifecycle.create(&name, &parse(body).await?).await?))
+}
+
+async fn delete(api: Shared, Named(name): Named) -> Answer<Value> {
+    api.lifecycle.delete(&name).await?;
+    Ok(Json(json!({ "tenant": name, "deleted": true })))
+}
+
+async fn migrate(api: Shared, Named(name): Named, body: Body) -> Answer<TenantState> {
+    Ok(Json(api.lifecycle.migrate(&name, &parse(body).await?).await?))
+}
+
+async fn redirect(
+    api: Shared,
+    Named(name): Named,
+    uri: Uri,
+    body: Body,
+) -> Result<Response, Refusal> {
+    // A client that is answered while it still sends may see a broken pipe, and not the answer.
+    let mut body = body.into_data_stream();
+    while let Some(Ok(_)) = body.next().await {}
+
+    let Lifecycle { ledger, timing, .. } = &api.lifecycle;
+    let location = locate(ledger, &name, &uri, timing.hold).await?;
+    api.metrics.redirects.inc();
+    let moved = Refusal(Error::moved(format!("follow the redirect (curl -L) to {location}")));
+    Ok(([(LOCATION, location)], moved).into_response())
+}
+
+async fn unknown(method: Method, uri: Uri) -> Refusal {
+    Refusal(Error::invalid(format!("the controller has no {method} {}", uri.path())))
+}
+
+/// Reads a JSON body, whatever its content type, since `curl -d` names another. None counts as `{}`.
+async fn parse<T: DeserializeOwned>(body: Body) -> Result<T, Error> {
+    let bytes = to_bytes(body, MOST_BODY_BYTES).await;
+    let bytes = bytes.map_err(|why| Error::invalid(format!("the body cannot be read: {why}")))?;
+    let json = if bytes.trim_ascii().is_empty() { b"{}" } else { &bytes[..] };
+    serde_json::from_slice(json).map_err(|why| Error::invalid(format!("the body is wrong: {why}")))
+}
+
+/// The tenant that a path names.
+struct Named(TenantName);
+
+impl<S: Send + Sync> FromRequestParts<S> for Named {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Named, Refusal> {
+        let path = Path::<HashMap<String, String>>::from_request_parts(parts, state).await;
+        let path = path.map_err(Error::invalid)?;
+        Ok(Named(path.get("tenant").map_or("", String::as_str).parse()?))
+    }
+}
+
+struct Refusal(Error);
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Refusal {
+        Refusal(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.code.http_status());
+        let status = status.unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        (status, Json(ErrorBody::from(self.0))).into_response()
+    }
+}

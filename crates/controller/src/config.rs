@@ -1,0 +1,48 @@
+//! The controller's settings.
+
+use std::net::SocketAddr;
+use std::num::ParseIntError;
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The controller's settings.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// The directory of its database
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The address to listen on
+    #[arg(long, default_value = "127.0.0.1:7400")]
+    pub listen: SocketAddr,
+    /// The base URL at which others reach it [default: from --listen]
+    #[arg(long)]
+    pub advertise_url: Option<String>,
+    /// How long it waits for things.
+    #[command(flatten)]
+    pub timing: Timing,
+}
+
+/// How long the controller waits for things. Safety depends on none of them.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Timing {
+    /// How long a server may be silent and still count as alive
+    #[arg(long = "silence-ms", value_name = "MS")]
+    #[arg(default_value = "3000", value_parser = milliseconds)]
+    pub silence: Duration,
+    /// How long a request is held while its tenant is between owners
+    #[arg(long = "hold-ms", value_name = "MS")]
+    #[arg(default_value = "5000", value_parser = milliseconds)]
+    pub hold: Duration,
+    /// How long a move waits for the old owner to flush
+    #[arg(long = "handover-ms", value_name = "MS")]
+    #[arg(default_value = "2000", value_parser = milliseconds)]
+    pub handover: Duration,
+    /// How long a create, delete or move is waited for; it goes on afterwards
+    #[arg(long = "operation-ms", value_name = "MS")]
+    #[arg(default_value = "20000", value_parser = milliseconds)]
+    pub operation: Duration,
+}
+
+fn milliseconds(text: &str) -> Result<Duration, ParseIntError> {
+    text.parse::<u32>().map(|count| Duration::from_millis(count.into()))
+}

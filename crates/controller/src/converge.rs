@@ -1,0 +1,96 @@
+//! Makes the servers agree with the wanted placement.
+//!
+//! Each name has at most one call under way: the one that its record asks for now. The call is
+//! repeated until it is answered, and dropped as soon as the record asks for another, so a frozen
+//! server holds up nothing that has moved on. The loop remembers nothing that matters.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_types::{Error, ServerId, TenantName};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::ledger::Ledger;
+use crate::metrics::Metrics;
+use crate::placement::{Action, Call};
+use crate::servers::Servers;
+
+/// How often to look for servers that have fallen silent or come back.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
+const FIRST_RETRY: Duration = Duration::from_millis(20);
+const SLOWEST_RETRY: Duration = Duration::from_secs(2);
+const CALLS_PER_SERVER: usize = 256;
+/// Purges are slow and nobody is waiting, so they queue apart from the other calls.
+const PURGES_PER_SERVER: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct Converger {
+    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) servers: Servers,
+    pub(crate) metrics: Arc<Metrics>,
+}
+
+impl Converger {
+    /// Runs until the ledger is closed. Dropping it ends every call.
+    pub(crate) async fn run(&self) -> Result<(), Error> {
+        let mut under_way: HashMap<TenantName, (Call, AbortOnDropHandle<_>)> = HashMap::new();
+        let mut lanes: HashMap<(ServerId, bool), Arc<Semaphore>> = HashMap::new();
+        let mut review = interval(REVIEW_INTERVAL);
+        review.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let stirred = tokio::select! {
+                biased;
+                _ = review.tick() => None,
+                names = self.ledger.stirred() => Some(names),
+            };
+            let wanted = self.ledger.with(|placement| {
+                let names = stirred.unwrap_or_else(|| placement.unfinished().cloned().collect());
+                let now = Instant::now();
+                names.iter().for_each(|name| placement.hand_over_if_stuck(name, now));
+                let with_call = |name| (placement.next_call(&name, now), name);
+                names.into_iter().map(with_call).collect::<Vec<_>>()
+            });
+            for (call, name) in wanted.await? {
+                let Some(call) = call else {
+                    under_way.remove(&name);
+                    continue;
+                };
+                if under_way.get(&name).is_none_or(|(current, _)| *current != call) {
+                    let is_purge = call.action == Action::Purge;
+                    let width = if is_purge { PURGES_PER_SERVER } else { CALLS_PER_SERVER };
+                    let lane = lanes.entry((call.server, is_purge));
+                    let lane = lane.or_insert_with(|| Arc::new(Semaphore::new(width))).clone();
+                    let task = tokio::spawn(self.clone().insist(call.clone(), lane));
+                    under_way.insert(name, (call, AbortOnDropHandle::new(task)));
+                }
+            }
+        }
+    }
+
+    async fn insist(self, call: Call, lane: Arc<Semaphore>) -> Result<(), Error> {
+        let mut pause = FIRST_RETRY;
+        loop {
+            let permit = lane.acquire().await;
+            let answer = self.servers.call(&call).await;
+            drop(permit);
+            self.metrics.calls.inc();
+            let why = match answer {
+                Ok(outcome) => {
+                    return self.ledger.with(|placement| placement.answered(&call, outcome)).await;
+                }
+                Err(why) => why,
+            };
+            self.metrics.failed_calls.inc();
+            if pause == FIRST_RETRY {
+                let Call { tenant, action, server, .. } = &call;
+                tracing::warn!(%tenant, ?action, %server, "{why}; trying until it works");
+            }
+            self.ledger.with(|placement| placement.failed(&call, why)).await?;
+            sleep(pause).await;
+            pause = SLOWEST_RETRY.min(pause * 2);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! The controller: it places tenants on servers, hands out generations and tells clients where to go.
+//!
+//! It keeps the *wanted* placement, and a loop makes the servers agree with it. A request only
+//! changes what is wanted and waits for the loop, so whatever a crash interrupts is finished after
+//! the restart. It is off the data path and never touches the object store.
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `records`, `storage`, `embedded` | what is saved, the interface that saves it, and its `redb` form |
+//! | `roster`, `placement` | every decision, without I/O |
+//! | `ledger` | group commit: nobody learns of a change before it is saved |
+//! | `servers`, `converge` | calls to servers, and the loop that makes them |
+//! | `lifecycle`, `redirect`, `api`, `metrics` | the HTTP API |
+
+mod api;
+mod config;
+mod converge;
+mod embedded;
+mod ledger;
+mod lifecycle;
+mod metrics;
+mod placement;
+mod records;
+mod redirect;
+mod roster;
+mod run;
+mod servers;
+mod storage;
+
+pub use config::{Config, Timing};
+pub use embedded::Embedded;
+pub use records::{Life, Records, ServerRecord, TenantRecord};
+pub use run::{RunError, run, serve};
+pub use storage::{Storage, StorageError};

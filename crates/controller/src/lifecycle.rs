@@ -1,0 +1,113 @@
+//! Create, delete and migrate, as a user sees them: change what is wanted, then wait for it.
+//!
+//! Giving up the wait undoes nothing, and repeating the request takes the wait up again.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
+use tidewell_types::{Error, ErrorCode, TenantName};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::config::Timing;
+use crate::ledger::Ledger;
+use crate::records::Life;
+use crate::servers::Servers;
+
+const STATE_RETRY: Duration = Duration::from_millis(50);
+
+pub(crate) struct Lifecycle {
+    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) servers: Servers,
+    pub(crate) timing: Timing,
+}
+
+impl Lifecycle {
+    /// Answers once the tenant's index is in the store and its owner serves it.
+    pub(crate) async fn create(
+        &self,
+        name: &TenantName,
+        request: &CreateTenant,
+    ) -> Result<TenantState, Error> {
+        let deadline = Instant::now() + self.timing.operation;
+        let wanted = self.ledger.wait_for(name, deadline, |placement| {
+            Ok(placement.create(name, request, Instant::now())?.then_some(()))
+        });
+        wanted.await?;
+        self.state_once_served(name, deadline).await.map_err(|why| match why.code {
+            ErrorCode::NoSuchTenant => {
+                Error::conflict(format!("tenant {name} was deleted while it was being created"))
+            }
+            _ => why,
+        })
+    }
+
+    /// Answers once the tombstone is in the store.
+    pub(crate) async fn delete(&self, name: &TenantName) -> Result<(), Error> {
+        let deadline = Instant::now() + self.timing.operation;
+        self.ledger.with(|placement| placement.delete(name)).await??;
+        let buried = self.ledger.wait_for(name, deadline, |placement| {
+            Ok(placement.record(name).filter(|record| record.life != Life::Deleting).map(drop))
+        });
+        buried.await
+    }
+
+    /// Answers once the target serves the tenant.
+    pub(crate) async fn migrate(
+        &self,
+        name: &TenantName,
+        request: &Migrate,
+    ) -> Result<TenantState, Error> {
+        let deadline = Instant::now() + self.timing.operation;
+        let owner =
+            self.ledger.with(|placement| placement.prepare_move(name, request, Instant::now()));
+        if let Some(owner) = owner.await?? {
+            // The flush only spares the writer from sending its log again.
+            let flushed = timeout(self.timing.handover, self.servers.flush(&owner)).await;
+            if !matches!(flushed, Ok(Ok(_))) {
+                tracing::warn!(tenant = %name, from = %owner.server, "moving without a flush");
+            }
+        }
+        self.ledger.with(|placement| placement.migrate(name, request)).await??;
+        let state = self.state_once_served(name, deadline).await?;
+        if state.server != request.server {
+            let other = state.server;
+            return Err(Error::conflict(format!("another request moved {name} to server {other}")));
+        }
+        Ok(state)
+    }
+
+    async fn state_once_served(
+        &self,
+        name: &TenantName,
+        deadline: Instant,
+    ) -> Result<TenantState, Error> {
+        loop {
+            let route =
+                self.ledger.wait_for(name, deadline, |placement| placement.served_route(name));
+            let route = route.await?;
+            let rerouted = self.ledger.wait_for(name, deadline, |placement| {
+                Ok((placement.route(name).as_ref() != Some(&route)).then_some(()))
+            });
+            let state = tokio::select! {
+                biased;
+                state = timeout_at(deadline, self.servers.state(&route)) => state,
+                rerouted = rerouted => {
+                    rerouted?;
+                    continue;
+                }
+            };
+            match state {
+                Ok(Ok(state)) => return Ok(state),
+                Ok(Err(why)) if why.code == ErrorCode::Corrupt => return Err(why),
+                _ if Instant::now() < deadline => sleep(STATE_RETRY).await,
+                _ => {
+                    return Err(self
+                        .ledger
+                        .with(|placement| placement.explain_delay(name))
+                        .await?);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! What `/metrics` reports.
+
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use tidewell_types::Error;
+use tokio::time::Instant;
+
+use crate::ledger::Ledger;
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub(crate) calls: Counter,
+    pub(crate) failed_calls: Counter,
+    pub(crate) redirects: Counter,
+    pub(crate) registrations: Counter,
+}
+
+impl Metrics {
+    pub(crate) async fn render(&self, ledger: &Ledger) -> Result<String, Error> {
+        let counts = ledger.with(|placement| {
+            (placement.roster().describe(Instant::now()), placement.unfinished().len())
+        });
+        let (servers, unfinished) = counts.await?;
+        let tenants: u64 = servers.iter().map(|server| server.tenants).sum();
+        let alive = servers.iter().filter(|server| server.alive).count();
+
+        let mut registry = Registry::with_prefix("tidewell_controller");
+        for (name, help, value) in [
+            ("servers", "Servers that have ever registered", servers.len() as i64),
+            ("live_servers", "Servers that were heard lately", alive as i64),
+            ("tenants", "Tenants that exist or are being created", tenants as i64),
+            ("unfinished_tenants", "Tenants that are not yet as wanted", unfinished as i64),
+        ] {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+        for (name, help, value) in [
+            ("commits", "Batches of records saved", ledger.commits()),
+            ("calls", "Attaches, detaches and deletes sent", self.calls.get()),
+            ("failed_calls", "Those that settled nothing", self.failed_calls.get()),
+            ("redirects", "Requests sent on to an owner", self.redirects.get()),
+            ("registrations", "Registrations answered", self.registrations.get()),
+        ] {
+            registry.register(name, help, ConstCounter::new(value));
+        }
+        let mut text = String::new();
+        encode(&mut text, &registry).map_err(Error::unavailable)?;
+        Ok(text)
+    }
+}

@@ -1,0 +1,66 @@
+//! What the controller saves: one record for each tenant's name, and one for each server.
+
+use serde::{Deserialize, Serialize};
+use tidewell_types::{Generation, Incarnation, ServerId, TenantName, TenantSettings};
+
+/// Some records, or all of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Records {
+    /// By tenant.
+    pub tenants: Vec<(TenantName, TenantRecord)>,
+    /// By server.
+    pub servers: Vec<(ServerId, ServerRecord)>,
+}
+
+/// What is wanted for one name, and how far that has got. Like the index, it is never removed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantRecord {
+    /// Where the name is in its life.
+    pub life: Life,
+    /// The server that is to own the tenant, or to delete it.
+    pub server: ServerId,
+    /// The highest generation handed out. Only the current run of `server` has been given it.
+    pub generation: Generation,
+    /// Whether a user chose `server`.
+    pub pinned: bool,
+    /// Former owners that have yet to be told to let go, each with the generation that it had.
+    pub former: Vec<(ServerId, Generation)>,
+}
+
+/// The stages of a name. After `Deleted` it may begin again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Life {
+    /// Its index may not be in the store yet.
+    Creating(TenantSettings),
+    /// It exists, and its server has yet to confirm this generation.
+    Attaching(Incarnation),
+    /// Its server has it, or has undertaken to attach it and to report a failure.
+    Attached(Incarnation),
+    /// Its tombstone may not be in the store yet.
+    Deleting,
+    /// Its tombstone is in, and objects may remain.
+    Purging,
+    /// Nothing is left to do.
+    Deleted,
+}
+
+impl Life {
+    /// Whether the tenant is to have an owner.
+    pub(crate) fn is_wanted(self) -> bool {
+        matches!(self, Life::Creating(_) | Life::Attaching(_) | Life::Attached(_))
+    }
+}
+
+/// The run of a server that registered last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerRecord {
+    /// Tells the run from others. Boots have no order.
+    pub boot: u64,
+    /// The last few runs that it replaced, oldest first.
+    pub replaced_boots: Vec<u64>,
+    /// Its `host:port` for the binary protocol.
+    pub address: String,
+    /// Its base URL for HTTP.
+    pub url: String,
+}

@@ -1,0 +1,52 @@
+//! Sends tenant traffic on to the owner, and never round in a circle.
+//!
+//! A server that does not have a tenant redirects to the controller. So a request is sent only to
+//! an owner that has confirmed or undertaken the attach, and its URL says in which generation it
+//! was routed. If it comes back, it waits for a newer generation or is refused as `unavailable`.
+
+use std::time::Duration;
+
+use axum::extract::Query;
+use axum::http::Uri;
+use serde::Deserialize;
+use tidewell_types::{Error, Generation, Incarnation, TenantName};
+use tokio::time::Instant;
+
+use crate::ledger::Ledger;
+
+/// The parameters that the controller writes. The rest of the query passes through untouched.
+#[derive(Deserialize)]
+struct Routing {
+    incarnation: Option<Incarnation>,
+    generation: Option<Generation>,
+    routed: Option<Generation>,
+}
+
+const ROUTING_KEYS: [&str; 3] = ["incarnation", "generation", "routed"];
+
+/// The URL at the owner for a request to `uri`.
+pub(crate) async fn locate(
+    ledger: &Ledger,
+    name: &TenantName,
+    uri: &Uri,
+    hold: Duration,
+) -> Result<String, Error> {
+    let Query(asked) = Query::<Routing>::try_from_uri(uri).map_err(Error::invalid)?;
+    let route = ledger.wait_for(name, Instant::now() + hold, |placement| {
+        Ok(placement.served_route(name)?.filter(|route| Some(route.generation) != asked.routed))
+    });
+    let route = route.await?;
+    if let Some(other) = asked.incarnation.filter(|&asked| asked != route.incarnation) {
+        return Err(Error::no_such_tenant(format!("tenant {name} has no incarnation {other}")));
+    }
+
+    let mut location = format!("{}{}?", route.url, uri.path());
+    for pair in uri.query().unwrap_or("").split('&').filter(|pair| !pair.is_empty()) {
+        if !pair.split('=').next().is_some_and(|key| ROUTING_KEYS.contains(&key)) {
+            location.extend([pair, "&"]);
+        }
+    }
+    let (incarnation, routed) = (route.incarnation, route.generation);
+    let generation = routed.max(asked.generation.unwrap_or_default());
+    Ok(format!("{location}incarnation={incarnation}&generation={generation}&routed={routed}"))
+}

@@ -1,0 +1,81 @@
+//! The requests that the controller makes of servers. Each is made once; callers retry.
+
+use std::time::Duration;
+
+use reqwest::RequestBuilder;
+use reqwest::redirect::Policy;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use tidewell_protocol::control::{
+    ATTACH_PATH, Attach, DELETE_PATH, DETACH_PATH, Delete, Detach, Outcome,
+};
+use tidewell_protocol::http::{ErrorBody, Route, TargetQuery, TenantState};
+use tidewell_types::{Error, ServerId};
+
+use crate::placement::{Action, Call};
+
+const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+const CALL_LIMIT: Duration = Duration::from_secs(30);
+const PURGE_LIMIT: Duration = Duration::from_secs(600);
+
+#[derive(Clone)]
+pub(crate) struct Servers {
+    http: reqwest::Client,
+}
+
+impl Servers {
+    pub(crate) fn new() -> Result<Servers, reqwest::Error> {
+        let builder = reqwest::Client::builder().no_proxy().redirect(Policy::none());
+        Ok(Servers { http: builder.connect_timeout(CONNECT_LIMIT).timeout(CALL_LIMIT).build()? })
+    }
+
+    /// Makes a call. Only a detach has no outcome.
+    pub(crate) async fn call(&self, call: &Call) -> Result<Option<Outcome>, Error> {
+        let (tenant, generation) = (call.tenant.clone(), call.generation);
+        let post = |path| self.http.post(format!("{}{path}", call.url));
+        let request = match call.action {
+            Action::Attach(intent) => {
+                post(ATTACH_PATH).json(&Attach { tenant, generation, intent })
+            }
+            Action::Tombstone => {
+                post(DELETE_PATH).json(&Delete { tenant, generation, purge: false })
+            }
+            Action::Purge => {
+                let purge = Delete { tenant, generation, purge: true };
+                post(DELETE_PATH).json(&purge).timeout(PURGE_LIMIT)
+            }
+            Action::Detach => {
+                let request = post(DETACH_PATH).json(&Detach { tenant, generation });
+                return send::<IgnoredAny>(call.server, request).await.map(|_| None);
+            }
+        };
+        match send(call.server, request).await? {
+            Outcome::Attached { .. } if !matches!(call.action, Action::Attach(_)) => {
+                Err(Error::unavailable(format!("server {} answered a delete wrongly", call.server)))
+            }
+            outcome => Ok(Some(outcome)),
+        }
+    }
+
+    pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {
+        let url = format!("{}/v1/tenants/{}", route.url, route.tenant);
+        send(route.server, self.http.get(url).query(&target(route))).await
+    }
+
+    pub(crate) async fn flush(&self, route: &Route) -> Result<TenantState, Error> {
+        let url = format!("{}/v1/tenants/{}/flush", route.url, route.tenant);
+        send(route.server, self.http.post(url).query(&target(route))).await
+    }
+}
+
+fn target(route: &Route) -> TargetQuery {
+    TargetQuery { incarnation: Some(route.incarnation), generation: Some(route.generation) }
+}
+
+async fn send<T: DeserializeOwned>(server: ServerId, request: RequestBuilder) -> Result<T, Error> {
+    let no_answer = |why| Error::unavailable(format!("no answer from server {server}: {why}"));
+    let response = request.send().await.map_err(no_answer)?;
+    if response.status().is_success() {
+        return response.json().await.map_err(no_answer);
+    }
+    Err(response.json::<ErrorBody>().await.map_err(no_answer)?.into())
+}

@@ -1,0 +1,162 @@
+//! Create, delete and migrate.
+
+use serde_json::{Value, json};
+use tidewell_controller::Timing;
+use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH};
+
+use crate::rig::{BRIEF, Rig, TIMELESS, attached, state};
+
+const TENANT: &str = "/v1/tenants/a";
+const MIGRATE: &str = "/v1/tenants/a/migrate";
+const FLUSH: &str = "/v1/tenants/a/flush";
+
+fn deleted() -> Value {
+    json!({"outcome": "deleted"})
+}
+
+#[tokio::test]
+async fn a_create_is_not_confirmed_before_its_index_is_in_the_store() {
+    let rig = Rig::new(Timing { operation: BRIEF, ..TIMELESS }).await;
+    let mut server = rig.add_server(0).await;
+    let created = rig.start("PUT", TENANT, Value::Null);
+    server.expect(ATTACH_PATH, Some(1)).await.refuse("the store is down");
+    let _unanswered = server.expect(ATTACH_PATH, Some(1)).await;
+    assert_eq!(created.await.unwrap().status, 503);
+
+    let repeated = rig.ask("PUT", TENANT, Value::Null).await;
+    assert!(repeated.body["message"].as_str().unwrap().contains("the store is down"));
+    assert_eq!(rig.get("/v1/tenants").await.body, json!([]));
+}
+
+#[tokio::test]
+async fn repeating_a_create_changes_nothing() {
+    let rig = Rig::new(TIMELESS).await;
+    let (mut owner, _other) = (rig.add_server(0).await, rig.add_server(1).await);
+    rig.create(&mut owner).await;
+    let repeated = rig.start("PUT", TENANT, json!({"server": 1}));
+    owner.tells_state(1).await;
+    assert_eq!(repeated.await.unwrap().body["server"], 0);
+}
+
+#[tokio::test]
+async fn a_controller_that_is_behind_the_index_jumps_past_it() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    let created = rig.start("PUT", TENANT, Value::Null);
+    server.expect(ATTACH_PATH, Some(1)).await.answer(json!({"outcome": "superseded", "stored": 9}));
+    server.attaches(10, 4).await;
+    server.tells_state(10).await;
+    assert_eq!(created.await.unwrap().status, 200);
+    let route = rig.get("/v1/tenants/a/route").await.body;
+    assert_eq!((&route["incarnation"], &route["generation"]), (&json!(4), &json!(10)));
+}
+
+#[tokio::test]
+async fn a_delete_is_answered_at_the_tombstone_and_its_purge_survives_a_restart() {
+    let mut rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    let deleting = rig.start("DELETE", TENANT, Value::Null);
+    let tombstone = server.expect(DELETE_PATH, Some(2)).await;
+    assert_eq!(tombstone.body["purge"], false);
+    assert_eq!(rig.get(TENANT).await.status, 404);
+    assert!(!deleting.is_finished());
+    tombstone.answer(deleted());
+    assert_eq!(deleting.await.unwrap().status, 200);
+
+    server.expect(DETACH_PATH, Some(1)).await.answer(Value::Null);
+    let _interrupted = server.expect(DELETE_PATH, Some(2)).await;
+    rig.restart().await;
+    let purge = server.expect(DELETE_PATH, Some(2)).await;
+    assert_eq!(purge.body["purge"], true);
+    purge.answer(deleted());
+    rig.converged().await;
+    assert_eq!(rig.ask("DELETE", TENANT, Value::Null).await.status, 404);
+}
+
+#[tokio::test]
+async fn a_create_that_races_a_delete_neither_revives_nor_adopts_the_old_tenant() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    let first = rig.start("PUT", TENANT, Value::Null);
+    let late = server.expect(ATTACH_PATH, Some(1)).await;
+    let deleting = rig.start("DELETE", TENANT, Value::Null);
+    let tombstone = server.expect(DELETE_PATH, Some(2)).await;
+    late.answer(attached(1));
+    assert_eq!(first.await.unwrap().body["code"], "conflict");
+
+    let second = rig.start("PUT", TENANT, Value::Null);
+    assert_eq!(rig.get("/v1/tenants").await.body, json!([]));
+    tombstone.answer(deleted());
+    assert_eq!(deleting.await.unwrap().status, 200);
+    server.expect(DETACH_PATH, Some(1)).await.answer(Value::Null);
+    server.expect(DELETE_PATH, Some(2)).await.answer(deleted());
+    server.attaches(3, 3).await;
+    server.tells_state(3).await;
+    assert_eq!(second.await.unwrap().status, 200);
+    assert_eq!(rig.get("/v1/tenants/a/pages/0?lsn=0&incarnation=1").await.status, 404);
+}
+
+#[tokio::test]
+async fn a_move_flushes_then_attaches_then_redirects_then_detaches() {
+    let rig = Rig::new(TIMELESS).await;
+    let (mut old, mut new) = (rig.add_server(0).await, rig.add_server(1).await);
+    rig.create(&mut old).await;
+    let moving = rig.start("POST", MIGRATE, json!({"server": 1}));
+    let flush = old.expect(FLUSH, None).await;
+    assert!(rig.get(TENANT).await.location.unwrap().starts_with(&old.url));
+    flush.answer(state("a", 0, 1));
+
+    let attach = new.expect(ATTACH_PATH, Some(2)).await;
+    assert_eq!(attach.body["intent"], json!({"existing": 1}));
+    let held = rig.start("GET", TENANT, Value::Null);
+    assert_eq!(rig.get("/v1/tenants/a/route").await.body["server"], 1);
+    assert!(old.requests.is_empty() && !held.is_finished() && !moving.is_finished());
+    attach.answer(attached(1));
+    assert!(held.await.unwrap().location.unwrap().starts_with(&new.url));
+    new.tells_state(2).await;
+    assert_eq!(moving.await.unwrap().body["server"], 1);
+    old.expect(DETACH_PATH, Some(1)).await.answer(Value::Null);
+    rig.converged().await;
+}
+
+#[tokio::test]
+async fn a_frozen_owner_does_not_hold_up_a_move() {
+    let rig = Rig::new(Timing { handover: BRIEF, ..TIMELESS }).await;
+    let (mut frozen, mut new) = (rig.add_server(0).await, rig.add_server(1).await);
+    rig.create(&mut frozen).await;
+    let moving = rig.start("POST", MIGRATE, json!({"server": 1}));
+    new.attaches(2, 1).await;
+    new.tells_state(2).await;
+    assert_eq!(moving.await.unwrap().status, 200);
+}
+
+#[tokio::test]
+async fn a_forced_move_says_nothing_to_the_old_owner() {
+    let rig = Rig::new(TIMELESS).await;
+    let (mut old, mut new) = (rig.add_server(0).await, rig.add_server(1).await);
+    rig.create(&mut old).await;
+    let moving = rig.start("POST", MIGRATE, json!({"server": 1, "force": true}));
+    new.attaches(2, 1).await;
+    new.tells_state(2).await;
+    assert_eq!(moving.await.unwrap().status, 200);
+    assert_eq!(rig.metric("unfinished_tenants").await, 0);
+    assert!(old.requests.is_empty());
+}
+
+#[tokio::test]
+async fn a_move_is_finished_after_a_restart_and_can_leave_a_frozen_target() {
+    let mut rig = Rig::new(TIMELESS).await;
+    let (mut old, mut frozen) = (rig.add_server(0).await, rig.add_server(1).await);
+    rig.create(&mut old).await;
+    let moving = rig.start("POST", MIGRATE, json!({"server": 1, "force": true}));
+    let _interrupted = frozen.expect(ATTACH_PATH, Some(2)).await;
+    rig.restart().await;
+    assert_eq!(moving.await.unwrap().status, 503);
+    let _unanswered = frozen.expect(ATTACH_PATH, Some(2)).await;
+
+    let returning = rig.start("POST", MIGRATE, json!({"server": 0}));
+    old.attaches(3, 1).await;
+    old.tells_state(3).await;
+    assert_eq!(returning.await.unwrap().body["generation"], 3);
+}

@@ -1,0 +1,88 @@
+//! Routes, redirects and bad input.
+
+use serde_json::{Value, json};
+use tidewell_controller::Timing;
+use tidewell_protocol::control::{HEARTBEAT_PATH, REGISTER_PATH};
+
+use crate::rig::{BRIEF, Rig, TIMELESS};
+
+#[tokio::test]
+async fn a_redirect_keeps_the_query_and_never_lowers_its_generation() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    for (query, expected) in [
+        ("lsn=5", "lsn=5&incarnation=1&generation=1&routed=1"),
+        ("generation=8&lsn=5", "lsn=5&incarnation=1&generation=8&routed=1"),
+    ] {
+        let reply = rig.get(&format!("/v1/tenants/a/pages/7?{query}")).await;
+        assert_eq!((reply.status, &reply.body["code"]), (307, &json!("moved")));
+        assert_eq!(reply.location, Some(format!("{}/v1/tenants/a/pages/7?{expected}", server.url)));
+    }
+    let large = rig.ask("POST", "/v1/tenants/a/log", "x".repeat(20 << 20).into()).await;
+    assert_eq!(large.status, 307);
+}
+
+#[tokio::test]
+async fn a_request_that_the_owner_sent_back_is_not_sent_there_again_in_that_generation() {
+    let rig = Rig::new(Timing { hold: BRIEF, ..TIMELESS }).await;
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    let location = rig.get("/v1/tenants/a").await.location.unwrap();
+    let sent_back = location.strip_prefix(&server.url).unwrap();
+    assert_eq!(rig.get(sent_back).await.body["code"], "unavailable");
+
+    let lost = json!([{"tenant": "a", "generation": 1, "stored": 1}]);
+    let heartbeat = json!({"server": 0, "boot": 1, "status": {}, "lost": lost});
+    assert_eq!(rig.ask("POST", HEARTBEAT_PATH, heartbeat).await.body["registered"], true);
+    assert_eq!(rig.get("/v1/tenants/a").await.body["code"], "unavailable");
+    server.attaches(2, 1).await;
+    rig.converged().await;
+    assert!(rig.get(sent_back).await.location.unwrap().contains("generation=2"));
+}
+
+#[tokio::test]
+async fn routes_are_given_for_the_tenants_that_exist() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(3).await;
+    rig.create(&mut server).await;
+    let expected = json!([{
+        "tenant": "a", "incarnation": 1, "generation": 1,
+        "server": 3, "address": "wire:1", "url": server.url,
+    }]);
+    assert_eq!(rig.ask("POST", "/v1/routes", json!(["b", "a"])).await.body, expected);
+    assert_eq!(rig.get("/v1/tenants").await.body, expected);
+    assert_eq!(rig.get("/v1/servers").await.body[0]["tenants"], 1);
+}
+
+#[tokio::test]
+async fn bad_input_gets_a_json_error_and_changes_nothing() {
+    let rig = Rig::new(TIMELESS).await;
+    assert_eq!(rig.ask("PUT", "/v1/tenants/a", Value::Null).await.body["code"], "unavailable");
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    let commits = rig.metric("commits_total").await;
+    let bad_url = json!({"server": 0, "boot": 2, "address": "", "url": "nowhere"});
+    for (method, path, body, status) in [
+        ("PUT", "/v1/tenants/Upper", Value::Null, 400),
+        ("PUT", "/v1/tenants/%ff", Value::Null, 400),
+        ("GET", "/v1/tenants/a%2Fb/pages/0", Value::Null, 400),
+        ("PUT", "/v1/tenants/b", json!({"servr": 0}), 400),
+        ("PUT", "/v1/tenants/b", json!({"server": 9}), 400),
+        ("POST", "/v1/tenants/a/migrate", Value::Null, 400),
+        ("POST", "/v1/tenants/a/migrate", json!({"server": 9}), 400),
+        ("GET", "/v1/tenants/a/pages/0?generation=x", Value::Null, 400),
+        ("POST", "/v1/routes", json!(["Upper"]), 400),
+        ("POST", REGISTER_PATH, bad_url, 400),
+        ("PATCH", "/v1/tenants/a", Value::Null, 400),
+        ("GET", "/v2", Value::Null, 400),
+        ("POST", "/v1/tenants/b/migrate", json!({"server": 0}), 404),
+        ("GET", "/v1/tenants/b/pages/0?lsn=0", Value::Null, 404),
+        ("GET", "/v1/tenants/b/route", Value::Null, 404),
+        ("DELETE", "/v1/tenants/b", Value::Null, 404),
+    ] {
+        let reply = rig.ask(method, path, body).await;
+        assert_eq!((reply.status, &reply.body["retryable"]), (status, &json!(false)), "{path}");
+    }
+    assert_eq!(rig.metric("commits_total").await, commits);
+}

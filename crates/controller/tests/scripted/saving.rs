@@ -1,0 +1,74 @@
+//! What is saved, and when.
+
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tidewell_controller::{Embedded, RunError, StorageError};
+use tidewell_protocol::control::ATTACH_PATH;
+
+use crate::rig::{Rig, TIMELESS, attached, state};
+
+#[tokio::test]
+async fn nobody_hears_of_a_generation_that_could_not_be_saved() {
+    let mut rig = Rig::new(TIMELESS).await;
+    let (mut owner, target) = (rig.add_server(0).await, rig.add_server(1).await);
+    rig.create(&mut owner).await;
+
+    let held = rig.fail_next_save().await;
+    let moving = rig.start("POST", "/v1/tenants/a/migrate", json!({"server": 1, "force": true}));
+    let save = held.await.unwrap();
+    let route = rig.start("GET", "/v1/tenants/a/route", Value::Null);
+    let registering = rig.register(&target, 2);
+    // Gives a controller that does not wait every chance to tell.
+    for _ in 0..100 {
+        assert_eq!(rig.get("/healthz").await.status, 200);
+    }
+    drop(save);
+    for request in [moving, route, registering] {
+        assert_eq!(request.await.unwrap().body["code"], "unavailable");
+    }
+    assert!(matches!(rig.stop().await, Err(RunError::Storage(_))));
+    assert!(target.requests.is_empty());
+
+    rig.restart().await;
+    assert_eq!(rig.get("/v1/tenants/a/route").await.body["generation"], 1);
+}
+
+#[tokio::test]
+async fn a_registration_is_remembered_across_a_restart() {
+    let mut rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    for (boot, generation) in [(2, 2), (2, 2), (3, 3)] {
+        let assigned = rig.register(&server, boot).await.unwrap().body;
+        let expected = json!({"tenant": "a", "generation": generation, "intent": {"existing": 1}});
+        assert_eq!(assigned["tenants"], json!([expected]));
+        rig.restart().await;
+    }
+}
+
+#[tokio::test]
+async fn concurrent_creates_share_commits_and_are_all_kept() {
+    const TENANTS: u64 = 100;
+    let mut rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    let create = |number| rig.start("PUT", &format!("/v1/tenants/t{number}"), Value::Null);
+    let creates = join_all((0..TENANTS).map(create));
+    tokio::spawn(async move {
+        while let Some(request) = server.requests.recv().await {
+            let is_attach = request.path == ATTACH_PATH;
+            request.answer(if is_attach { attached(1) } else { state("t", 0, 1) });
+        }
+    });
+    assert!(creates.await.into_iter().all(|reply| reply.unwrap().status == 200));
+    // Alone, each would take two.
+    assert!(rig.metric("commits_total").await < 2 * TENANTS);
+    rig.restart().await;
+    assert_eq!(rig.metric("tenants").await, TENANTS);
+    assert_eq!(rig.metric("unfinished_tenants").await, 0);
+}
+
+#[tokio::test]
+async fn a_second_controller_on_one_directory_is_refused() {
+    let rig = Rig::new(TIMELESS).await;
+    assert!(matches!(Embedded::open(rig.dir.path()), Err(StorageError::InUse(_))));
+}
