@@ -14,6 +14,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rustix::process::Signal;
+use tidewell_emulator::{DEFAULT_BUCKET, aws_variables};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -23,7 +24,6 @@ use crate::options::{Launch, Logs, Node, Options, Store};
 use crate::port::Port;
 use crate::process::Process;
 
-const EMULATOR_BUCKET: &str = "tidewell";
 const READY_POLL: Duration = Duration::from_millis(10);
 
 /// A cluster of child processes. Dropping it kills them, and leaves their directories.
@@ -206,7 +206,7 @@ impl Cluster {
     /// The store, as `s3://BUCKET[/PREFIX]`.
     pub fn store_url(&self) -> String {
         match &self.options.store {
-            Store::Emulator { .. } => format!("s3://{EMULATOR_BUCKET}"),
+            Store::Emulator { .. } => format!("s3://{DEFAULT_BUCKET}"),
             Store::Bucket { url, .. } => url.clone(),
         }
     }
@@ -216,15 +216,8 @@ impl Cluster {
         if let Store::Bucket { env, .. } = &self.options.store {
             return env.clone();
         }
-        let endpoint = self.url_of(Node::Emulator);
-        let variables = [
-            ("AWS_ENDPOINT_URL", endpoint.as_str()),
-            ("AWS_ALLOW_HTTP", "true"),
-            ("AWS_REGION", "us-east-1"),
-            ("AWS_ACCESS_KEY_ID", caller),
-            ("AWS_SECRET_ACCESS_KEY", "tidewell-emulator"),
-        ];
-        variables.map(|(name, value)| (name.into(), value.into())).into()
+        let variables = aws_variables(&self.url_of(Node::Emulator), caller);
+        variables.into_iter().map(|(name, value)| (name.into(), value)).collect()
     }
 
     fn command(&self, node: Node) -> Result<Command, LaunchError> {

@@ -1,0 +1,38 @@
+//! Turns a failure into one line that says what to do.
+
+use tidewell_local::LaunchError;
+use tidewell_types::{Error, ErrorCode};
+
+pub fn one_line(error: &anyhow::Error) -> String {
+    // Some errors repeat their cause in their own text.
+    let mut what = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !what.contains(&cause) {
+            what = format!("{what}: {cause}");
+        }
+    }
+    let what = what.split_whitespace().collect::<Vec<_>>().join(" ");
+    match advice(error) {
+        Some(advice) => format!("{what}; {advice}"),
+        None => what,
+    }
+}
+
+fn advice(error: &anyhow::Error) -> Option<&'static str> {
+    if let Some(LaunchError::Port { .. }) = error.downcast_ref() {
+        return Some("stop what is using it, or choose another with --port");
+    }
+    Some(match error.downcast_ref::<Error>()?.code {
+        ErrorCode::Unavailable | ErrorCode::Moved => {
+            "check --url and `tidewell status`, or start a cluster with `tidewell up`"
+        }
+        ErrorCode::Overloaded => "try again later",
+        ErrorCode::NotYetIngested => "`tidewell tenant show` tells the newest position",
+        ErrorCode::BelowHorizon => "`tidewell tenant show` tells the oldest position",
+        ErrorCode::NoSuchTenant => "see `tidewell tenant list`, or use `tidewell tenant create`",
+        ErrorCode::Conflict => "look at `tidewell tenant show`, then try again",
+        ErrorCode::Invalid => "nothing was changed, see --help",
+        ErrorCode::Unauthorized => "check your credentials",
+        ErrorCode::Corrupt => "audit the bucket with `tidewell scrub --deep`",
+    })
+}

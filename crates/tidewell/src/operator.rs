@@ -1,0 +1,8 @@
+//! The commands that talk to a running cluster.
+
+pub mod append;
+mod connect;
+pub mod get;
+pub mod node;
+pub mod status;
+pub mod tenant;

@@ -1,0 +1,45 @@
+//! The flags that every command on a running cluster takes.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tidewell_client::{Client, ClientOptions};
+
+use crate::output::Format;
+
+const FOR_A_QUESTION: Duration = Duration::from_secs(5);
+const FOR_WORK: Duration = Duration::from_secs(600);
+/// A deadline must be a time that the clock can hold.
+const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
+
+#[derive(clap::Args)]
+pub struct Connect {
+    /// The controller's base URL
+    #[arg(long, global = true, env = "TIDEWELL_URL", default_value = "http://127.0.0.1:7400")]
+    pub url: String,
+    /// How long to keep trying [default: 5s for a question, 10m for work]
+    #[arg(long, global = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+    #[command(flatten)]
+    pub format: Format,
+}
+
+impl Connect {
+    /// A client of a controller that has just answered, so that a wrong URL fails quickly.
+    pub async fn client(&self) -> Result<Client> {
+        let options = ClientOptions {
+            deadline: self.timeout.unwrap_or(FOR_A_QUESTION).min(LONGEST),
+            work_deadline: self.patience(),
+            seed: std::process::id().into(),
+            ..ClientOptions::default()
+        };
+        let client = Client::new(&self.url, options)?;
+        client.servers().await?;
+        Ok(client)
+    }
+
+    /// How long work may take.
+    pub fn patience(&self) -> Duration {
+        self.timeout.unwrap_or(FOR_WORK).min(LONGEST)
+    }
+}

@@ -1,0 +1,122 @@
+//! `tidewell tenant`: one tenant's life. What is a single call is made here.
+
+mod layers;
+mod list;
+mod lsn_at;
+mod retention;
+mod show;
+
+use anyhow::Result;
+use serde_json::json;
+use tidewell_client::{Client, Tenant};
+use tidewell_protocol::http::{CreateTenant, Migrate};
+use tidewell_types::{Lsn, ServerId, TenantName, TenantSettings};
+
+use super::connect::Connect;
+use crate::output::doing;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+#[derive(clap::Args)]
+struct Name {
+    /// The tenant
+    tenant: TenantName,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Creates a tenant, unless it exists
+    Create {
+        /// The tenant: [a-z0-9][a-z0-9_-]{0,62}
+        tenant: TenantName,
+        /// Place it on this server, and pin it there
+        #[arg(long)]
+        server: Option<ServerId>,
+        #[command(flatten)]
+        keep: retention::Keep,
+    },
+    /// Lists the tenants and their owners
+    List,
+    /// Shows a tenant's owner, positions and size
+    Show(Name),
+    /// Deletes a tenant and, in time, its objects
+    Delete(Name),
+    /// Makes everything that its server holds durable
+    Flush(Name),
+    /// Flushes, makes images at the newest position, and collects what is below the horizon
+    Compact(Name),
+    /// Drops its durable layers from its server's disk and memory
+    Evict(Name),
+    /// Deletes those of its objects that nothing can reach
+    Sweep(Name),
+    /// Moves a tenant to another server, and pins it there
+    Migrate {
+        /// The tenant
+        tenant: TenantName,
+        /// The new owner
+        #[arg(long)]
+        server: ServerId,
+        /// Say nothing to the old owner; the writer resends what was not durable
+        #[arg(long)]
+        force: bool,
+    },
+    /// Gives up the history below a position, for good
+    Horizon {
+        /// The tenant
+        tenant: TenantName,
+        /// The oldest position to keep
+        lsn: Lsn,
+    },
+    /// Shows or sets how much history a tenant keeps
+    Retention(retention::Args),
+    /// Finds the position that was durable at a time
+    LsnAt(lsn_at::Args),
+    /// Lists a tenant's layers
+    Layers(Name),
+}
+
+pub async fn run(Args { action, connect }: Args) -> Result<()> {
+    let (client, format) = (connect.client().await?, connect.format);
+    let state = match action {
+        Action::List => return list::run(&client, format).await,
+        Action::Layers(name) => return layers::run(&name.at(&client), format).await,
+        Action::LsnAt(args) => return lsn_at::run(&client, args, format).await,
+        Action::Delete(Name { tenant }) => {
+            doing("deleting", client.delete_tenant(&tenant)).await?;
+            let answer = json!({"tenant": tenant, "deleted": true});
+            return format.print(&answer, format!("deleted {tenant}"));
+        }
+        Action::Create { tenant, server, keep } => {
+            let retention = keep.retention().unwrap_or_default();
+            let settings = TenantSettings { retention, ..TenantSettings::default() };
+            let create = CreateTenant { server, settings };
+            doing("creating", client.create_tenant(&tenant, &create)).await?.state().await?
+        }
+        Action::Show(name) => name.at(&client).state().await?,
+        Action::Flush(name) => doing("flushing", name.at(&client).flush()).await?,
+        Action::Compact(name) => doing("compacting", name.at(&client).compact()).await?,
+        Action::Evict(name) => doing("evicting", name.at(&client).evict()).await?,
+        Action::Sweep(name) => doing("sweeping", name.at(&client).sweep()).await?,
+        Action::Horizon { tenant, lsn } => {
+            doing("raising the horizon", client.tenant(&tenant).raise_horizon(lsn)).await?
+        }
+        Action::Retention(args) => retention::run(&client, args).await?,
+        Action::Migrate { tenant, server, force } => {
+            doing("moving", client.migrate(&tenant, &Migrate { server, force })).await?;
+            client.tenant(&tenant).state().await?
+        }
+    };
+    format.print(&state, show::describe(&state))
+}
+
+impl Name {
+    fn at(&self, client: &Client) -> Tenant {
+        client.tenant(&self.tenant)
+    }
+}

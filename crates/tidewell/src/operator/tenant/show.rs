@@ -1,0 +1,18 @@
+//! A tenant's state for people: the answer of `tidewell tenant show`, and of every change.
+
+use tidewell_protocol::http::TenantState;
+
+use super::retention;
+use crate::output::{fields, size};
+
+pub fn describe(state: &TenantState) -> String {
+    fields([
+        ("tenant", format!("{} (incarnation {})", state.tenant, state.incarnation)),
+        ("server", format!("{} (generation {})", state.server, state.generation)),
+        ("ingested", format!("{} (digest {})", state.ingested_lsn, state.digest)),
+        ("durable", format!("{} ({} behind)", state.durable_lsn, size(state.undurable_bytes))),
+        ("horizon", state.horizon_lsn.to_string()),
+        ("retention", retention::describe(state.settings.retention)),
+        ("layers", format!("{} ({})", state.layers, size(state.layer_bytes))),
+    ])
+}

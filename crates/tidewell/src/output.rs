@@ -1,0 +1,111 @@
+//! How answers look: JSON for programs, aligned tables for people.
+
+use std::fmt;
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::{DecimalBytes, ProgressBar, ProgressFinish};
+use serde::Serialize;
+use tidewell_types::PageNo;
+
+/// The choice of format, which every command that answers takes.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Format {
+    /// Answer in JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Format {
+    /// Prints `answer` as JSON, or else the text for people.
+    pub fn print(self, answer: &impl Serialize, text: impl fmt::Display) -> Result<()> {
+        if self.json { say(serde_json::to_string_pretty(answer)?) } else { say(text) }
+    }
+}
+
+/// Standard output was closed, as `head` does. That is no failure.
+#[derive(Debug)]
+pub struct ReaderLeft;
+
+impl fmt::Display for ReaderLeft {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("standard output was closed")
+    }
+}
+
+pub fn write(bytes: &[u8]) -> Result<()> {
+    let mut out = io::stdout().lock();
+    match out.write_all(bytes).and_then(|()| out.flush()) {
+        Err(why) if why.kind() == io::ErrorKind::BrokenPipe => Err(anyhow::Error::msg(ReaderLeft)),
+        written => Ok(written?),
+    }
+}
+
+pub fn say(line: impl fmt::Display) -> Result<()> {
+    write(format!("{line}\n").as_bytes())
+}
+
+/// Prints the line that launchers wait for. A service goes on even if nobody listens.
+pub fn announce_ready(url: &str) {
+    _ = say(format_args!("ready {url}"));
+}
+
+pub fn size(bytes: u64) -> String {
+    DecimalBytes(bytes).to_string()
+}
+
+pub fn page_range(first: PageNo, last: PageNo) -> String {
+    if last.0 == u64::MAX { format!("{first}-end") } else { format!("{first}-{last}") }
+}
+
+/// Shows what is going on while `work` runs, if standard error is a terminal.
+pub async fn doing<T>(what: &'static str, work: impl Future<Output = T>) -> T {
+    let spinner =
+        ProgressBar::new_spinner().with_message(what).with_finish(ProgressFinish::AndClear);
+    spinner.enable_steady_tick(Duration::from_millis(100));
+    work.await
+}
+
+/// Lines up rows under their headings. A column of numbers is aligned to the right.
+pub fn table<const N: usize>(
+    headings: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let rows: Vec<_> = [headings.map(String::from)].into_iter().chain(rows).collect();
+    let mut lines = vec![String::new(); rows.len()];
+    for column in 0..N {
+        let cells = || rows.iter().map(|row| &row[column]);
+        let width = cells().map(String::len).max().unwrap_or(0);
+        let numbers = cells().skip(1).all(|cell| is_number(cell));
+        for (line, cell) in lines.iter_mut().zip(cells()) {
+            *line +=
+                &if numbers { format!("{cell:>width$}  ") } else { format!("{cell:width$}  ") };
+        }
+    }
+    lines.iter().map(|line| line.trim_end()).collect::<Vec<_>>().join("\n")
+}
+
+/// Lines up values after their labels.
+pub fn fields<const N: usize>(fields: [(&str, String); N]) -> String {
+    let width = fields.iter().map(|(label, _)| label.len()).max().unwrap_or(0);
+    fields.map(|(label, value)| format!("{label:width$}  {value}")).join("\n")
+}
+
+fn is_number(cell: &str) -> bool {
+    cell.split(' ').next().is_some_and(|first| first.parse::<f64>().is_ok())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn text_is_aligned_left_and_numbers_right() {
+        let rows = [["a", "1.20 MB", "x"], ["longer name", "7 B", "y"]];
+        let lines = table(["NAME", "SIZE", "NOTE"], rows.map(|row| row.map(String::from)));
+        let expected =
+            ["NAME            SIZE  NOTE", "a            1.20 MB  x", "longer name      7 B  y"];
+        assert_eq!(lines, expected.join("\n"));
+    }
+}

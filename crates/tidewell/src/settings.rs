@@ -1,0 +1,77 @@
+//! Lets every flag of every role come from the environment or from a TOML file as well.
+//!
+//! A role declares only its flags. `--memory-mb` is then also `TIDEWELL_MEMORY_MB`, and `memory_mb`
+//! in the file that `--config` names. A flag wins over the environment, and that over the file.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use clap::{Arg, ArgMatches, Command, value_parser};
+use toml::Value;
+
+const ROLES: [&str; 3] = ["server", "controller", "emulator"];
+const CONFIG: &str = "config";
+
+/// Fails if the file is wrong. The inner error is a misuse of the command line, or a call for help.
+pub fn parse(command: Command, args: Vec<OsString>) -> Result<clap::error::Result<ArgMatches>> {
+    let mut command = command.mut_subcommands(|subcommand| {
+        if ROLES.contains(&subcommand.get_name()) {
+            with_environment(subcommand)
+        } else {
+            subcommand
+        }
+    });
+    // A first pass that demands nothing finds the file, which may supply what the second demands.
+    let lenient = command.clone().ignore_errors(true).try_get_matches_from(&args);
+    if let Some((name, matches)) = lenient.as_ref().ok().and_then(ArgMatches::subcommand)
+        && let Ok(Some(path)) = matches.try_get_one::<PathBuf>(CONFIG)
+        && let Some(role) = command.find_subcommand_mut(name)
+    {
+        *role = with_file(role.clone(), path).with_context(|| path.display().to_string())?;
+    }
+    Ok(command.try_get_matches_from(args))
+}
+
+fn with_environment(role: Command) -> Command {
+    let config = Arg::new(CONFIG)
+        .long(CONFIG)
+        .value_name("FILE")
+        .value_parser(value_parser!(PathBuf))
+        .help_heading(None)
+        .help("A TOML file with a key for any flag, such as listen = \"0.0.0.0:7400\"");
+    role.arg(config).mut_args(|arg| match arg.get_long() {
+        Some(flag) => {
+            let variable = format!("TIDEWELL_{}", flag.to_uppercase().replace('-', "_"));
+            arg.env(variable)
+        }
+        None => arg,
+    })
+}
+
+fn with_file(mut role: Command, path: &Path) -> Result<Command> {
+    let table: toml::Table = toml::from_str(&fs::read_to_string(path)?)?;
+    for (key, value) in table {
+        let flag = key.replace('_', "-");
+        let arg = role.get_arguments().find(|arg| arg.get_long() == Some(&flag) && flag != CONFIG);
+        let Some(arg) = arg else {
+            bail!("there is no setting {key}; see `tidewell {} --help`", role.get_name());
+        };
+        let text = match value {
+            Value::String(text) => text,
+            Value::Integer(_) | Value::Float(_) | Value::Boolean(_) => value.to_string(),
+            _ => bail!("{key} must be a string, a number or a boolean"),
+        };
+        // A default that does not parse counts as a bug in the program, so try it as a value first.
+        let trial =
+            Arg::new("value").long(flag.clone()).value_parser(arg.get_value_parser().clone());
+        let trial = Command::new("trial").no_binary_name(true).arg(trial);
+        if trial.try_get_matches_from([format!("--{flag}={text}")]).is_err() {
+            bail!("{key} cannot be {text:?}; see `tidewell {} --help`", role.get_name());
+        }
+        let id = arg.get_id().clone();
+        role = role.mut_arg(id, |arg| arg.default_value(text).required(false));
+    }
+    Ok(role)
+}
