@@ -1,0 +1,140 @@
+//! Takes a tenant over by replacing its root with one of a higher generation. That PUT is the fence.
+//!
+//! Nothing but the root is read between the GET and the PUT, so the race with an owner that is
+//! still committing lasts one round trip however large the tenant is. The chunks are read
+//! afterwards, when the old owner can no longer drop any of them.
+
+use tidewell_layer::Namespace;
+use tidewell_types::{Generation, Incarnation, TenantName, TenantSettings};
+
+use crate::commit::Committer;
+use crate::index::{Decoded, Head, Root, encode_root};
+use crate::keys;
+use crate::store::{Store, Tries, Version};
+use crate::stored::{Corruption, Found, IndexError, IndexKey};
+
+/// What an attach expects the index to hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Expect {
+    /// Makes the tenant if the name has no index or a tombstone, and adopts it if it exists.
+    Create(TenantSettings),
+    /// Attaches this incarnation and nothing else. A missing index is an error.
+    Existing(Incarnation),
+}
+
+/// Why the index refused an attach or a deletion. Trying again will not help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AttachError {
+    /// The index already has this generation or a higher one.
+    #[error("the index already has generation {stored}")]
+    Superseded {
+        /// The generation in the index.
+        stored: Generation,
+    },
+    /// The index is a tombstone, or belongs to another incarnation than the one asked for.
+    #[error("the tenant has been deleted; its index has generation {stored}")]
+    Deleted {
+        /// The generation in the index.
+        stored: Generation,
+    },
+    /// The index or one of its chunks is missing or unreadable.
+    #[error(transparent)]
+    Corrupt(#[from] Corruption),
+}
+
+/// Becomes the tenant's owner in `generation`, however long that takes.
+///
+/// If the future is dropped the fence may still land, so the generation must not be used again.
+pub async fn attach(
+    store: &Store,
+    tenant: &TenantName,
+    generation: Generation,
+    expect: Expect,
+) -> Result<Committer, AttachError> {
+    let key = IndexKey { store, tenant };
+    let attach = Attach { key, generation, nonce: store.nonce(), expect };
+    let (version, root) = attach.fence().await?;
+    loop {
+        match key.load(root.clone(), Tries::ForEver).await {
+            Ok(index) => return Ok(Committer::new(store.clone(), index, version)),
+            // A still newer owner may have dropped the chunk, which is no corruption.
+            Err(IndexError::Corrupt(corruption)) => {
+                attach.decide(key.read().await)?;
+                return Err(corruption.into());
+            }
+            Err(_) => store.pause(u32::MAX).await,
+        }
+    }
+}
+
+struct Attach<'a> {
+    key: IndexKey<'a>,
+    generation: Generation,
+    nonce: u128,
+    expect: Expect,
+}
+
+enum Step {
+    /// The stored root is ours.
+    Won(Version, Root),
+    /// This should replace what is stored.
+    Propose(Root),
+}
+
+impl Attach<'_> {
+    async fn fence(&self) -> Result<(Version, Root), AttachError> {
+        let mut refused = None;
+        loop {
+            let found = self.key.read().await;
+            let condition = found.condition();
+            if refused.as_ref() == Some(&condition) {
+                // We lost to nobody, so the store is at fault: do not spin.
+                self.key.store.pause(u32::MAX).await;
+            }
+            let root = match self.decide(found)? {
+                Step::Won(version, root) => return Ok((version, root)),
+                Step::Propose(root) => root,
+            };
+            let body = encode_root(&root.head, root.chunks.iter(), &root.top);
+            match self.key.replace(&body, &condition).await {
+                Some(version) => return Ok((version, root)),
+                None => refused = Some(condition),
+            }
+        }
+    }
+
+    fn decide(&self, found: Found<Decoded>) -> Result<Step, AttachError> {
+        let Attach { key, generation, nonce, expect } = *self;
+        let create = |settings| {
+            let (tenant, incarnation) = (key.tenant.clone(), Incarnation(generation.0));
+            let seconds = key.store.stamp_seconds();
+            let head = Head::first(Namespace { tenant, incarnation }, nonce, settings, seconds);
+            Ok(Step::Propose(Root { head, chunks: Vec::new(), top: Vec::new() }))
+        };
+        if let (Found::Missing, Expect::Create(settings)) = (&found, expect) {
+            return create(settings);
+        }
+        let (version, decoded) = found.required(|| keys::index(key.tenant))?;
+        let stored = decoded.generation();
+        match (decoded, expect) {
+            (Decoded::Live(root), _) if (stored, root.head.nonce) == (generation, nonce) => {
+                Ok(Step::Won(version, root))
+            }
+            (Decoded::Tombstone { .. }, Expect::Existing(_)) => {
+                Err(AttachError::Deleted { stored })
+            }
+            (Decoded::Live(root), Expect::Existing(wanted))
+                if root.head.namespace.incarnation != wanted =>
+            {
+                Err(AttachError::Deleted { stored })
+            }
+            _ if stored >= generation => Err(AttachError::Superseded { stored }),
+            (Decoded::Tombstone { .. }, Expect::Create(settings)) => create(settings),
+            (Decoded::Live(root), _) => {
+                let sequence = root.head.sequence.wrapping_add(1);
+                let head = Head { generation, nonce, sequence, ..root.head };
+                Ok(Step::Propose(Root { head, ..root }))
+            }
+        }
+    }
+}

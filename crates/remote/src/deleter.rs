@@ -1,0 +1,163 @@
+//! Deletes what commits have dropped, once the last local reader has let go of it.
+//!
+//! A reader pins a layer by holding its `Arc`, and letting go does nothing but lower a count. So
+//! the deleter looks again from time to time, but only while something is waiting. It remembers
+//! nothing across a restart: what it did not get to is an orphan, and the sweep's to find.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewell_layer::Layer;
+use tokio::sync::Notify;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::commit::Dropped;
+use crate::store::{DELETE_BATCH_KEYS, Store};
+
+/// How long dropped layers are gathered before they are looked at, which makes batches.
+const FIRST_LOOK: Duration = Duration::from_millis(20);
+/// The longest time between two looks at a layer that stays pinned.
+const SLOWEST_LOOK: Duration = Duration::from_secs(1);
+/// Keys beyond this many, which only a store that refuses deletions can cause, go to the sweep.
+const MOST_QUEUED_KEYS: usize = 1_000_000;
+
+/// One for a whole server. Clones share the queue.
+#[derive(Clone)]
+pub struct Deleter(Arc<Shared>);
+
+struct Shared {
+    store: Store,
+    /// Bounded by the layers that the tenants had in memory anyway.
+    arrived: Mutex<Vec<Pinned>>,
+    has_arrived: Notify,
+    released: Mutex<VecDeque<(String, Arc<DropGuard>)>>,
+    has_released: Notify,
+    unfinished: Mutex<VecDeque<Deletion>>,
+}
+
+/// The layers of one [`Dropped`] that somebody may still hold.
+struct Pinned {
+    layers: Vec<Arc<Layer>>,
+    on_released: Box<dyn Fn(&Layer) + Send>,
+    /// Its last clone goes when the last of the objects has.
+    done: Arc<DropGuard>,
+}
+
+/// Follows the deletion of one [`Dropped`]. Ignoring it changes nothing.
+#[derive(Clone, Debug)]
+pub struct Deletion(CancellationToken);
+
+impl Deletion {
+    /// Returns once the objects are gone, or the deleter has stopped and left them to the sweep.
+    /// The caller must not itself hold any of the layers, or an index that names them.
+    pub async fn done(&self) {
+        self.0.cancelled().await;
+    }
+}
+
+impl Deleter {
+    /// Nothing is deleted until [`Deleter::run`] is polled.
+    pub fn new(store: Store) -> Deleter {
+        Deleter(Arc::new(Shared {
+            store,
+            arrived: Mutex::default(),
+            has_arrived: Notify::new(),
+            released: Mutex::default(),
+            has_released: Notify::new(),
+            unfinished: Mutex::default(),
+        }))
+    }
+
+    /// Queues objects for deletion. `on_released` is called for each layer when nobody holds it any
+    /// more, before it is deleted and whether or not the store is up. It should not block.
+    pub fn enqueue(
+        &self,
+        dropped: Dropped,
+        on_released: impl Fn(&Layer) + Send + 'static,
+    ) -> Deletion {
+        let deletion = Deletion(CancellationToken::new());
+        let done = Arc::new(deletion.0.clone().drop_guard());
+        if dropped.is_empty() {
+            return deletion;
+        }
+        {
+            let mut unfinished = self.0.unfinished.lock();
+            if unfinished.len() == unfinished.capacity() {
+                unfinished.retain(|deletion| !deletion.0.is_cancelled());
+            }
+            unfinished.push_back(deletion.clone());
+        }
+        dropped.chunks.into_iter().for_each(|key| self.release(key, &done));
+        let on_released = Box::new(on_released);
+        self.0.arrived.lock().push(Pinned { layers: dropped.layers, on_released, done });
+        self.0.has_arrived.notify_one();
+        deletion
+    }
+
+    /// As [`Deletion::done`], for everything that has been queued so far.
+    pub async fn drained(&self) {
+        let unfinished = self.0.unfinished.lock().clone();
+        for deletion in unfinished {
+            deletion.done().await;
+        }
+    }
+
+    /// Does the work until `stop` is cancelled, which also ends any request in flight.
+    pub async fn run(&self, stop: CancellationToken) {
+        let work = futures::future::join(self.watch_pins(), self.delete_released());
+        stop.run_until_cancelled(work).await;
+        self.0.arrived.lock().clear();
+        self.0.released.lock().clear();
+    }
+
+    async fn watch_pins(&self) {
+        let (mut pinned, mut wait) = (Vec::<Pinned>::new(), FIRST_LOOK);
+        loop {
+            wait = tokio::select! {
+                biased;
+                () = self.0.has_arrived.notified() => FIRST_LOOK,
+                () = tokio::time::sleep(wait), if !pinned.is_empty() => SLOWEST_LOOK.min(2 * wait),
+            };
+            tokio::time::sleep(FIRST_LOOK).await;
+            pinned.append(&mut self.0.arrived.lock());
+            pinned.retain_mut(|Pinned { layers, on_released, done }| {
+                // Unwrapping, unlike counting, cannot race with the upgrade of a weak reference.
+                for layer in std::mem::take(layers) {
+                    match Arc::try_unwrap(layer) {
+                        Ok(layer) => {
+                            on_released(&layer);
+                            self.release(layer.object.to_string(), done);
+                        }
+                        Err(layer) => layers.push(layer),
+                    }
+                }
+                !layers.is_empty()
+            });
+        }
+    }
+
+    fn release(&self, key: String, done: &Arc<DropGuard>) {
+        let mut released = self.0.released.lock();
+        if released.len() < MOST_QUEUED_KEYS {
+            released.push_back((key, done.clone()));
+            self.0.has_released.notify_one();
+        }
+    }
+
+    async fn delete_released(&self) {
+        loop {
+            let (keys, _done): (Vec<_>, Vec<_>) = {
+                let mut released = self.0.released.lock();
+                let batch = released.len().min(DELETE_BATCH_KEYS);
+                released.drain(..batch).unzip()
+            };
+            if keys.is_empty() {
+                self.0.has_released.notified().await;
+            } else {
+                self.0.store.delete(None, &keys).await;
+            }
+        }
+    }
+}

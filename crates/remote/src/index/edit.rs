@@ -1,0 +1,240 @@
+//! Works out the next index from the current one and a change, or refuses the change.
+//!
+//! The work is in proportion to the runs that the change touches, plus a few steps for each chunk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashMapExt, HashSet};
+use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
+use tidewell_types::{Lsn, Malformed, Mark, TenantSettings};
+
+use super::format::encode_chunk;
+use super::layout::{Run, arrange};
+use super::map::{Chunk, ChunkRef, LayerMap, check_run, place};
+use super::snapshot::{Head, Index, RECENT_MARKS};
+
+/// The rule that an edit breaks.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    /// It was planned against another state of the index.
+    #[error("it removes a stratum from {start} to {end} that the index does not have")]
+    NotInIndex {
+        /// Where that stratum starts.
+        start: Lsn,
+        /// Where it ends.
+        end: Lsn,
+    },
+    /// It adds a layer that is not known to be in the store, or adds a delta layer twice.
+    #[error("{0} was not uploaded for it by this attachment, and cannot be shared")]
+    NotUploaded(ObjectName),
+    /// It would move the durable position back.
+    #[error("its marks do not rise from the durable position")]
+    MarksFall,
+    /// Some position would not be readable.
+    #[error("in the index that it would make, {0}")]
+    Coverage(#[from] Malformed),
+}
+
+/// An edit whose proofs of upload have been checked.
+pub(crate) struct Change<'a> {
+    pub(crate) uploaded: Vec<&'a Arc<Layer>>,
+    pub(crate) remove: &'a [Stratum],
+    pub(crate) add: &'a [Stratum],
+    pub(crate) marks: &'a [Mark],
+    pub(crate) horizon: Option<Lsn>,
+    pub(crate) settings: Option<TenantSettings>,
+    /// A time that has certainly not been passed.
+    pub(crate) now_seconds: u64,
+}
+
+/// The next index, and what it takes to get there.
+pub(crate) struct Plan {
+    pub(crate) index: Index,
+    /// To be uploaded before the root.
+    pub(crate) new_chunks: Vec<(String, Bytes)>,
+    pub(crate) dropped_chunks: Vec<String>,
+    pub(crate) dropped_layers: Vec<Arc<Layer>>,
+    pub(crate) image_uses: ImageUses,
+    new_layers: HashSet<usize>,
+}
+
+impl Plan {
+    /// Whether it brings this uploaded layer into the index.
+    pub(crate) fn adds(&self, layer: &Arc<Layer>) -> bool {
+        self.new_layers.contains(&identity(layer))
+    }
+}
+
+/// A layer is known by its one `Arc`, since that is what pins it: an equal copy would pin nothing.
+fn identity(layer: &Arc<Layer>) -> usize {
+    Arc::as_ptr(layer).addr()
+}
+
+/// For image layers, how many tiles name each. A delta layer is always named by exactly one.
+#[derive(Default)]
+pub(crate) struct ImageUses(HashMap<usize, u32>);
+
+impl ImageUses {
+    pub(crate) fn of(map: &LayerMap) -> Self {
+        let mut uses = HashMap::new();
+        for stratum in map.iter().filter(|stratum| stratum.kind() == StratumKind::Image) {
+            stratum.tiles().iter().for_each(|t| *uses.entry(identity(&t.layer)).or_default() += 1);
+        }
+        ImageUses(uses)
+    }
+
+    /// Takes over the counts that a plan changed.
+    pub(crate) fn update(&mut self, changed: ImageUses) {
+        for (layer, uses) in changed.0 {
+            match uses {
+                0 => self.0.remove(&layer),
+                _ => self.0.insert(layer, uses),
+            };
+        }
+    }
+}
+
+/// Applies `change` to `index`, whose image layers `uses` counts. `name` names new chunks.
+pub(crate) fn plan(
+    index: &Index,
+    uses: &ImageUses,
+    change: &Change<'_>,
+    mut name: impl FnMut() -> ObjectName,
+) -> Result<Plan, Rejection> {
+    let (head, old) = (next_head(index.head(), change)?, index.map());
+    let Spliced { runs, top, removed } = splice(old, change)?;
+    let tally = tally(uses, &removed, change)?;
+    let (runs, top) = arrange(runs, top);
+
+    let (mut new_chunks, mut chunks) = (Vec::new(), Vec::with_capacity(runs.len()));
+    for run in runs {
+        chunks.push(match run {
+            Run::Stored(chunk) => chunk,
+            Run::Loose(strata) => {
+                check_run(&strata)?;
+                let (body, checksum) = encode_chunk(&strata);
+                let stored = ChunkRef { name: name(), bytes: body.len() as u64, checksum };
+                new_chunks.push((stored.key(), body));
+                Arc::new(Chunk { stored, strata: strata.into() })
+            }
+        });
+    }
+    check_run(&top)?;
+    let kept: HashSet<_> = chunks.iter().map(Arc::as_ptr).collect();
+    let dropped_chunks = old.chunks.iter().filter(|chunk| !kept.contains(&Arc::as_ptr(chunk)));
+    let dropped_chunks = dropped_chunks.map(|chunk| chunk.stored.key()).collect();
+
+    let bytes = |layers: &[Arc<Layer>]| layers.iter().fold(0, |n, l| l.bytes.saturating_add(n));
+    let map = LayerMap {
+        chunks: chunks.into(),
+        top: top.into(),
+        layer_count: old.layer_count + tally.new.len() - tally.dropped.len(),
+        bytes: old.bytes.saturating_add(bytes(&tally.new)).saturating_sub(bytes(&tally.dropped)),
+    };
+    map.check_seams()?;
+    let (index, dropped_layers, image_uses) = (Index::new(head, map)?, tally.dropped, tally.images);
+    let new_layers = tally.new.iter().map(identity).collect();
+    Ok(Plan { index, new_chunks, dropped_chunks, dropped_layers, image_uses, new_layers })
+}
+
+fn next_head(head: &Head, change: &Change<'_>) -> Result<Head, Rejection> {
+    let mut next = head.clone();
+    next.marks.extend_from_slice(change.marks);
+    if !next.marks.is_sorted_by(|older, newer| older.lsn < newer.lsn) {
+        return Err(Rejection::MarksFall);
+    }
+    next.marks = next.marks[next.marks.len().saturating_sub(RECENT_MARKS)..].to_vec();
+    next.sequence = head.sequence.wrapping_add(1);
+    next.horizon = head.horizon.max(change.horizon.unwrap_or_default());
+    next.settings = change.settings.unwrap_or(head.settings);
+    next.timeline.stamp(change.now_seconds, next.durable().lsn, next.horizon);
+    Ok(next)
+}
+
+/// The runs and the top after a change, and the strata that it took out of them.
+struct Spliced {
+    runs: Vec<Run>,
+    top: Vec<Stratum>,
+    removed: Vec<Stratum>,
+}
+
+fn splice(map: &LayerMap, change: &Change<'_>) -> Result<Spliced, Rejection> {
+    let run_of = |stratum: &Stratum| {
+        map.chunks.partition_point(|chunk| chunk.strata.last().map(place) < Some(place(stratum)))
+    };
+    let open = |run: usize| -> BTreeMap<_, _> {
+        let strata = map.chunks.get(run).map_or(&map.top[..], |chunk| &chunk.strata);
+        strata.iter().map(|stratum| (place(stratum), stratum.clone())).collect()
+    };
+    let (mut touched, mut removed) = (BTreeMap::new(), Vec::new());
+    for stratum in change.remove {
+        let run = touched.entry(run_of(stratum)).or_insert_with_key(|&run| open(run));
+        let found = run.remove(&place(stratum)).filter(|found| found == stratum);
+        let (start, end) = (stratum.start(), stratum.end());
+        removed.push(found.ok_or(Rejection::NotInIndex { start, end })?);
+    }
+    for stratum in change.add {
+        let run = touched.entry(run_of(stratum)).or_insert_with_key(|&run| open(run));
+        if run.insert(place(stratum), stratum.clone()).is_some() {
+            return Err(Malformed("two strata of one kind end at one position").into());
+        }
+    }
+    let mut rebuilt = |run| touched.remove(&run).map(|strata| strata.into_values().collect());
+    let runs = map.chunks.iter().enumerate();
+    let runs = runs.map(|(at, c)| rebuilt(at).map_or_else(|| Run::Stored(c.clone()), Run::Loose));
+    let runs = runs.collect();
+    let top = rebuilt(map.chunks.len()).unwrap_or_else(|| map.top.to_vec());
+    Ok(Spliced { runs, top, removed })
+}
+
+#[derive(Default)]
+struct Tally {
+    new: Vec<Arc<Layer>>,
+    dropped: Vec<Arc<Layer>>,
+    images: ImageUses,
+}
+
+/// Finds the layers that a change brings in and those that it leaves unnamed.
+///
+/// It goes by layers, never by ranges: a stratum rewritten with the same ranges has new layers.
+fn tally(uses: &ImageUses, removed: &[Stratum], change: &Change<'_>) -> Result<Tally, Rejection> {
+    fn layers(strata: &[Stratum]) -> impl Iterator<Item = (StratumKind, &Arc<Layer>)> {
+        strata.iter().flat_map(|s| s.tiles().iter().map(|tile| (s.kind(), &tile.layer)))
+    }
+    let mut tally = Tally::default();
+    let mut unused: HashSet<_> = change.uploaded.iter().copied().map(identity).collect();
+    let mut freed_deltas = HashSet::default();
+    for (kind, layer) in layers(removed) {
+        let layer = identity(layer);
+        match kind {
+            StratumKind::Delta => drop(freed_deltas.insert(layer)),
+            StratumKind::Image => {
+                *tally.images.0.entry(layer).or_insert_with(|| uses.0[&layer]) -= 1;
+            }
+        }
+    }
+    for (kind, layer) in layers(change.add) {
+        let id = identity(layer);
+        let is_new = unused.remove(&id);
+        let is_named = match kind {
+            StratumKind::Delta => freed_deltas.remove(&id),
+            StratumKind::Image => {
+                let before = tally.images.0.get(&id).or(uses.0.get(&id)).copied();
+                tally.images.0.insert(id, before.unwrap_or(0) + 1);
+                before.is_some()
+            }
+        };
+        if is_new {
+            tally.new.push(layer.clone());
+        } else if !is_named {
+            return Err(Rejection::NotUploaded(layer.object.clone()));
+        }
+    }
+    let mut unnamed = freed_deltas;
+    unnamed.extend(tally.images.0.iter().filter(|(_, uses)| **uses == 0).map(|(layer, _)| *layer));
+    let dropped = layers(removed).filter(|(_, layer)| unnamed.remove(&identity(layer)));
+    tally.dropped = dropped.map(|(_, layer)| layer.clone()).collect();
+    Ok(tally)
+}

@@ -1,0 +1,139 @@
+//! One state of a tenant's index.
+
+use std::sync::Arc;
+
+use tidewell_layer::Namespace;
+use tidewell_types::{Generation, Lsn, Malformed, Mark, Retention, TenantSettings};
+
+use super::map::LayerMap;
+use super::timeline::Timeline;
+
+/// How many ends of appends an index remembers.
+pub(super) const RECENT_MARKS: usize = 32;
+
+/// Everything in an index apart from its strata.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Head {
+    pub(crate) namespace: Arc<Namespace>,
+    pub(crate) generation: Generation,
+    /// Tells apart two attaches that were wrongly given one generation.
+    pub(crate) nonce: u128,
+    pub(crate) sequence: u64,
+    pub(crate) horizon: Lsn,
+    pub(crate) settings: TenantSettings,
+    /// Never empty. They rise, and the last is the durable one.
+    pub(crate) marks: Vec<Mark>,
+    pub(crate) timeline: Timeline,
+}
+
+impl Head {
+    /// That of a tenant which is created at `seconds`.
+    pub(crate) fn first(
+        namespace: Namespace,
+        nonce: u128,
+        settings: TenantSettings,
+        seconds: u64,
+    ) -> Head {
+        let mut timeline = Timeline::default();
+        timeline.stamp(seconds, Lsn(0), Lsn(0));
+        Head {
+            generation: Generation(namespace.incarnation.0),
+            namespace: Arc::new(namespace),
+            nonce,
+            sequence: 0,
+            horizon: Lsn(0),
+            settings,
+            marks: vec![Mark::default()],
+            timeline,
+        }
+    }
+
+    pub(crate) fn durable(&self) -> Mark {
+        self.marks.last().copied().unwrap_or_default()
+    }
+
+    /// Whether both were written by one attachment.
+    pub(crate) fn same_owner(&self, other: &Head) -> bool {
+        (self.generation, self.nonce) == (other.generation, other.nonce)
+    }
+}
+
+/// What a tenant consists of. Its strata cover every page from its horizon to its durable position.
+///
+/// Holding one pins all its layers, so hold it no longer than the work that needs it.
+#[derive(Debug)]
+pub struct Index {
+    head: Head,
+    map: LayerMap,
+}
+
+impl Index {
+    pub(crate) fn new(head: Head, map: LayerMap) -> Result<Index, Malformed> {
+        map.check_coverage(head.horizon, head.durable().lsn)?;
+        Ok(Index { head, map })
+    }
+
+    pub(crate) fn head(&self) -> &Head {
+        &self.head
+    }
+
+    /// The tenant's name and incarnation.
+    pub fn namespace(&self) -> &Arc<Namespace> {
+        &self.head.namespace
+    }
+
+    /// The attachment that wrote it.
+    pub fn generation(&self) -> Generation {
+        self.head.generation
+    }
+
+    /// Rises by one with every attach and every commit.
+    pub fn sequence(&self) -> u64 {
+        self.head.sequence
+    }
+
+    /// The end of the log that is saved.
+    pub fn durable(&self) -> Mark {
+        self.head.durable()
+    }
+
+    /// The lowest position that can be read.
+    pub fn horizon(&self) -> Lsn {
+        self.head.horizon
+    }
+
+    /// What the tenant's owner chose.
+    pub fn settings(&self) -> TenantSettings {
+        self.head.settings
+    }
+
+    /// The ends of the last 32 saved appends, rising. The last is [`Index::durable`].
+    pub fn recent_marks(&self) -> &[Mark] {
+        &self.head.marks
+    }
+
+    /// The strata.
+    pub fn map(&self) -> &LayerMap {
+        &self.map
+    }
+
+    /// A position that was durable by the end of this Unix second: the newest one on record.
+    ///
+    /// `None` if that is before the tenant was made, or before the history that it keeps. Older
+    /// times are recorded more coarsely. The answer may be just below the horizon.
+    pub fn lsn_at(&self, unix_seconds: u64) -> Option<Lsn> {
+        self.head.timeline.lsn_at(unix_seconds)
+    }
+
+    /// Where retention lets the horizon go, given a time that has certainly been reached.
+    pub(crate) fn retention_horizon(&self, now_seconds: Option<u64>) -> Lsn {
+        let allowed = match self.head.settings.retention {
+            Retention::Positions(distance) => self.durable().lsn.0.checked_sub(distance).map(Lsn),
+            // One more second, because only whole seconds are recorded.
+            Retention::Seconds(kept) => {
+                now_seconds.and_then(|now| self.lsn_at(now.checked_sub(kept)?.checked_sub(1)?))
+            }
+        };
+        allowed.unwrap_or_default().max(self.horizon()).min(self.durable().lsn)
+    }
+}

@@ -1,0 +1,43 @@
+//! Where things are in the bucket.
+
+use std::sync::Arc;
+
+use tidewell_layer::{Namespace, ObjectName};
+use tidewell_types::TenantName;
+
+/// What the key of every index starts with.
+pub const INDEXES: &str = "indexes/";
+/// What the key of every layer and chunk starts with.
+pub const OBJECTS: &str = "objects/";
+/// What the key of every chunk ends with.
+pub const CHUNK_SUFFIX: &str = ".chunk";
+
+/// The key of a tenant's index.
+pub fn index(tenant: &TenantName) -> String {
+    format!("{INDEXES}{tenant}")
+}
+
+/// What the keys of all objects of all incarnations of a tenant start with.
+pub fn objects_of(tenant: &TenantName) -> String {
+    format!("{OBJECTS}{tenant}/")
+}
+
+/// The key of a chunk of an index.
+pub fn chunk(name: &ObjectName) -> String {
+    format!("{name}{CHUNK_SUFFIX}")
+}
+
+/// The name in the key of a layer or a chunk. `None` for a key that Tidewell would not write.
+pub fn parse_object(key: &str) -> Option<ObjectName> {
+    let plain = key.strip_suffix(CHUNK_SUFFIX).unwrap_or(key);
+    let (tenant, rest) = plain.strip_prefix(OBJECTS)?.split_once('/')?;
+    let (incarnation, rest) = rest.split_once('/')?;
+    let (generation, counter) = rest.split_once('-')?;
+    let (tenant, incarnation) = (tenant.parse().ok()?, incarnation.parse().ok()?);
+    let name = ObjectName {
+        namespace: Arc::new(Namespace { tenant, incarnation }),
+        generation: generation.parse().ok()?,
+        counter: counter.parse().ok()?,
+    };
+    (name.to_string() == plain).then_some(name)
+}

@@ -1,0 +1,44 @@
+//! The object store, and each tenant's index in it.
+//!
+//! A tenant has one index, replaced only by conditional PUT. Types keep the steps in order:
+//!
+//! ```text
+//! attach ─▶ Committer ─▶ Names ─▶ NewObject ─▶ Upload ─▶ Uploaded
+//!               └─ commit(Edit { uploaded, .. }) ─▶ Committed ─▶ Dropped ─▶ Deleter
+//! ```
+//!
+//! Whatever falls off that path, by a crash or a cancellation, is found by the [`Sweeper`].
+//! `docs/formats.md` has the keys and the bytes.
+
+mod attach;
+mod clock;
+mod commit;
+mod deleter;
+mod index;
+pub mod keys;
+mod ledger;
+mod scrub;
+mod store;
+mod stored;
+mod sweep;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod tombstone;
+mod upload;
+
+pub use attach::{AttachError, Expect, attach};
+pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
+pub use deleter::{Deleter, Deletion};
+pub use index::{
+    Index, LayerMap, NamedObject, Rejection, RootSummary, summarize_chunk, summarize_root,
+};
+pub use ledger::{Names, NewObject};
+pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub};
+pub use store::{
+    Body, Bucket, Condition, Download, Failure, Listed, OpenError, Priority, ProbeError, ReadError,
+    S3Bucket, Store, StoreOptions, UnfinishedUpload, Version, WallClock,
+};
+pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index};
+pub use sweep::{SweepError, Sweeper, Swept};
+pub use tombstone::{Tombstone, delete_tenant, purge};
+pub use upload::{Upload, UploadError, Uploaded};

@@ -1,0 +1,261 @@
+//! Audits a bucket. It only reads, and servers may be running meanwhile.
+//!
+//! An object is reported as damaged only if the store said so, and if the index names it both
+//! before and after. A request that got no answer is reported as that, never as a missing object.
+
+use std::collections::BTreeSet;
+
+use foldhash::{HashMap, HashSet};
+use futures::StreamExt;
+use serde::Serialize;
+use tidewell_layer::{Layer, Stratum};
+use tidewell_types::{Generation, TenantName};
+
+use crate::index::Index;
+use crate::keys;
+use crate::store::{Listed, Priority, ReadError, Store, Tries, UnfinishedUpload};
+use crate::stored::{IndexError, read_index};
+
+const TENANTS_IN_FLIGHT: usize = 32;
+/// A deep scrub holds each layer in memory while it checks it.
+const DEEP_TENANTS_IN_FLIGHT: usize = 4;
+const DEEP_LAYERS_IN_FLIGHT: usize = 4;
+/// A layer is downloaded this often before it is called damaged, in case the network was to blame.
+const DOWNLOADS: usize = 3;
+
+/// What to audit.
+#[derive(Clone, Debug, Default)]
+pub struct ScrubOptions {
+    /// Whether to download every layer and check every checksum.
+    pub deep: bool,
+    /// One tenant, or `None` for the whole bucket.
+    pub tenant: Option<TenantName>,
+}
+
+/// What an audit found. Its lists are sorted by key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ScrubReport {
+    /// Live tenants whose index could be read.
+    pub tenants: u64,
+    /// Deleted tenants.
+    pub tombstones: u64,
+    /// The layers that those indexes name.
+    pub layers: u64,
+    /// Their total size.
+    pub layer_bytes: u64,
+    /// Objects that are needed and are missing or damaged. Data has been lost.
+    pub damaged: Vec<Finding>,
+    /// What could not be checked, because the store gave no answer.
+    pub unchecked: Vec<Finding>,
+    /// Objects that no index names. They do no harm.
+    pub orphans: Vec<Orphan>,
+    /// Multipart uploads that are in progress, or were abandoned.
+    pub unfinished_uploads: Vec<UnfinishedUpload>,
+}
+
+/// An object, and what is the matter with it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Finding {
+    /// The object, or the prefix that could not be listed.
+    pub key: String,
+    /// What is the matter.
+    pub why: String,
+}
+
+/// An object that its tenant's index does not name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Orphan {
+    /// The object.
+    pub key: String,
+    /// Its size.
+    pub bytes: u64,
+    /// Whether its generation is over. If not, its owner may be about to commit it.
+    pub garbage: bool,
+}
+
+impl ScrubReport {
+    /// Whether everything was checked, and nothing is damaged.
+    pub fn is_sound(&self) -> bool {
+        self.damaged.is_empty() && self.unchecked.is_empty()
+    }
+
+    fn add(&mut self, other: ScrubReport) {
+        self.tenants += other.tenants;
+        self.tombstones += other.tombstones;
+        self.layers += other.layers;
+        self.layer_bytes = self.layer_bytes.saturating_add(other.layer_bytes);
+        self.damaged.extend(other.damaged);
+        self.unchecked.extend(other.unchecked);
+        self.orphans.extend(other.orphans);
+    }
+
+    fn note(&mut self, error: ReadError) {
+        match error {
+            ReadError::Missing { key } => self.damaged.push(finding(key, "it is missing")),
+            ReadError::Unavailable { key, why } => self.unchecked.push(finding(key, why)),
+        }
+    }
+}
+
+fn finding(key: impl ToString, why: impl ToString) -> Finding {
+    Finding { key: key.to_string(), why: why.to_string() }
+}
+
+/// Audits the bucket, telling `progress` how many tenants are done and how many there are.
+///
+/// It fails only if the bucket cannot be listed at all.
+pub async fn scrub(
+    store: &Store,
+    options: &ScrubOptions,
+    mut progress: impl FnMut(usize, usize),
+) -> Result<ScrubReport, ReadError> {
+    let (tenants, prefix) = match &options.tenant {
+        Some(tenant) => (BTreeSet::from([tenant.clone()]), keys::objects_of(tenant)),
+        None => (tenants(store).await?, keys::OBJECTS.to_owned()),
+    };
+    let uploads = store.list_uploads(None, &prefix, Tries::Many).await;
+    let unfinished_uploads = uploads.map_err(|why| ReadError::unavailable(&prefix, why))?;
+    let mut report = ScrubReport { unfinished_uploads, ..ScrubReport::default() };
+    let (total, deep) = (tenants.len(), options.deep);
+    let mut audits = futures::stream::iter(tenants)
+        .map(|tenant| async move { Audit { store, tenant: &tenant, deep }.run().await })
+        .buffer_unordered(if deep { DEEP_TENANTS_IN_FLIGHT } else { TENANTS_IN_FLIGHT })
+        .enumerate();
+    while let Some((done, audit)) = audits.next().await {
+        report.add(audit);
+        progress(done + 1, total);
+    }
+    report.damaged.sort();
+    report.unchecked.sort();
+    report.orphans.sort();
+    Ok(report)
+}
+
+/// Every name that has an index or an object.
+async fn tenants(store: &Store) -> Result<BTreeSet<TenantName>, ReadError> {
+    let indexes = store.list(None, keys::INDEXES, Tries::Many).await;
+    let indexes = indexes.map_err(|why| ReadError::unavailable(keys::INDEXES, why))?;
+    let name = |object: &Listed| object.key.split('/').nth(1)?.parse::<TenantName>().ok();
+    let mut tenants: BTreeSet<_> = indexes.iter().filter_map(name).collect();
+    let mut after = None;
+    loop {
+        let page = store.list_page(None, keys::OBJECTS, after.as_deref(), Tries::Many).await;
+        let (page, more) = page.map_err(|why| ReadError::unavailable(keys::OBJECTS, why))?;
+        tenants.extend(page.iter().filter_map(name));
+        let Some(last) = page.last().filter(|_| more) else { return Ok(tenants) };
+        // Jump over the rest of that tenant's objects: `~` sorts after every digit.
+        let past = name(last).map(|tenant| keys::objects_of(&tenant) + "~");
+        after = past.max(Some(last.key.clone()));
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Audit<'a> {
+    store: &'a Store,
+    tenant: &'a TenantName,
+    deep: bool,
+}
+
+impl Audit<'_> {
+    async fn run(self) -> ScrubReport {
+        let mut report = ScrubReport::default();
+        let index = read_index(self.store, self.tenant).await;
+        let prefix = keys::objects_of(self.tenant);
+        let listed = match self.store.list(Some(self.tenant), &prefix, Tries::Many).await {
+            Ok(listed) => listed,
+            Err(why) => return ScrubReport { unchecked: vec![finding(prefix, why)], ..report },
+        };
+        match index {
+            Ok(index) => return self.check(&index, listed).await,
+            Err(IndexError::Deleted { stored, .. }) => {
+                report.tombstones = 1;
+                report.orphans = listed.into_iter().map(|object| orphan(object, stored)).collect();
+            }
+            Err(IndexError::Missing(_)) => {
+                report.note(ReadError::Missing { key: keys::index(self.tenant) });
+            }
+            Err(IndexError::Corrupt(corruption)) => {
+                report.damaged.push(finding(corruption.key, corruption.why));
+            }
+            Err(IndexError::Unavailable(error)) => report.note(error),
+        }
+        report
+    }
+
+    async fn check(self, index: &Index, listed: Vec<Listed>) -> ScrubReport {
+        let (layers, layer_bytes) = (index.map().layer_count() as u64, index.map().bytes());
+        let mut report = ScrubReport { tenants: 1, layers, layer_bytes, ..ScrubReport::default() };
+        let mut unnamed: HashMap<_, _> = listed.into_iter().map(|o| (o.key, o.bytes)).collect();
+        for chunk in index.map().chunks() {
+            unnamed.remove(&chunk.key());
+        }
+        let checks = layers_of(index).into_iter().map(|(key, layer)| (layer, unnamed.remove(&key)));
+        let checks = checks.map(|(layer, listed_bytes)| self.check_layer(layer, listed_bytes));
+        let checks = futures::stream::iter(checks.collect::<Vec<_>>());
+        let results: Vec<_> = checks.buffer_unordered(DEEP_LAYERS_IN_FLIGHT).collect().await;
+        for result in results {
+            match result {
+                Ok(damage) => report.damaged.extend(damage),
+                Err(error) => report.note(error),
+            }
+        }
+        let unnamed = unnamed.into_iter().map(|(key, bytes)| Listed { key, bytes });
+        report.orphans = unnamed.map(|object| orphan(object, index.generation())).collect();
+        if !report.damaged.is_empty() {
+            self.forgive_dropped(&mut report).await;
+        }
+        report
+    }
+
+    /// What is wrong with a layer that is not missing, if anything.
+    async fn check_layer(
+        self,
+        layer: &Layer,
+        listed_bytes: Option<u64>,
+    ) -> Result<Option<Finding>, ReadError> {
+        let Layer { object, bytes, .. } = layer;
+        match listed_bytes {
+            Some(listed) if listed != *bytes => {
+                return Ok(Some(finding(object, format!("it has {listed} bytes, not {bytes}"))));
+            }
+            Some(_) => {}
+            // A borrowed layer is under another prefix, so ask for it by name.
+            None => {
+                let last_byte = bytes.saturating_sub(1)..*bytes;
+                self.store.read(object, last_byte, Priority::Background).await?;
+            }
+        }
+        let mut damage = None;
+        for _ in 0..if self.deep { DOWNLOADS } else { 0 } {
+            let mut download = self.store.download(object, 0..*bytes, Priority::Background);
+            match tidewell_layer::verify(layer, &download.next(*bytes as usize).await?) {
+                Ok(()) => return Ok(None),
+                Err(why) => damage = Some(finding(object, why)),
+            }
+        }
+        Ok(damage)
+    }
+
+    /// Withdraws the findings about layers that a commit has dropped since the index was read.
+    async fn forgive_dropped(self, report: &mut ScrubReport) {
+        match read_index(self.store, self.tenant).await {
+            Ok(index) => {
+                let named: HashSet<_> = layers_of(&index).into_keys().collect();
+                report.damaged.retain(|finding| named.contains(&finding.key));
+            }
+            Err(IndexError::Deleted { .. }) => report.damaged.clear(),
+            Err(IndexError::Unavailable(_)) => report.unchecked.append(&mut report.damaged),
+            Err(IndexError::Missing(_) | IndexError::Corrupt(_)) => {}
+        }
+    }
+}
+
+fn layers_of(index: &Index) -> HashMap<String, &Layer> {
+    let layers = index.map().iter().flat_map(Stratum::tiles).map(|tile| &*tile.layer);
+    layers.map(|layer| (layer.object.to_string(), layer)).collect()
+}
+
+fn orphan(Listed { key, bytes }: Listed, stored: Generation) -> Orphan {
+    let garbage = keys::parse_object(&key).is_some_and(|name| name.generation < stored);
+    Orphan { key, bytes, garbage }
+}

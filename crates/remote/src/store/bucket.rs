@@ -1,0 +1,134 @@
+//! The few requests that Tidewell makes of an object store.
+//!
+//! Each call is exactly one request. Retries, timeouts and limits all live above this trait.
+//! `object_store`'s own trait would not do: it cannot send one part of an upload again, list
+//! unfinished uploads or tell the store's time, and it reports a 409 as a failed condition.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+
+/// Why a request did not succeed. Only the first two say anything about the bucket.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The object, that range of it, or the multipart upload does not exist.
+    #[error("it does not exist")]
+    Missing,
+    /// The condition of a write did not hold, and this request changed nothing.
+    #[error("its condition did not hold")]
+    ConditionFailed,
+    /// The credentials or the bucket are wrong, or the store cannot do this.
+    #[error("the store refused: {0}")]
+    Denied(String),
+    /// No answer came in time. A write may have landed, or may still land.
+    #[error("the store did not answer in time")]
+    TimedOut,
+    /// Anything else. A write may have landed, or may still land.
+    #[error("{0}")]
+    Unsettled(String),
+}
+
+impl Failure {
+    /// Whether this is the store's answer, as opposed to the lack of one.
+    pub(crate) fn is_answer(&self) -> bool {
+        matches!(self, Failure::Missing | Failure::ConditionFailed)
+    }
+}
+
+/// The store's token for one state of an object: its ETag.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version(pub String);
+
+/// What must hold for a write to happen.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Condition {
+    /// Nothing.
+    None,
+    /// The key has no object.
+    Absent,
+    /// The object is still this version.
+    Matches(Version),
+}
+
+/// The answer to a GET, whose bytes may still be on their way.
+pub struct Body {
+    /// The version that is being read.
+    pub version: Version,
+    /// The size of the whole object.
+    pub object_bytes: u64,
+    /// The part of the range asked for that the object has.
+    pub pieces: BoxStream<'static, Result<Bytes, Failure>>,
+}
+
+/// One object of a listing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+pub struct Listed {
+    /// Its key.
+    pub key: String,
+    /// Its size.
+    pub bytes: u64,
+}
+
+/// A multipart upload that was begun, and neither completed nor aborted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
+pub struct UnfinishedUpload {
+    /// The key that it would write.
+    pub key: String,
+    /// The store's name for it.
+    pub id: String,
+}
+
+/// A bucket, or the part of one under a prefix. Prefixes of listings end in `/`.
+#[async_trait]
+pub trait Bucket: Send + Sync + 'static {
+    /// Reads an object, or a range of it that is not empty.
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure>;
+
+    /// Writes the pieces, joined, as one object.
+    async fn put(
+        &self,
+        key: &str,
+        pieces: Vec<Bytes>,
+        condition: Condition,
+    ) -> Result<Version, Failure>;
+
+    /// Deletes up to 1,000 objects. One that does not exist is no error.
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure>;
+
+    /// One page of the objects under `prefix` that follow `after`, and whether more may follow.
+    async fn list(&self, prefix: &str, after: Option<&str>)
+    -> Result<(Vec<Listed>, bool), Failure>;
+
+    /// Begins a multipart upload.
+    async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure>;
+
+    /// Writes a part, counted from 0, and returns its receipt.
+    async fn put_part(
+        &self,
+        upload: &UnfinishedUpload,
+        part: usize,
+        pieces: Vec<Bytes>,
+    ) -> Result<String, Failure>;
+
+    /// Makes the object out of the parts with these receipts.
+    async fn complete_upload(
+        &self,
+        upload: &UnfinishedUpload,
+        receipts: &[String],
+    ) -> Result<(), Failure>;
+
+    /// Discards an upload and its parts.
+    async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<(), Failure>;
+
+    /// As [`Bucket::list`], for unfinished uploads.
+    async fn list_uploads(
+        &self,
+        prefix: &str,
+        after: Option<&UnfinishedUpload>,
+    ) -> Result<(Vec<UnfinishedUpload>, bool), Failure>;
+
+    /// The store's clock in Unix seconds, if any reply has shown it. This makes no request.
+    fn clock_seconds(&self) -> Option<u64>;
+}

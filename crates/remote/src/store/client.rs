@@ -1,0 +1,241 @@
+//! The one path that every request takes: wait for a turn, send with a deadline, try again.
+//!
+//! A retry sends the same request. Whoever wants to send a different one starts over.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tidewell_types::TenantName;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::bucket::{Bucket, Failure};
+use super::hedge::Hedging;
+use super::link::{Lane, Link, Slot};
+use super::metrics::{Metrics, Operation};
+use super::options::StoreOptions;
+use super::outage::Outage;
+use super::pace::Pace;
+use super::s3::{OpenError, S3Bucket};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+/// How long a request that may fail waits for its turn during an outage.
+const OUTAGE_WAIT: Duration = Duration::from_millis(500);
+
+/// One process's access to the store. Clones share the same limits.
+#[derive(Clone)]
+pub struct Store(pub(super) Arc<Shared>);
+
+pub(super) struct Shared {
+    pub(super) bucket: Arc<dyn Bucket>,
+    pub(super) options: StoreOptions,
+    pub(super) link: Link,
+    pub(super) inbound: Pace,
+    outbound: Pace,
+    /// Reads and writes are judged apart: a store that takes no writes may still serve readers.
+    read_outage: Outage,
+    write_outage: Outage,
+    pub(super) hedging: Mutex<Hedging>,
+    pub(super) metrics: Metrics,
+    random: Mutex<fastrand::Rng>,
+}
+
+/// What the scheduler needs to know about a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Request<'a> {
+    pub(crate) operation: Operation,
+    pub(crate) lane: Lane,
+    pub(crate) tenant: Option<&'a TenantName>,
+    pub(crate) key: &'a str,
+    /// The size of the transfer, as far as it is known.
+    pub(crate) bytes: u64,
+    pub(crate) tries: Tries,
+}
+
+/// When to give up on a request that gets no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Tries {
+    /// After [`StoreOptions::read_attempts`], or soon during an outage: somebody is waiting.
+    Few,
+    /// After a dozen attempts.
+    Many,
+    /// Only if the store denies it.
+    UntilDenied,
+    /// Never.
+    ForEver,
+}
+
+/// How a request has fared so far.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Setbacks {
+    failures: u32,
+    timeouts: u32,
+}
+
+impl Store {
+    /// Reaches `s3://BUCKET[/PREFIX]` as the `AWS_*` environment variables say. It sends nothing.
+    pub fn open(url: &str, options: StoreOptions) -> Result<Store, OpenError> {
+        let variables = std::env::vars_os()
+            .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+        Ok(Store::new(Arc::new(S3Bucket::open(url, variables, options.connections)?), options))
+    }
+
+    /// Reaches any bucket.
+    pub fn new(bucket: Arc<dyn Bucket>, options: StoreOptions) -> Store {
+        Store(Arc::new(Shared {
+            bucket,
+            link: Link::new(&options),
+            inbound: Pace::new(options.link_bytes_per_second),
+            outbound: Pace::new(options.link_bytes_per_second),
+            read_outage: Outage::default(),
+            write_outage: Outage::default(),
+            hedging: Mutex::new(Hedging::new(options.hedge_percent)),
+            metrics: Metrics::new(),
+            random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
+            options,
+        }))
+    }
+
+    /// Adds the `store_*` metrics.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.0.metrics.register(registry);
+    }
+
+    /// Whether reads or writes have been failing without exception.
+    pub fn seems_down(&self) -> bool {
+        self.0.read_outage.is_on() || self.0.write_outage.is_on()
+    }
+
+    /// The limits that it was given.
+    pub fn options(&self) -> &StoreOptions {
+        &self.0.options
+    }
+
+    pub(crate) fn bucket(&self) -> &dyn Bucket {
+        &*self.0.bucket
+    }
+
+    pub(crate) fn nonce(&self) -> u128 {
+        self.0.random.lock().u128(..)
+    }
+
+    /// Sends what `send` makes until the store answers or `request.tries` are used up.
+    pub(crate) async fn send<T, F>(
+        &self,
+        request: Request<'_>,
+        send: impl Fn() -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
+        let mut setbacks = Setbacks::default();
+        loop {
+            let slot = self.admit(request).await?;
+            match self.attempt(request, setbacks, send()).await {
+                Ok(reply) => return Ok(reply),
+                Err(failure) => {
+                    drop(slot);
+                    self.back_off(request, &mut setbacks, failure).await?;
+                }
+            }
+        }
+    }
+
+    /// Waits for a turn, a connection and room on the link.
+    pub(super) async fn admit(&self, request: Request<'_>) -> Result<Slot, Failure> {
+        let turn = self.outage(request).turn();
+        if request.tries == Tries::Few {
+            let down = |_| Failure::Unsettled("the store is down".into());
+            timeout(OUTAGE_WAIT, turn).await.map_err(down)?;
+        } else {
+            turn.await;
+        }
+        let slot = self.0.link.slot(request.lane, request.tenant).await;
+        let pace = match request.operation {
+            Operation::Put => &self.0.outbound,
+            _ => &self.0.inbound,
+        };
+        pace.admit(request.lane, request.bytes).await;
+        Ok(slot)
+    }
+
+    /// Gives one admitted request its time, and records how it went.
+    pub(super) async fn attempt<T>(
+        &self,
+        request: Request<'_>,
+        setbacks: Setbacks,
+        reply: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let (outage, started) = (self.outage(request), Instant::now());
+        // A request that vanished into an outage must not keep its long deadline afterwards.
+        let overtaken = async {
+            outage.ended().await;
+            sleep(self.deadline(request.bytes, Setbacks::default())).await;
+        };
+        let result = tokio::select! {
+            biased;
+            result = reply => result,
+            () = sleep(self.deadline(request.bytes, setbacks)) => Err(Failure::TimedOut),
+            () = overtaken => Err(Failure::TimedOut),
+        };
+        self.0.metrics.note(request.operation, result.as_ref().err(), started.elapsed());
+        match &result {
+            Err(failure) if !failure.is_answer() => outage.note_failure(failure),
+            _ => outage.note_answer(),
+        }
+        if result.is_ok() && request.operation == Operation::Put {
+            self.0.metrics.written_bytes.inc_by(request.bytes);
+        }
+        result
+    }
+
+    pub(super) fn deadline(&self, bytes: u64, setbacks: Setbacks) -> Duration {
+        let options = &self.0.options;
+        let millis = bytes.saturating_mul(1000) / options.slowest_bytes_per_second.max(1);
+        (options.timeout + Duration::from_millis(millis.min(3_600_000)))
+            * (1 << setbacks.timeouts.min(4))
+    }
+
+    /// Waits before the next attempt, or hands `failure` back if there is to be none.
+    pub(super) async fn back_off(
+        &self,
+        request: Request<'_>,
+        setbacks: &mut Setbacks,
+        failure: Failure,
+    ) -> Result<(), Failure> {
+        setbacks.failures = setbacks.failures.saturating_add(1);
+        setbacks.timeouts = setbacks.timeouts.saturating_add((failure == Failure::TimedOut).into());
+        let spent = match request.tries {
+            Tries::Few => setbacks.failures >= self.0.options.read_attempts,
+            Tries::Many => setbacks.failures >= 12,
+            Tries::UntilDenied => matches!(failure, Failure::Denied(_)),
+            Tries::ForEver => false,
+        };
+        if spent || failure.is_answer() {
+            return Err(failure);
+        }
+        let outage = self.outage(request);
+        if setbacks.failures.is_multiple_of(16) && !outage.is_on() {
+            tracing::warn!(key = request.key, %failure, "a request to the store keeps failing");
+        } else {
+            tracing::debug!(key = request.key, %failure, "a request to the store failed");
+        }
+        tokio::select! { biased; () = outage.ended() => {}, () = self.pause(setbacks.failures) => {} }
+        Ok(())
+    }
+
+    /// Sleeps for longer the more `failures` there have been, with jitter.
+    pub(crate) async fn pause(&self, failures: u32) {
+        let longest = FIRST_BACKOFF * (1 << failures.saturating_sub(1).min(16));
+        let jitter = 0.5 + self.0.random.lock().f64() / 2.0;
+        sleep(longest.min(self.0.options.backoff_cap).mul_f64(jitter)).await;
+    }
+
+    fn outage(&self, request: Request<'_>) -> &Outage {
+        match request.operation {
+            Operation::Get | Operation::List => &self.0.read_outage,
+            Operation::Put | Operation::Delete => &self.0.write_outage,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Shares the connections between kinds of work and between tenants.
+//!
+//! A request passes three fair queues, always in this order: its tenant's share of its lane, the
+//! lane, and the pool. No lane can fill the pool, and the bulk lanes together fill half of it, so a
+//! commit or a small read finds a connection however many uploads wait. No tenant can fill a lane.
+//!
+//! A slot lasts for one attempt, and nobody asks for one while holding another.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tidewell_types::TenantName;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::options::StoreOptions;
+
+/// Tenants are hashed into this many shares, which needs no record of who is active.
+const SHARES: usize = 251;
+
+/// A kind of work with its own limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Attaches and commits.
+    Index,
+    /// Small reads that somebody waits for.
+    Read,
+    /// Writes of layers.
+    Upload,
+    /// Long reads that somebody waits for.
+    Download,
+    /// Warming, compaction's reads, deletion and sweeps.
+    Background,
+}
+
+struct LaneQueues {
+    shares: Vec<Arc<Semaphore>>,
+    all: Arc<Semaphore>,
+}
+
+pub(super) struct Link {
+    lanes: [LaneQueues; 5],
+    pool: Arc<Semaphore>,
+    waiting: AtomicUsize,
+}
+
+/// The right to have one request in flight.
+pub(super) struct Slot([OwnedSemaphorePermit; 3]);
+
+impl Link {
+    pub(super) fn new(options: &StoreOptions) -> Self {
+        let queue = |limit: usize| Arc::new(Semaphore::new(limit.clamp(1, 1 << 20)));
+        let most = options.connections - options.connections / 8;
+        let limits = [most, most, options.uploads, options.downloads, options.background];
+        let lanes = limits.map(|limit| LaneQueues {
+            shares: (0..SHARES).map(|_| queue(limit / 2)).collect(),
+            all: queue(limit),
+        });
+        Link { lanes, pool: queue(options.connections), waiting: AtomicUsize::new(0) }
+    }
+
+    fn queues(&self, lane: Lane, tenant: Option<&TenantName>) -> [Arc<Semaphore>; 3] {
+        let lane = &self.lanes[lane as usize];
+        let hash = xxhash_rust::xxh3::xxh3_64(tenant.map_or("", TenantName::as_str).as_bytes());
+        [&lane.shares[(hash % SHARES as u64) as usize], &lane.all, &self.pool].map(Arc::clone)
+    }
+
+    pub(super) async fn slot(&self, lane: Lane, tenant: Option<&TenantName>) -> Slot {
+        struct Waiting<'a>(&'a AtomicUsize);
+        impl Drop for Waiting<'_> {
+            fn drop(&mut self) {
+                self.0.fetch_sub(1, Ordering::Relaxed);
+            }
+        }
+        self.waiting.fetch_add(1, Ordering::Relaxed);
+        let _waiting = Waiting(&self.waiting);
+        let pass =
+            |queue: Arc<Semaphore>| async { queue.acquire_owned().await.expect("never closed") };
+        let [share, lane, pool] = self.queues(lane, tenant);
+        Slot([pass(share).await, pass(lane).await, pass(pool).await])
+    }
+
+    /// A slot, if one is free now.
+    pub(super) fn spare_slot(&self, lane: Lane, tenant: Option<&TenantName>) -> Option<Slot> {
+        let [share, lane, pool] = self.queues(lane, tenant).map(|q| q.try_acquire_owned().ok());
+        Some(Slot([share?, lane?, pool?]))
+    }
+
+    /// Whether another request may be waiting for this slot.
+    pub(super) fn is_wanted(&self, slot: &Slot) -> bool {
+        self.waiting.load(Ordering::Relaxed) > 0
+            && slot.0.iter().any(|permit| permit.semaphore().available_permits() == 0)
+    }
+}

@@ -1,0 +1,64 @@
+//! Counts what is asked of the store. No label names a tenant.
+
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use super::bucket::Failure;
+
+/// A request as S3 bills it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Get,
+    Put,
+    List,
+    Delete,
+}
+
+type Label = (&'static str, &'static str);
+
+pub(super) struct Metrics {
+    requests: Family<[Label; 2], Counter>,
+    seconds: Family<[Label; 1], Histogram>,
+    pub(super) read_bytes: Counter,
+    pub(super) written_bytes: Counter,
+    pub(super) hedges: Counter,
+}
+
+impl Metrics {
+    pub(super) fn new() -> Self {
+        let histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(0.005, 2.0, 12));
+        Metrics {
+            requests: Family::default(),
+            seconds: Family::new_with_constructor(histogram),
+            read_bytes: Counter::default(),
+            written_bytes: Counter::default(),
+            hedges: Counter::default(),
+        }
+    }
+
+    pub(super) fn note(&self, operation: Operation, failure: Option<&Failure>, took: Duration) {
+        let operation = ("operation", ["get", "put", "list", "delete"][operation as usize]);
+        let outcome = match failure {
+            None => "ok",
+            Some(Failure::Missing) => "missing",
+            Some(Failure::ConditionFailed) => "condition_failed",
+            Some(Failure::TimedOut) => "timed_out",
+            Some(Failure::Denied(_) | Failure::Unsettled(_)) => "failed",
+        };
+        self.requests.get_or_create(&[operation, ("outcome", outcome)]).inc();
+        self.seconds.get_or_create(&[operation]).observe(took.as_secs_f64());
+    }
+
+    pub(super) fn register(&self, registry: &mut Registry) {
+        let registry = registry.sub_registry_with_prefix("store");
+        registry.register("requests", "Requests to the store that ended", self.requests.clone());
+        registry.register("request_seconds", "How long they took", self.seconds.clone());
+        registry.register("read_bytes", "Bytes read from the store", self.read_bytes.clone());
+        registry.register("written_bytes", "Bytes written to it", self.written_bytes.clone());
+        registry.register("hedges", "Second requests for slow reads", self.hedges.clone());
+    }
+}

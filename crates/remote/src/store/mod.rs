@@ -1,0 +1,27 @@
+//! Access to the object store: what is sent, when, and what happens when it fails.
+
+mod bucket;
+mod client;
+mod download;
+mod hedge;
+mod link;
+mod metrics;
+mod options;
+mod outage;
+mod pace;
+mod probe;
+mod read;
+mod requests;
+mod s3;
+
+pub use bucket::{Body, Bucket, Condition, Failure, Listed, UnfinishedUpload, Version};
+pub use client::Store;
+pub(crate) use client::{Request, Tries};
+pub use download::Download;
+pub(crate) use link::Lane;
+pub(crate) use metrics::Operation;
+pub use options::{StoreOptions, WallClock};
+pub use probe::ProbeError;
+pub use read::{Priority, ReadError};
+pub(crate) use requests::DELETE_BATCH_KEYS;
+pub use s3::{OpenError, S3Bucket};

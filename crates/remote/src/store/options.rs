@@ -1,0 +1,84 @@
+//! How hard one process may use the store.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+/// Tells the local time in Unix seconds.
+pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
+
+/// The limits of a [`Store`](crate::Store). Any of the counts may be as low as 1.
+#[derive(Clone)]
+pub struct StoreOptions {
+    /// Seeds nonces and jitter. Give each run of a process a new one.
+    pub seed: u64,
+    /// The local clock. Only retention uses it.
+    pub wall_clock: WallClock,
+    /// What the link carries each way. Bulk transfers leave a tenth of it to small requests.
+    pub link_bytes_per_second: u64,
+    /// Requests in flight in all, and so open sockets.
+    pub connections: usize,
+    /// Of those, writes of layers and their parts.
+    pub uploads: usize,
+    /// Of those, downloads that readers wait for.
+    pub downloads: usize,
+    /// Of those, requests that nobody waits for.
+    pub background: usize,
+    /// The parts of one multipart upload that are in flight, and so in memory, at once.
+    pub parts_in_flight: usize,
+    /// The size of those parts. S3 needs at least 5 MiB. Up to two parts' worth is one PUT.
+    pub part_bytes: usize,
+    /// Attempts at a read before it is reported unavailable.
+    pub read_attempts: u32,
+    /// The most extra requests that hedging may add, for each 100 reads.
+    pub hedge_percent: u32,
+    /// How long a small request, or a pause in a body, may take. It doubles on each retry after a
+    /// timeout, up to 16 times this, so that a store which is merely slow still works.
+    pub timeout: Duration,
+    /// A large request is given extra time as if it moved at this rate.
+    pub slowest_bytes_per_second: u64,
+    /// The longest pause between two attempts.
+    pub backoff_cap: Duration,
+}
+
+impl StoreOptions {
+    /// The defaults, which fit in a limit of 1,024 open files.
+    pub fn new(seed: u64) -> Self {
+        StoreOptions {
+            seed,
+            wall_clock: Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().map_or(0, |t| t.as_secs())),
+            link_bytes_per_second: 1_250_000_000,
+            connections: 256,
+            uploads: 64,
+            downloads: 32,
+            background: 32,
+            parts_in_flight: 4,
+            part_bytes: 8 << 20,
+            read_attempts: 4,
+            hedge_percent: 10,
+            timeout: Duration::from_secs(2),
+            slowest_bytes_per_second: 2_000_000,
+            backoff_cap: Duration::from_secs(2),
+        }
+    }
+
+    /// Gives the store a quarter of the process's limit on open files, up to 512 connections.
+    #[must_use]
+    pub fn with_open_files(self, limit: u64) -> Self {
+        let connections = (limit / 4).clamp(8, 512) as usize;
+        let (uploads, eighth) = (connections / 4, connections / 8);
+        StoreOptions { connections, uploads, downloads: eighth, background: eighth, ..self }
+    }
+
+    /// Sets every limit on concurrency to 1, which shows any place that needs two permits at once.
+    #[must_use]
+    pub fn one_at_a_time(self) -> Self {
+        StoreOptions {
+            connections: 1,
+            uploads: 1,
+            downloads: 1,
+            background: 1,
+            parts_in_flight: 1,
+            ..self
+        }
+    }
+}

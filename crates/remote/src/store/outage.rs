@@ -1,0 +1,56 @@
+//! Notices that the store is down, and keeps thousands of retries from hammering it.
+//!
+//! After a long run of failures, requests go one at a time, a few a second, in the order they came.
+//! The first answer ends the outage and wakes everybody, including those that are backing off.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use tokio::sync::{Mutex, Notify};
+
+/// So many failures in a row do not happen by chance, even when every second request fails.
+const FAILURES_IN_AN_OUTAGE: u32 = 32;
+const TURN: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Outage {
+    failures_in_a_row: AtomicU32,
+    turn: Mutex<()>,
+    ended: Notify,
+}
+
+impl Outage {
+    pub(super) fn is_on(&self) -> bool {
+        self.failures_in_a_row.load(Ordering::SeqCst) >= FAILURES_IN_AN_OUTAGE
+    }
+
+    /// Returns when a request may be sent.
+    pub(super) async fn turn(&self) {
+        let ended = self.ended.notified();
+        if self.is_on() {
+            let turn = async {
+                let _turn = self.turn.lock().await;
+                tokio::time::sleep(TURN).await;
+            };
+            tokio::select! { biased; () = ended => {}, () = turn => {} }
+        }
+    }
+
+    /// Returns when an outage next ends.
+    pub(super) async fn ended(&self) {
+        self.ended.notified().await;
+    }
+
+    pub(super) fn note_answer(&self) {
+        if self.failures_in_a_row.swap(0, Ordering::SeqCst) >= FAILURES_IN_AN_OUTAGE {
+            tracing::info!("the store answers again");
+            self.ended.notify_waiters();
+        }
+    }
+
+    pub(super) fn note_failure(&self, why: &dyn std::fmt::Display) {
+        if self.failures_in_a_row.fetch_add(1, Ordering::SeqCst) == FAILURES_IN_AN_OUTAGE - 1 {
+            tracing::warn!(%why, "the store seems to be down; sending one request at a time");
+        }
+    }
+}

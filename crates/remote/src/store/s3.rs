@@ -1,0 +1,303 @@
+//! A [`Bucket`] in S3, through `object_store` with its retries and timeouts turned off.
+
+use std::error::Error as _;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
+    ReqwestConnector,
+};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::multipart::{MultipartStore, PartId};
+use object_store::path::Path;
+use object_store::signer::{SignedUrlOptions, Signer};
+use object_store::{
+    ClientConfigKey, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, RetryError,
+    UpdateVersion,
+};
+use parking_lot::Mutex;
+use serde::Deserialize;
+use tokio::time::Instant;
+
+use super::bucket::{Body, Bucket, Condition, Failure, Listed, UnfinishedUpload, Version};
+
+/// The store's address or settings are wrong.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The URL has another form.
+    #[error("the store must be s3://BUCKET or s3://BUCKET/PREFIX, not {0}")]
+    Url(String),
+    /// The `AWS_*` variables do not make sense.
+    #[error("check the AWS_* variables: {0}")]
+    Settings(#[from] object_store::Error),
+}
+
+/// See the module's description.
+#[derive(Debug)]
+pub struct S3Bucket {
+    s3: AmazonS3,
+    /// Empty, or ends in `/`.
+    prefix: String,
+    connector: Connector,
+}
+
+impl S3Bucket {
+    /// Prepares to reach `s3://BUCKET[/PREFIX]`, configured by those of `variables` that are
+    /// named `AWS_*`, and keeping at most `connections` open while idle. It sends nothing.
+    pub fn open(
+        url: &str,
+        variables: impl IntoIterator<Item = (String, String)>,
+        connections: usize,
+    ) -> Result<Self, OpenError> {
+        let (bucket, prefix) = split_url(url).ok_or_else(|| OpenError::Url(url.to_owned()))?;
+        let client = ClientOptions::new().with_timeout_disabled();
+        let mut builder = AmazonS3Builder::new()
+            .with_client_options(client.with_pool_max_idle_per_host(connections));
+        for (name, value) in variables.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
+            if let Ok(key) = name.to_ascii_lowercase().parse() {
+                builder = builder.with_config(key, value);
+            }
+        }
+        let endpoint = (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
+            .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
+        if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
+            builder = builder.with_allow_http(true).with_config(
+                AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates),
+                "true",
+            );
+        }
+        let connector = Connector::default();
+        let s3 = builder
+            .with_bucket_name(bucket)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            .with_unsigned_payload(true)
+            .with_http_connector(connector.clone())
+            .build()?;
+        Ok(S3Bucket { s3, prefix, connector })
+    }
+
+    fn path(&self, key: &str) -> Result<Path, Failure> {
+        Path::parse(format!("{}{key}", self.prefix)).map_err(|why| Failure::Denied(why.to_string()))
+    }
+
+    fn key(&self, path: &str) -> Option<String> {
+        path.strip_prefix(&self.prefix).map(str::to_owned)
+    }
+}
+
+fn split_url(url: &str) -> Option<(&str, String)> {
+    let rest = url.strip_prefix("s3://")?;
+    let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+    let prefix = Path::parse(prefix).ok()?.to_string();
+    let prefix = if prefix.is_empty() { prefix } else { prefix + "/" };
+    (!bucket.is_empty()).then_some((bucket, prefix))
+}
+
+#[async_trait]
+impl Bucket for S3Bucket {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {
+        let options = GetOptions::new().with_range(range);
+        let reply = self.s3.get_opts(&self.path(key)?, options).await.map_err(classify)?;
+        Ok(Body {
+            version: version(reply.meta.e_tag.clone())?,
+            object_bytes: reply.meta.size,
+            pieces: reply.into_stream().map_err(unsettled).boxed(),
+        })
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        pieces: Vec<Bytes>,
+        condition: Condition,
+    ) -> Result<Version, Failure> {
+        let conditional = matches!(condition, Condition::Matches(_));
+        let mode = match condition {
+            Condition::None => PutMode::Overwrite,
+            Condition::Absent => PutMode::Create,
+            Condition::Matches(Version(tag)) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
+            }
+        };
+        let payload = pieces.into_iter().collect();
+        match self.s3.put_opts(&self.path(key)?, payload, mode.into()).await.map_err(classify) {
+            Ok(reply) => version(reply.e_tag),
+            Err(Failure::Missing) if conditional => Err(Failure::ConditionFailed),
+            Err(Failure::Missing) => Err(Failure::Denied("the bucket does not exist".into())),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+        let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
+        let deleted = self.s3.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+        deleted.try_for_each(|_| async { Ok(()) }).await.map_err(unsettled)
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Result<(Vec<Listed>, bool), Failure> {
+        let offset = after.map(|key| format!("{}{key}", self.prefix));
+        let options = PaginatedListOptions { offset, ..PaginatedListOptions::default() };
+        let prefix = format!("{}{prefix}", self.prefix);
+        let page = self.s3.list_paginated(Some(&prefix), options).await.map_err(classify)?;
+        let objects = page.result.objects.iter().filter_map(|object| {
+            Some(Listed { key: self.key(object.location.as_ref())?, bytes: object.size })
+        });
+        Ok((objects.collect(), page.page_token.is_some()))
+    }
+
+    async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
+        let id = self.s3.create_multipart(&self.path(key)?).await.map_err(unsettled)?;
+        Ok(UnfinishedUpload { key: key.to_owned(), id })
+    }
+
+    async fn put_part(
+        &self,
+        upload: &UnfinishedUpload,
+        part: usize,
+        pieces: Vec<Bytes>,
+    ) -> Result<String, Failure> {
+        let (path, payload) = (self.path(&upload.key)?, pieces.into_iter().collect());
+        Ok(self.s3.put_part(&path, &upload.id, part, payload).await.map_err(classify)?.content_id)
+    }
+
+    async fn complete_upload(
+        &self,
+        upload: &UnfinishedUpload,
+        receipts: &[String],
+    ) -> Result<(), Failure> {
+        let parts = receipts.iter().map(|receipt| PartId { content_id: receipt.clone() }).collect();
+        let path = self.path(&upload.key)?;
+        self.s3.complete_multipart(&path, &upload.id, parts).await.map(drop).map_err(classify)
+    }
+
+    async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<(), Failure> {
+        self.s3.abort_multipart(&self.path(&upload.key)?, &upload.id).await.map_err(classify)
+    }
+
+    async fn list_uploads(
+        &self,
+        prefix: &str,
+        after: Option<&UnfinishedUpload>,
+    ) -> Result<(Vec<UnfinishedUpload>, bool), Failure> {
+        let mut query = vec![("uploads", String::new()), ("prefix", self.prefix.clone() + prefix)];
+        if let Some(after) = after {
+            query.push(("key-marker", self.prefix.clone() + &after.key));
+            query.push(("upload-id-marker", after.id.clone()));
+        }
+        let page: UploadsPage = self.query_bucket(query).await?;
+        let uploads = page.upload.into_iter().filter_map(|upload| {
+            Some(UnfinishedUpload { key: self.key(&upload.key)?, id: upload.upload_id })
+        });
+        Ok((uploads.collect(), page.is_truncated))
+    }
+
+    fn clock_seconds(&self) -> Option<u64> {
+        self.connector.date.lock().map(|(seconds, seen)| seconds + seen.elapsed().as_secs())
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct UploadsPage {
+    #[serde(default)]
+    upload: Vec<UploadEntry>,
+    #[serde(default)]
+    is_truncated: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct UploadEntry {
+    key: String,
+    upload_id: String,
+}
+
+impl S3Bucket {
+    /// A GET of the bucket itself that `object_store` has no call for, but can sign.
+    async fn query_bucket(&self, query: Vec<(&str, String)>) -> Result<UploadsPage, Failure> {
+        let options = SignedUrlOptions::default().with_query(query);
+        let (root, valid_for) = (Path::default(), Duration::from_secs(900));
+        let url = self.s3.signed_url_opts(http::Method::GET, &root, valid_for, &options).await;
+        let request = http::Request::get(url.map_err(unsettled)?.as_str());
+        let request = request.body(HttpRequestBody::empty()).map_err(unsettled)?;
+        let client = self.connector.latest.lock().clone();
+        let client = client.ok_or_else(|| unsettled("there is no HTTP client"))?;
+        let reply = client.execute(request).await.map_err(unsettled)?;
+        if !reply.status().is_success() {
+            return Err(unsettled(format!("listing uploads gave {}", reply.status())));
+        }
+        let body = reply.into_body().bytes().await.map_err(unsettled)?;
+        quick_xml::de::from_reader(&body[..]).map_err(unsettled)
+    }
+}
+
+fn version(tag: Option<String>) -> Result<Version, Failure> {
+    tag.map(Version).ok_or_else(|| Failure::Denied("its replies have no ETag".into()))
+}
+
+fn unsettled(why: impl ToString) -> Failure {
+    Failure::Unsettled(why.to_string())
+}
+
+/// Goes by the HTTP status, because `object_store`'s variants mix up 409 with 412.
+fn classify(error: object_store::Error) -> Failure {
+    let reply = std::iter::successors(error.source(), |&cause| cause.source())
+        .find_map(|cause| cause.downcast_ref::<RetryError>());
+    let no_bucket = reply.and_then(RetryError::body).is_some_and(|b| b.contains("NoSuchBucket"));
+    match reply.and_then(RetryError::status).map(|status| status.as_u16()) {
+        Some(404) if no_bucket => Failure::Denied("the bucket does not exist".into()),
+        Some(404 | 416) => Failure::Missing,
+        Some(304 | 412) => Failure::ConditionFailed,
+        Some(401 | 403 | 501) => Failure::Denied(error.to_string()),
+        _ => unsettled(error),
+    }
+}
+
+/// The `Date` of the latest reply in Unix seconds, and when it arrived.
+type LatestDate = Arc<Mutex<Option<(u64, Instant)>>>;
+
+/// Makes `object_store`'s HTTP clients, and keeps the last, which is the one for the bucket.
+#[derive(Clone, Debug, Default)]
+struct Connector {
+    date: LatestDate,
+    latest: Arc<Mutex<Option<HttpClient>>>,
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let inner = ReqwestConnector::default().connect(options)?;
+        let client = HttpClient::new(DateNoter { inner, date: self.date.clone() });
+        *self.latest.lock() = Some(client.clone());
+        Ok(client)
+    }
+}
+
+#[derive(Debug)]
+struct DateNoter {
+    inner: HttpClient,
+    date: LatestDate,
+}
+
+#[async_trait]
+impl HttpService for DateNoter {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let reply = self.inner.execute(request).await?;
+        let date = reply.headers().get(http::header::DATE).and_then(|date| {
+            httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()
+        });
+        if let Some(date) = date {
+            *self.date.lock() = Some((date.as_secs(), Instant::now()));
+        }
+        Ok(reply)
+    }
+}

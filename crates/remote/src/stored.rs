@@ -1,0 +1,234 @@
+//! Reads an index from the store, and replaces its root.
+//!
+//! Bytes that do not decode may have been damaged on the way. An object is called corrupt only when
+//! the same bad bytes have come several times running.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use tidewell_types::{Generation, Malformed, TenantName};
+
+use crate::index::{Chunk, ChunkRef, Decoded, Index, LayerMap, Root, decode_chunk, decode_root};
+use crate::keys;
+use crate::store::{
+    Condition, Failure, Lane, Operation, ReadError, Request, Store, Tries, Version,
+};
+
+/// No root or chunk comes near this. It bounds what a stray object can make us hold.
+const MOST_BYTES: u64 = 64 << 20;
+/// The size assumed for a root that has not been read yet.
+const USUAL_ROOT_BYTES: u64 = 16 << 10;
+const SAME_BAD_BYTES: u32 = 3;
+const CHUNKS_IN_FLIGHT: usize = 64;
+
+/// Part of an index is missing from the store, or cannot be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{key} is corrupt: {why}")]
+pub struct Corruption {
+    /// The root or the chunk.
+    pub key: String,
+    /// What is wrong with it.
+    pub why: Malformed,
+}
+
+const MISSING: Malformed = Malformed("it is missing from the store");
+
+/// What a key was found to hold.
+pub(crate) enum Found<T> {
+    Missing,
+    Unreadable(Version, Malformed),
+    Whole(Version, T),
+}
+
+impl<T> Found<T> {
+    /// The condition under which a write replaces exactly this.
+    pub(crate) fn condition(&self) -> Condition {
+        match self {
+            Found::Missing => Condition::Absent,
+            Found::Unreadable(version, _) | Found::Whole(version, _) => {
+                Condition::Matches(version.clone())
+            }
+        }
+    }
+
+    pub(crate) fn required(self, key: impl FnOnce() -> String) -> Result<(Version, T), Corruption> {
+        match self {
+            Found::Missing => Err(Corruption { key: key(), why: MISSING }),
+            Found::Unreadable(_, why) => Err(Corruption { key: key(), why }),
+            Found::Whole(version, whole) => Ok((version, whole)),
+        }
+    }
+}
+
+/// Why an index could not be read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum IndexError {
+    /// No tenant has ever had this name.
+    #[error("tenant {0} has no index")]
+    Missing(TenantName),
+    /// The index is a tombstone.
+    #[error("tenant {tenant} was deleted in generation {stored}")]
+    Deleted {
+        /// The tenant.
+        tenant: TenantName,
+        /// The tombstone's generation.
+        stored: Generation,
+    },
+    /// It is damaged.
+    #[error(transparent)]
+    Corrupt(#[from] Corruption),
+    /// The store gave no answer.
+    #[error(transparent)]
+    Unavailable(#[from] ReadError),
+}
+
+/// Whether an attachment still owns its tenant.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ownership {
+    /// It did when the index was read.
+    Current,
+    /// It never will again.
+    Fenced {
+        /// The generation in the index.
+        stored: Generation,
+        /// Whether its incarnation of the tenant has been deleted.
+        deleted: bool,
+    },
+    /// The index is missing or unreadable.
+    Corrupt(Corruption),
+}
+
+impl Ownership {
+    /// What `stored` means for the attachment that wrote `index`.
+    pub(crate) fn judge(index: &Index, stored: &Decoded) -> Ownership {
+        let deleted = match stored {
+            Decoded::Live(root) if root.head.same_owner(index.head()) => return Ownership::Current,
+            Decoded::Live(root) => root.head.namespace != *index.namespace(),
+            Decoded::Tombstone { .. } => true,
+        };
+        Ownership::Fenced { stored: stored.generation(), deleted }
+    }
+}
+
+/// Whether the attachment that wrote `index` still owns the tenant, by one GET of the root.
+pub async fn check_owner(store: &Store, index: &Index) -> Result<Ownership, ReadError> {
+    let tenant = &index.namespace().tenant;
+    let found = IndexKey { store, tenant }.try_read(Tries::Few).await?;
+    Ok(match found.required(|| keys::index(tenant)) {
+        Ok((_, stored)) => Ownership::judge(index, &stored),
+        Err(corruption) => Ownership::Corrupt(corruption),
+    })
+}
+
+/// Reads a tenant's whole index without attaching it. Its owner may be committing meanwhile.
+pub async fn read_index(store: &Store, tenant: &TenantName) -> Result<Index, IndexError> {
+    let (key, mut failed_at) = (IndexKey { store, tenant }, None);
+    loop {
+        let (version, stored) = match key.try_read(Tries::Many).await? {
+            Found::Missing => return Err(IndexError::Missing(tenant.clone())),
+            found => found.required(|| keys::index(tenant))?,
+        };
+        let Decoded::Live(root) = stored else {
+            let (tenant, stored) = (tenant.clone(), stored.generation());
+            return Err(IndexError::Deleted { tenant, stored });
+        };
+        // A chunk may have been deleted since the root was read, unless that root is still current.
+        match failed_at.take() {
+            Some((failed, corruption)) if failed == version => return Err(corruption),
+            _ => {}
+        }
+        match key.load(root, Tries::Many).await {
+            Err(corruption @ IndexError::Corrupt(_)) => failed_at = Some((version, corruption)),
+            result => return result,
+        }
+    }
+}
+
+/// One tenant's index in the store.
+#[derive(Clone, Copy)]
+pub(crate) struct IndexKey<'a> {
+    pub(crate) store: &'a Store,
+    pub(crate) tenant: &'a TenantName,
+}
+
+impl<'a> IndexKey<'a> {
+    fn request(self, operation: Operation, key: &'a str, bytes: u64, tries: Tries) -> Request<'a> {
+        Request { operation, lane: Lane::Index, tenant: Some(self.tenant), key, bytes, tries }
+    }
+
+    /// Reads the root, however long that takes.
+    pub(crate) async fn read(self) -> Found<Decoded> {
+        loop {
+            match self.try_read(Tries::ForEver).await {
+                Ok(found) => return found,
+                Err(_) => self.store.pause(u32::MAX).await,
+            }
+        }
+    }
+
+    pub(crate) async fn try_read(self, tries: Tries) -> Result<Found<Decoded>, ReadError> {
+        let decode = |body: &[u8]| match decode_root(body)? {
+            decoded if decoded.tenant() == self.tenant => Ok(decoded),
+            _ => Err(Malformed("it is another tenant's index")),
+        };
+        self.fetch(&keys::index(self.tenant), USUAL_ROOT_BYTES, tries, decode).await
+    }
+
+    /// Sends a root until the store either takes it or says that `condition` does not hold.
+    ///
+    /// `None` does not mean that the root was never stored: an earlier attempt may have landed.
+    pub(crate) async fn replace(self, body: &Bytes, condition: &Condition) -> Option<Version> {
+        let key = keys::index(self.tenant);
+        let request = self.request(Operation::Put, &key, body.len() as u64, Tries::ForEver);
+        let put = || self.store.bucket().put(&key, vec![body.clone()], condition.clone());
+        self.store.send(request, put).await.ok()
+    }
+
+    /// Reads the chunks that `root` names, and checks the whole.
+    pub(crate) async fn load(self, root: Root, tries: Tries) -> Result<Index, IndexError> {
+        let Root { head, chunks, top } = root;
+        let chunks = futures::stream::iter(chunks).map(|stored| self.load_chunk(stored, tries));
+        let chunks = chunks.buffered(CHUNKS_IN_FLIGHT).try_collect().await?;
+        let index = LayerMap::assemble(chunks, top).and_then(|map| Index::new(head, map));
+        Ok(index.map_err(|why| Corruption { key: keys::index(self.tenant), why })?)
+    }
+
+    async fn load_chunk(self, stored: ChunkRef, tries: Tries) -> Result<Chunk, IndexError> {
+        let decode = |body: &[u8]| match decode_chunk(body)? {
+            (strata, checksum) if checksum == stored.checksum => Ok(strata),
+            _ => Err(Malformed("it is not the chunk that the root names")),
+        };
+        let key = stored.key();
+        let (_, strata) = self.fetch(&key, stored.bytes, tries, decode).await?.required(|| key)?;
+        Ok(Chunk { stored, strata: strata.into() })
+    }
+
+    async fn fetch<T>(
+        self,
+        key: &str,
+        bytes: u64,
+        tries: Tries,
+        decode: impl Fn(&[u8]) -> Result<T, Malformed>,
+    ) -> Result<Found<T>, ReadError> {
+        let request = self.request(Operation::Get, key, bytes, tries);
+        let (mut last_bad, mut repeats) = (None, 0);
+        for attempt in 1..=4 * SAME_BAD_BYTES {
+            let (version, body) = match self.store.get(request, MOST_BYTES).await {
+                Ok(reply) => reply,
+                Err(Failure::Missing) => return Ok(Found::Missing),
+                Err(failure) => return Err(ReadError::new(key, failure)),
+            };
+            let why = match decode(&body) {
+                Ok(whole) => return Ok(Found::Whole(version, whole)),
+                Err(why) => why,
+            };
+            let bad = Some((version.clone(), body));
+            repeats = if bad == last_bad { repeats + 1 } else { 1 };
+            if repeats == SAME_BAD_BYTES {
+                return Ok(Found::Unreadable(version, why));
+            }
+            last_bad = bad;
+            self.store.pause(attempt.min(3)).await;
+        }
+        Err(ReadError::unavailable(key, "it keeps arriving damaged"))
+    }
+}

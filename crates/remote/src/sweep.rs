@@ -1,0 +1,106 @@
+//! Removes what crashes, old generations and late requests have left under one tenant's name.
+//!
+//! The sweep judges by the owner's ledger, never by an object's age. Every later index descends
+//! from the ledger's confirmed one or from its open proposal, and adds only objects of higher
+//! generations. So what the ledger calls garbage is garbage even if this owner has been fenced.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use serde::Serialize;
+use tidewell_layer::{ObjectName, Stratum};
+use tidewell_types::Generation;
+
+use crate::keys;
+use crate::ledger::{Ledger, Needs};
+use crate::store::{Listed, ReadError, Store, Tries};
+use crate::stored::{Corruption, Ownership, check_owner};
+
+/// Sweeps one attachment's tenant. It never holds up a commit.
+#[derive(Clone)]
+pub struct Sweeper {
+    pub(crate) store: Store,
+    pub(crate) ledger: Arc<Ledger>,
+}
+
+/// What a sweep removed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Swept {
+    /// Layers and chunks.
+    pub objects: u64,
+    /// Their total size.
+    pub bytes: u64,
+    /// Unfinished multipart uploads.
+    pub uploads: u64,
+}
+
+/// Why a sweep stopped, having removed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SweepError {
+    /// A listing, or the read of the index, failed.
+    #[error(transparent)]
+    Unavailable(#[from] ReadError),
+    /// Another attachment has the tenant.
+    #[error("the index has passed to generation {stored}")]
+    Fenced {
+        /// The generation in the index.
+        stored: Generation,
+        /// Whether this incarnation of the tenant has been deleted.
+        deleted: bool,
+    },
+    /// The index is missing or unreadable.
+    #[error(transparent)]
+    Corrupt(Corruption),
+}
+
+impl Sweeper {
+    /// Lists the tenant's objects and uploads, and removes those that can never be needed.
+    ///
+    /// It costs two listings and a GET even when there is nothing to remove.
+    pub async fn sweep(&self) -> Result<Swept, SweepError> {
+        let (store, tenant) = (&self.store, &self.ledger.namespace().tenant);
+        let prefix = keys::objects_of(tenant);
+        let (objects, mut uploads) = tokio::try_join!(
+            store.list(Some(tenant), &prefix, Tries::Many),
+            store.list_uploads(Some(tenant), &prefix, Tries::Many),
+        )
+        .map_err(|failure| ReadError::unavailable(&prefix, failure))?;
+
+        let needs = self.ledger.needs();
+        match check_owner(store, &needs.index).await? {
+            Ownership::Current => {}
+            Ownership::Fenced { stored, deleted } => {
+                return Err(SweepError::Fenced { stored, deleted });
+            }
+            Ownership::Corrupt(corruption) => return Err(SweepError::Corrupt(corruption)),
+        }
+        let orphans = orphans(&needs, objects);
+        uploads.retain(|u| keys::parse_object(&u.key).is_some_and(|n| !needs.may_be_added(&n)));
+        drop(needs);
+
+        let swept = Swept {
+            objects: orphans.len() as u64,
+            bytes: orphans.iter().map(|orphan| orphan.bytes).sum(),
+            uploads: uploads.len() as u64,
+        };
+        for upload in &uploads {
+            store.abort_upload(tenant, upload).await;
+        }
+        let keys: Vec<_> = orphans.into_iter().map(|orphan| orphan.key).collect();
+        store.delete(Some(tenant), &keys).await;
+        Ok(swept)
+    }
+}
+
+/// Those of `objects` that are garbage and that no local reader holds.
+fn orphans(needs: &Needs, mut objects: Vec<Listed>) -> Vec<Listed> {
+    let map = needs.index.map();
+    let layers = map.iter().flat_map(Stratum::tiles).map(|tile| &tile.layer.object);
+    let named: HashSet<&ObjectName> = layers.chain(map.chunks().map(|chunk| &chunk.name)).collect();
+    objects.retain(|object| {
+        keys::parse_object(&object.key).is_some_and(|name| {
+            !named.contains(&name) && !needs.may_be_added(&name) && !needs.held.contains(&name)
+        })
+    });
+    objects
+}

@@ -1,0 +1,394 @@
+//! One process's view of a test's bucket.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep};
+
+use super::contents::Contents;
+use super::faults::{Faults, Hold, Kind, Logged, Rest, Trap};
+use crate::keys;
+use crate::store::{
+    Body, Bucket, Condition, Failure, Listed, Store, StoreOptions, UnfinishedUpload, Version,
+    WallClock,
+};
+
+/// The store's clock when a bucket is made.
+const START_SECONDS: u64 = 1_800_000_000;
+
+/// A bucket in memory, as one process sees it. Objects and the clock are shared by all views.
+pub struct TestBucket {
+    shared: Arc<Shared>,
+    view: Mutex<View>,
+    crashed: watch::Sender<bool>,
+}
+
+struct Shared {
+    contents: Arc<Mutex<Contents>>,
+    random: Mutex<fastrand::Rng>,
+    /// Writes that have yet to land, each after so many more requests.
+    late: Mutex<Vec<(u32, Rest)>>,
+    clock: Mutex<(u64, Instant)>,
+}
+
+#[derive(Default)]
+struct View {
+    faults: Faults,
+    down: bool,
+    requests_before_crash: Option<usize>,
+    traps: Vec<Arc<Trap>>,
+    log: Vec<Logged>,
+}
+
+impl TestBucket {
+    /// An empty bucket whose faults follow from `seed`.
+    pub fn new(seed: u64) -> Arc<TestBucket> {
+        TestBucket::view_of(Arc::new(Shared {
+            contents: Arc::default(),
+            random: Mutex::new(fastrand::Rng::with_seed(seed)),
+            late: Mutex::default(),
+            clock: Mutex::new((START_SECONDS, Instant::now())),
+        }))
+    }
+
+    fn view_of(shared: Arc<Shared>) -> Arc<TestBucket> {
+        Arc::new(TestBucket { shared, view: Mutex::default(), crashed: watch::Sender::new(false) })
+    }
+
+    /// The same objects as another process sees them, with no faults, holds or log so far.
+    pub fn client(&self) -> Arc<TestBucket> {
+        TestBucket::view_of(self.shared.clone())
+    }
+
+    /// The default options, with a new seed and a local clock that agrees with the store's.
+    pub fn options(&self) -> StoreOptions {
+        let (shared, seed) = (self.shared.clone(), self.shared.random.lock().u64(..));
+        let wall_clock: WallClock = Arc::new(move || shared.seconds());
+        StoreOptions { wall_clock, ..StoreOptions::new(seed) }
+    }
+
+    /// A store over this view, with [`TestBucket::options`].
+    pub fn store(self: &Arc<Self>) -> Store {
+        Store::new(self.clone(), self.options())
+    }
+
+    /// Changes this view's faults.
+    pub fn set_faults(&self, faults: Faults) {
+        self.view.lock().faults = faults;
+    }
+
+    /// While it is down, every request of this view fails and has no effect.
+    pub fn set_down(&self, down: bool) {
+        self.view.lock().down = down;
+    }
+
+    /// Lets this view make `requests` more. Every later one fails and has no effect.
+    pub fn crash_after(&self, requests: usize) {
+        self.view.lock().requests_before_crash = Some(requests);
+    }
+
+    /// Returns once a request has failed because of [`TestBucket::crash_after`].
+    pub async fn crashed(&self) {
+        let _ = self.crashed.subscribe().wait_for(|crashed| *crashed).await;
+    }
+
+    /// Holds this view's matching requests before they take effect.
+    pub fn hold(&self, matches: impl Fn(&Logged) -> bool + Send + Sync + 'static) -> Hold {
+        self.trap(Box::new(matches), false)
+    }
+
+    /// Lets this view's matching requests take effect, and holds their replies.
+    pub fn hold_replies(&self, matches: impl Fn(&Logged) -> bool + Send + Sync + 'static) -> Hold {
+        self.trap(Box::new(matches), true)
+    }
+
+    fn trap(
+        &self,
+        matches: Box<dyn Fn(&Logged) -> bool + Send + Sync>,
+        after_effect: bool,
+    ) -> Hold {
+        let (held, caught) = (Mutex::new(Some(Vec::new())), watch::Sender::new(0));
+        let trap = Arc::new(Trap { matches, after_effect, held, caught });
+        self.view.lock().traps.push(trap.clone());
+        Hold(trap)
+    }
+
+    /// Lands every late write of every view now.
+    pub fn land_late_writes(&self) {
+        let late = std::mem::take(&mut *self.shared.late.lock());
+        late.into_iter().for_each(|(_, rest)| rest());
+    }
+
+    /// The requests that this view has made since the last call, failed ones included.
+    pub fn take_log(&self) -> Vec<Logged> {
+        std::mem::take(&mut self.view.lock().log)
+    }
+
+    /// Sets the store's clock, which then runs with `tokio::time`.
+    pub fn set_clock(&self, unix_seconds: u64) {
+        *self.shared.clock.lock() = (unix_seconds, Instant::now());
+    }
+
+    /// The store's clock.
+    pub fn seconds(&self) -> u64 {
+        self.shared.seconds()
+    }
+
+    /// Every key.
+    pub fn keys(&self) -> Vec<String> {
+        self.shared.contents.lock().objects.keys().cloned().collect()
+    }
+
+    /// An object, without a request.
+    pub fn object(&self, key: &str) -> Option<Bytes> {
+        self.shared.contents.lock().objects.get(key).map(|(_, body)| body.clone())
+    }
+
+    /// Writes an object behind everybody's back.
+    pub fn plant(&self, key: &str, body: impl Into<Bytes>) {
+        let _ = self.shared.contents.lock().put(key.to_owned(), body.into(), &Condition::None);
+    }
+
+    /// Loses an object behind everybody's back.
+    pub fn lose(&self, key: &str) {
+        self.shared.contents.lock().objects.remove(key);
+    }
+
+    /// Loses every unfinished upload.
+    pub fn lose_uploads(&self) {
+        self.shared.contents.lock().uploads.clear();
+    }
+
+    /// From now on, looks for dangling objects after every write of an index and every deletion.
+    pub fn audit_every_write(&self) {
+        self.shared.contents.lock().ever_dangling.get_or_insert_default();
+    }
+
+    /// Objects that an index names and that are missing or of the wrong size, or were when audited.
+    pub fn dangling(&self) -> Vec<String> {
+        let contents = self.shared.contents.lock();
+        let ever = contents.ever_dangling.clone().unwrap_or_default();
+        contents.dangling().union(&ever).cloned().collect()
+    }
+
+    /// Layers and chunks that no index reaches, and the keys of unfinished uploads.
+    pub fn orphans(&self) -> Vec<String> {
+        let contents = self.shared.contents.lock();
+        let reached: BTreeSet<_> = contents.reached().into_iter().map(|o| o.key).collect();
+        let objects = contents.objects.keys().filter(|key| key.starts_with(keys::OBJECTS));
+        let orphans = objects.filter(|key| !reached.contains(*key));
+        orphans.chain(contents.uploads.keys().map(|upload| &upload.key)).cloned().collect()
+    }
+
+    fn happens(&self, chance: f64) -> bool {
+        chance > 0.0 && self.shared.random.lock().f64() < chance
+    }
+
+    /// Logs a request, and says how it is to be treated unless the view is cut off.
+    fn arrive(&self, request: &Logged) -> Result<(Faults, Option<Arc<Trap>>), Failure> {
+        let mut view = self.view.lock();
+        view.log.push(request.clone());
+        match &mut view.requests_before_crash {
+            Some(0) => {
+                self.crashed.send_replace(true);
+                return Err(Failure::Unsettled("the process has crashed".into()));
+            }
+            Some(requests) => *requests -= 1,
+            None => {}
+        }
+        if view.down {
+            return Err(Failure::Unsettled("the store is down".into()));
+        }
+        view.traps.retain(|trap| trap.held.lock().is_some());
+        Ok((view.faults, view.traps.iter().find(|trap| (trap.matches)(request)).cloned()))
+    }
+
+    async fn serve<T: Send + 'static>(
+        &self,
+        request: Logged,
+        effect: impl FnOnce(&mut Contents) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let injected = || Failure::Unsettled("an injected fault".into());
+        let (faults, trap) = self.arrive(&request)?;
+        let travel = || async {
+            match faults.latency.is_zero() {
+                true => tokio::task::yield_now().await,
+                false => sleep(faults.latency / 2).await,
+            }
+        };
+        travel().await;
+        self.shared.count_request();
+        let contents = self.shared.contents.clone();
+        let effect = move || effect(&mut contents.lock());
+        let (reply, replied) = oneshot::channel();
+        match trap {
+            Some(trap) if trap.after_effect => {
+                let result = effect();
+                trap.catch(Box::new(move || drop(reply.send(result))));
+            }
+            Some(trap) => trap.catch(Box::new(move || drop(reply.send(effect())))),
+            None if self.happens(faults.error) => return Err(injected()),
+            None if self.happens(faults.stall) => {
+                self.shared.land_later(Box::new(move || drop(effect())));
+                return std::future::pending().await;
+            }
+            None if request.is_write() && self.happens(faults.late) => {
+                self.shared.land_later(Box::new(move || drop(effect())));
+                return Err(injected());
+            }
+            None if request.is_write() && self.happens(faults.lost_reply) => {
+                return effect().map_or(Err(injected()), |_| Err(injected()));
+            }
+            None => drop(reply.send(effect())),
+        }
+        let result = replied.await.unwrap_or_else(|_| Err(injected()));
+        travel().await;
+        result
+    }
+
+    /// Cuts a body into a few pieces, with this view's faults.
+    fn deliver(&self, mut body: Bytes) -> Vec<Result<Bytes, Failure>> {
+        let (faults, mut end) = (self.view.lock().faults, None);
+        if !body.is_empty() && self.happens(faults.corrupt) {
+            let (mut bytes, bit) =
+                (body.to_vec(), self.shared.random.lock().usize(..body.len() * 8));
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            body = bytes.into();
+        }
+        if !body.is_empty() && self.happens(faults.cut) {
+            body.truncate(self.shared.random.lock().usize(..body.len()));
+            end = Some(Err(Failure::Unsettled("the connection was cut".into())));
+        }
+        body.chunks(body.len() / 3 + 1).map(|piece| Ok(body.slice_ref(piece))).chain(end).collect()
+    }
+}
+
+impl Shared {
+    fn seconds(&self) -> u64 {
+        let (seconds, set_at) = *self.clock.lock();
+        seconds + set_at.elapsed().as_secs()
+    }
+
+    fn land_later(&self, rest: Rest) {
+        let requests = self.random.lock().u32(1..=50);
+        self.late.lock().push((requests, rest));
+    }
+
+    fn count_request(&self) {
+        let mut late = self.late.lock();
+        late.iter_mut().for_each(|(requests, _)| *requests -= 1);
+        late.extract_if(.., |(requests, _)| *requests == 0).for_each(|(_, rest)| rest());
+    }
+}
+
+fn logged(kind: Kind, key: &str, bytes: usize) -> Logged {
+    Logged { kind, key: key.to_owned(), range: None, bytes: bytes as u64 }
+}
+
+#[async_trait]
+impl Bucket for TestBucket {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {
+        let request = Logged { range: range.clone(), ..logged(Kind::Get, key, 0) };
+        let key = key.to_owned();
+        let read = move |c: &mut Contents| c.objects.get(&key).cloned().ok_or(Failure::Missing);
+        let (version, body) = self.serve(request, read).await?;
+        let object_bytes = body.len() as u64;
+        let body = match range {
+            Some(range) if range.start >= object_bytes => return Err(Failure::Missing),
+            Some(range) => body.slice(range.start as usize..range.end.min(object_bytes) as usize),
+            None => body,
+        };
+        let pieces = futures::stream::iter(self.deliver(body)).boxed();
+        Ok(Body { version, object_bytes, pieces })
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        pieces: Vec<Bytes>,
+        condition: Condition,
+    ) -> Result<Version, Failure> {
+        let (key, body, faults) = (key.to_owned(), pieces.concat(), self.view.lock().faults);
+        let condition = match condition {
+            Condition::Absent if faults.ignore_absent => Condition::None,
+            Condition::Matches(_) if faults.ignore_matches => Condition::None,
+            condition => condition,
+        };
+        let request = logged(Kind::Put, &key, body.len());
+        self.serve(request, move |contents| contents.put(key, body.into(), &condition)).await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+        let request = logged(Kind::Delete, keys.first().map_or("", String::as_str), 0);
+        let keys = keys.to_vec();
+        self.serve(request, move |contents| {
+            contents.delete(&keys);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Result<(Vec<Listed>, bool), Failure> {
+        let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
+        self.serve(logged(Kind::List, &prefix, 0), move |c| Ok(c.list(&prefix, after))).await
+    }
+
+    async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
+        let key = key.to_owned();
+        self.serve(logged(Kind::BeginUpload, &key, 0), |c| Ok(c.begin_upload(key))).await
+    }
+
+    async fn put_part(
+        &self,
+        upload: &UnfinishedUpload,
+        part: usize,
+        pieces: Vec<Bytes>,
+    ) -> Result<String, Failure> {
+        let (upload, body) = (upload.clone(), pieces.concat());
+        self.serve(logged(Kind::PutPart, &upload.key, body.len()), move |contents| {
+            contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body.into());
+            Ok(part.to_string())
+        })
+        .await
+    }
+
+    async fn complete_upload(
+        &self,
+        upload: &UnfinishedUpload,
+        receipts: &[String],
+    ) -> Result<(), Failure> {
+        let (upload, receipts) = (upload.clone(), receipts.to_vec());
+        let request = logged(Kind::CompleteUpload, &upload.key, 0);
+        self.serve(request, move |contents| contents.complete_upload(upload, &receipts)).await
+    }
+
+    async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<(), Failure> {
+        let (request, upload) = (logged(Kind::AbortUpload, &upload.key, 0), upload.clone());
+        self.serve(request, move |c| c.uploads.remove(&upload).map(drop).ok_or(Failure::Missing))
+            .await
+    }
+
+    async fn list_uploads(
+        &self,
+        prefix: &str,
+        after: Option<&UnfinishedUpload>,
+    ) -> Result<(Vec<UnfinishedUpload>, bool), Failure> {
+        let (request, prefix) = (logged(Kind::List, prefix, 0), prefix.to_owned());
+        let after = after.cloned();
+        self.serve(request, move |c| Ok(c.list_uploads(&prefix, after.as_ref()))).await
+    }
+
+    fn clock_seconds(&self) -> Option<u64> {
+        Some(self.seconds())
+    }
+}

@@ -1,0 +1,116 @@
+//! What a test's bucket holds, and what each request does to it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+
+use crate::index::{NamedObject, summarize_chunk, summarize_root};
+use crate::keys;
+use crate::store::{Condition, Failure, Listed, UnfinishedUpload, Version};
+
+/// Small, so that tests reach a second page.
+const PAGE: usize = 100;
+
+#[derive(Default)]
+pub(super) struct Contents {
+    pub(super) objects: BTreeMap<String, (Version, Bytes)>,
+    pub(super) uploads: BTreeMap<UnfinishedUpload, BTreeMap<usize, Bytes>>,
+    writes: u64,
+    /// Once this is set, every write is followed by a search for dangling objects.
+    pub(super) ever_dangling: Option<BTreeSet<String>>,
+}
+
+impl Contents {
+    pub(super) fn put(
+        &mut self,
+        key: String,
+        body: Bytes,
+        condition: &Condition,
+    ) -> Result<Version, Failure> {
+        let stored = self.objects.get(&key).map(|(version, _)| version);
+        match condition {
+            Condition::Absent if stored.is_some() => return Err(Failure::ConditionFailed),
+            Condition::Matches(version) if stored != Some(version) => {
+                return Err(Failure::ConditionFailed);
+            }
+            _ => {}
+        }
+        self.writes += 1;
+        let (version, is_index) =
+            (Version(self.writes.to_string()), key.starts_with(keys::INDEXES));
+        self.objects.insert(key, (version.clone(), body));
+        if is_index {
+            self.audit();
+        }
+        Ok(version)
+    }
+
+    pub(super) fn delete(&mut self, keys: &[String]) {
+        keys.iter().for_each(|key| drop(self.objects.remove(key)));
+        self.audit();
+    }
+
+    pub(super) fn list(&self, prefix: &str, after: Option<String>) -> (Vec<Listed>, bool) {
+        let objects = self.objects.range(after.clone().unwrap_or_else(|| prefix.to_owned())..);
+        let objects = objects.filter(|(key, _)| Some(*key) != after.as_ref());
+        let objects = objects.take_while(|(key, _)| key.starts_with(prefix));
+        page(objects.map(|(key, (_, body))| Listed { key: key.clone(), bytes: body.len() as u64 }))
+    }
+
+    pub(super) fn list_uploads(
+        &self,
+        prefix: &str,
+        after: Option<&UnfinishedUpload>,
+    ) -> (Vec<UnfinishedUpload>, bool) {
+        page(self.uploads.keys().filter(|u| u.key.starts_with(prefix) && Some(*u) > after).cloned())
+    }
+
+    pub(super) fn begin_upload(&mut self, key: String) -> UnfinishedUpload {
+        self.writes += 1;
+        let upload = UnfinishedUpload { key, id: self.writes.to_string() };
+        self.uploads.insert(upload.clone(), BTreeMap::new());
+        upload
+    }
+
+    pub(super) fn complete_upload(
+        &mut self,
+        upload: UnfinishedUpload,
+        receipts: &[String],
+    ) -> Result<(), Failure> {
+        let parts = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
+        let part = |receipt: &String| receipt.parse().ok().and_then(|at| parts.get(&at)).cloned();
+        let pieces = receipts.iter().map(part).collect::<Option<Vec<_>>>();
+        let body = pieces.ok_or_else(|| Failure::Denied("no such part".into()))?.concat();
+        self.put(upload.key, body.into(), &Condition::None).map(drop)
+    }
+
+    /// Every object that a readable index reaches.
+    pub(super) fn reached(&self) -> Vec<NamedObject> {
+        let indexes = self.objects.range(keys::INDEXES.to_owned()..);
+        let indexes = indexes.take_while(|(key, _)| key.starts_with(keys::INDEXES));
+        let mut reached = Vec::new();
+        for root in indexes.filter_map(|(_, (_, body))| summarize_root(body).ok()) {
+            let chunks = root.chunks.iter().filter_map(|chunk| self.objects.get(&chunk.key));
+            reached.extend(chunks.filter_map(|(_, body)| summarize_chunk(body).ok()).flatten());
+            reached.extend(root.chunks.into_iter().chain(root.layers));
+        }
+        reached
+    }
+
+    pub(super) fn dangling(&self) -> BTreeSet<String> {
+        let size = |key: &String| self.objects.get(key).map(|(_, body)| body.len() as u64);
+        let dangling = self.reached().into_iter().filter(|o| size(&o.key) != Some(o.bytes));
+        dangling.map(|object| object.key).collect()
+    }
+
+    fn audit(&mut self) {
+        if let Some(mut ever) = self.ever_dangling.take() {
+            ever.extend(self.dangling());
+            self.ever_dangling = Some(ever);
+        }
+    }
+}
+
+fn page<T>(mut items: impl Iterator<Item = T>) -> (Vec<T>, bool) {
+    (items.by_ref().take(PAGE).collect(), items.next().is_some())
+}

@@ -1,0 +1,135 @@
+//! The ways in which a test can make requests go wrong, or wait.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::keys;
+
+/// Chances from 0 to 1, drawn for each request from the bucket's seed. The default is no fault.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Faults {
+    /// The request fails, and has no effect.
+    pub error: f64,
+    /// A write takes effect, and its sender is told that it failed.
+    pub lost_reply: f64,
+    /// A write fails, and takes effect up to 50 requests later.
+    pub late: f64,
+    /// A request is never answered. If it is a write, it lands late.
+    pub stall: f64,
+    /// The body of a GET is cut somewhere.
+    pub cut: f64,
+    /// One bit of the body of a GET is flipped.
+    pub corrupt: f64,
+    /// Every request takes this long, half before its effect and half after.
+    pub latency: Duration,
+    /// Writes happen whether or not the key is absent when they ask for that.
+    pub ignore_absent: bool,
+    /// Writes happen whether or not the version that they name matches.
+    pub ignore_matches: bool,
+}
+
+impl Faults {
+    /// Errors, lost replies, late writes and cut bodies, each with this chance.
+    pub fn each(chance: f64) -> Faults {
+        Faults { error: chance, lost_reply: chance, late: chance, cut: chance, ..Faults::default() }
+    }
+}
+
+/// The calls of [`Bucket`](crate::Bucket).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// `get`.
+    Get,
+    /// `put`.
+    Put,
+    /// `delete`.
+    Delete,
+    /// `list` or `list_uploads`.
+    List,
+    /// `begin_upload`.
+    BeginUpload,
+    /// `put_part`.
+    PutPart,
+    /// `complete_upload`.
+    CompleteUpload,
+    /// `abort_upload`.
+    AbortUpload,
+}
+
+/// A request, as it was sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Logged {
+    /// What it asks for.
+    pub kind: Kind,
+    /// Its key or prefix. For a deletion, the first key.
+    pub key: String,
+    /// The range of a GET.
+    pub range: Option<Range<u64>>,
+    /// The size of what it writes.
+    pub bytes: u64,
+}
+
+impl Logged {
+    /// Whether it would replace an index.
+    pub fn is_index_put(&self) -> bool {
+        self.kind == Kind::Put && self.key.starts_with(keys::INDEXES)
+    }
+
+    /// Whether it would change the bucket.
+    pub fn is_write(&self) -> bool {
+        !matches!(self.kind, Kind::Get | Kind::List)
+    }
+}
+
+/// What is left to do of a request.
+pub(super) type Rest = Box<dyn FnOnce() + Send>;
+
+pub(super) struct Trap {
+    pub(super) matches: Box<dyn Fn(&Logged) -> bool + Send + Sync>,
+    /// Whether requests take effect at once, and only their replies are held.
+    pub(super) after_effect: bool,
+    /// `None` once it has been released.
+    pub(super) held: Mutex<Option<Vec<Rest>>>,
+    pub(super) caught: watch::Sender<usize>,
+}
+
+impl Trap {
+    pub(super) fn catch(&self, rest: Rest) {
+        let mut held = self.held.lock();
+        match &mut *held {
+            Some(held) => held.push(rest),
+            None => rest(),
+        }
+        self.caught.send_modify(|caught| *caught += 1);
+    }
+}
+
+/// Keeps matching requests waiting. Dropping it releases them.
+pub struct Hold(pub(super) Arc<Trap>);
+
+impl Hold {
+    /// Returns once at least `count` requests have been caught.
+    pub async fn caught(&self, count: usize) {
+        let _ = self.0.caught.subscribe().wait_for(|caught| *caught >= count).await;
+    }
+
+    /// How many requests have been caught.
+    pub fn count(&self) -> usize {
+        *self.0.caught.borrow()
+    }
+
+    /// Lets the caught requests go on, in the order they came, and catches no more. They take
+    /// effect before this returns, even if their senders have timed out or crashed.
+    pub fn release(self) {}
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        let held = self.0.held.lock().take();
+        held.into_iter().flatten().for_each(|rest| rest());
+    }
+}

@@ -1,0 +1,106 @@
+//! Deletes a tenant: first its index becomes a tombstone, and then its objects are purged.
+//!
+//! An incarnation is the generation that created it, so every incarnation below a tombstone's
+//! generation is dead for ever, and every later one is above it. A purge can therefore run at any
+//! time, any number of times, on any server.
+
+use tidewell_types::{Generation, TenantName};
+
+use crate::attach::AttachError;
+use crate::index::{Decoded, encode_tombstone};
+use crate::keys;
+use crate::store::{Failure, Store, Tries};
+use crate::stored::{Found, IndexKey};
+
+/// The proof that a tenant's index has been a tombstone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tombstone {
+    tenant: TenantName,
+    generation: Generation,
+}
+
+impl Tombstone {
+    /// The tenant.
+    pub fn tenant(&self) -> &TenantName {
+        &self.tenant
+    }
+
+    /// The tombstone's generation, which is above the one asked for if it was there already.
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
+    fn covers(&self, key: &str) -> bool {
+        keys::parse_object(key).is_some_and(|name| name.namespace.incarnation.0 < self.generation.0)
+    }
+}
+
+/// Replaces the tenant's index with a tombstone, however long that takes. Repeating it is harmless.
+///
+/// It fails only with [`AttachError::Superseded`], if the tenant lives in this generation or above.
+pub async fn delete_tenant(
+    store: &Store,
+    tenant: &TenantName,
+    generation: Generation,
+) -> Result<Tombstone, AttachError> {
+    let (key, body) = (IndexKey { store, tenant }, encode_tombstone(tenant, generation));
+    let mut refused = None;
+    loop {
+        let found = key.read().await;
+        let stored = match &found {
+            Found::Whole(_, Decoded::Tombstone { generation: stored, .. })
+                if *stored >= generation =>
+            {
+                return Ok(Tombstone { tenant: tenant.clone(), generation: *stored });
+            }
+            Found::Whole(_, decoded) => Some(decoded.generation()),
+            // The objects still show which generations were used, and those must not come again.
+            Found::Missing | Found::Unreadable(..) => {
+                let prefix = keys::objects_of(tenant);
+                let objects = insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver));
+                let names = objects.await.into_iter().filter_map(|o| keys::parse_object(&o.key));
+                names.map(|name| name.generation).max()
+            }
+        };
+        if let Some(stored) = stored.filter(|stored| *stored >= generation) {
+            return Err(AttachError::Superseded { stored });
+        }
+        let condition = found.condition();
+        if refused.as_ref() == Some(&condition) {
+            store.pause(u32::MAX).await;
+        }
+        if key.replace(&body, &condition).await.is_some() {
+            return Ok(Tombstone { tenant: tenant.clone(), generation });
+        }
+        refused = Some(condition);
+    }
+}
+
+/// Removes the objects and unfinished uploads of every incarnation before the tombstone, however
+/// long that takes. A write that lands later is left to the next purge or sweep of that name.
+pub async fn purge(store: &Store, tombstone: &Tombstone) {
+    let (tenant, prefix) = (&tombstone.tenant, keys::objects_of(&tombstone.tenant));
+    // Uploads go first, so that none can complete after the objects have been listed.
+    let uploads = insist(store, || store.list_uploads(Some(tenant), &prefix, Tries::ForEver)).await;
+    for upload in uploads {
+        if tombstone.covers(&upload.key) {
+            store.abort_upload(tenant, &upload).await;
+        }
+    }
+    let objects = insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver)).await;
+    let dead = objects.into_iter().map(|object| object.key).filter(|key| tombstone.covers(key));
+    store.delete(Some(tenant), &dead.collect::<Vec<_>>()).await;
+}
+
+/// Repeats a listing until it is whole.
+async fn insist<T, F: Future<Output = Result<T, Failure>>>(
+    store: &Store,
+    list: impl Fn() -> F,
+) -> T {
+    loop {
+        match list().await {
+            Ok(listed) => return listed,
+            Err(_) => store.pause(u32::MAX).await,
+        }
+    }
+}

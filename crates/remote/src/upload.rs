@@ -1,0 +1,165 @@
+//! Uploads one layer: by one PUT if it is small, and otherwise in parts, a few at a time.
+//!
+//! Every request is sent again until it is answered. That is safe because a name is only ever
+//! written with one content. An upload that is dropped leaves its remains to the sweep.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewell_layer::{Layer, ObjectName};
+use tidewell_types::TenantName;
+use tokio::task::JoinSet;
+
+use crate::ledger::NewObject;
+use crate::store::{Lane, Operation, Request, Store, Tries, UnfinishedUpload};
+
+/// The proof that a layer is in the store. Only a commit can make it part of the tenant.
+#[derive(Debug)]
+pub struct Uploaded {
+    pub(crate) object: NewObject,
+    layer: Arc<Layer>,
+}
+
+impl Uploaded {
+    /// The layer.
+    pub fn layer(&self) -> &Arc<Layer> {
+        &self.layer
+    }
+}
+
+/// An upload that no retry can finish.
+#[derive(Debug, thiserror::Error)]
+pub enum UploadError {
+    /// The store has forgotten the parts that it was sent: a newer owner swept them, or the store
+    /// lost them. The same bytes may be uploaded again under the name that is handed back.
+    #[error("the store has lost the parts of {}", .0.name())]
+    PartsLost(NewObject),
+    /// The layer has another name, identity or size than what was pushed.
+    #[error("the layer given for {0} does not describe what was uploaded")]
+    WrongLayer(ObjectName),
+}
+
+/// See the module's description. After a cancelled call it can only be dropped.
+pub struct Upload {
+    store: Store,
+    object: NewObject,
+    pushed_bytes: u64,
+    unsent: Vec<Bytes>,
+    unsent_bytes: usize,
+    multipart: Option<Arc<UnfinishedUpload>>,
+    /// Each gives its part's number, and its receipt unless the store has lost the upload.
+    in_flight: JoinSet<(usize, Option<String>)>,
+    receipts: Vec<Option<String>>,
+}
+
+impl Store {
+    /// Prepares to upload a layer under a fresh name.
+    pub fn upload(&self, object: NewObject) -> Upload {
+        Upload {
+            store: self.clone(),
+            object,
+            pushed_bytes: 0,
+            unsent: Vec::new(),
+            unsent_bytes: 0,
+            multipart: None,
+            in_flight: JoinSet::new(),
+            receipts: Vec::new(),
+        }
+    }
+}
+
+fn request<'a>(tenant: &'a TenantName, key: &'a str, bytes: u64) -> Request<'a> {
+    let (operation, tries) = (Operation::Put, Tries::ForEver);
+    Request { operation, lane: Lane::Upload, tenant: Some(tenant), key, bytes, tries }
+}
+
+impl Upload {
+    /// Adds the next bytes of the layer. It waits while too many parts are in flight.
+    pub async fn push(&mut self, piece: Bytes) {
+        self.pushed_bytes += piece.len() as u64;
+        self.unsent_bytes += piece.len();
+        self.unsent.push(piece);
+        let part_bytes = self.store.options().part_bytes.max(1);
+        if self.pushed_bytes > 2 * part_bytes as u64 {
+            while self.unsent_bytes >= part_bytes {
+                self.send_part(part_bytes).await;
+            }
+        }
+    }
+
+    /// Returns once the store has the whole of `layer`, which must describe what was pushed.
+    pub async fn finish(mut self, layer: Arc<Layer>) -> Result<Uploaded, UploadError> {
+        let name = self.object.name().clone();
+        if (&layer.object, layer.id, layer.bytes) != (&name, self.object.id(), self.pushed_bytes) {
+            return Err(UploadError::WrongLayer(name));
+        }
+        let tenant = &name.namespace.tenant;
+        match self.multipart.clone() {
+            None => self.store.put(Lane::Upload, tenant, &name.to_string(), &self.unsent).await,
+            Some(upload) if self.complete(tenant, &upload).await => {}
+            Some(_) => return Err(UploadError::PartsLost(self.object)),
+        }
+        self.object.note_uploaded(layer.clone());
+        Ok(Uploaded { object: self.object, layer })
+    }
+
+    async fn send_part(&mut self, bytes: usize) {
+        let (store, tenant) = (self.store.clone(), self.object.name().namespace.tenant.clone());
+        let upload = match &self.multipart {
+            Some(upload) => upload.clone(),
+            None => {
+                let key = self.object.name().to_string();
+                let begin = || store.bucket().begin_upload(&key);
+                let upload = store.insist(request(&tenant, &key, 0), begin).await;
+                self.multipart.insert(Arc::new(upload)).clone()
+            }
+        };
+        self.wait_for_parts(store.options().parts_in_flight.saturating_sub(1)).await;
+        let (part, pieces) = (self.receipts.len(), self.take_unsent(bytes));
+        self.receipts.push(None);
+        self.in_flight.spawn(async move {
+            let put = || store.bucket().put_part(&upload, part, pieces.clone());
+            (part, store.send(request(&tenant, &upload.key, bytes as u64), put).await.ok())
+        });
+    }
+
+    fn take_unsent(&mut self, mut bytes: usize) -> Vec<Bytes> {
+        self.unsent_bytes -= bytes;
+        let take = |piece: &mut Bytes| {
+            let taken = piece.split_to(piece.len().min(bytes));
+            bytes -= taken.len();
+            (!taken.is_empty()).then_some(taken)
+        };
+        let pieces = self.unsent.iter_mut().filter_map(take).collect();
+        self.unsent.retain(|piece| !piece.is_empty());
+        pieces
+    }
+
+    async fn wait_for_parts(&mut self, most_in_flight: usize) {
+        while self.in_flight.len() > most_in_flight {
+            if let Some(Ok((part, receipt))) = self.in_flight.join_next().await {
+                self.receipts[part] = receipt;
+            }
+        }
+    }
+
+    /// Whether the object now exists.
+    async fn complete(&mut self, tenant: &TenantName, upload: &UnfinishedUpload) -> bool {
+        if self.unsent_bytes > 0 {
+            self.send_part(self.unsent_bytes).await;
+        }
+        self.wait_for_parts(0).await;
+        let Some(receipts) = self.receipts.iter().cloned().collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        let (store, end) = (&self.store, self.pushed_bytes);
+        // The store does a piece of work for each part, so this is given time like a transfer.
+        let request = request(tenant, &upload.key, (receipts.len() as u64) << 16);
+        if store.send(request, || store.bucket().complete_upload(upload, &receipts)).await.is_ok() {
+            return true;
+        }
+        // An upload is also unknown once an attempt whose reply was lost has completed it.
+        let look = Request { operation: Operation::Get, bytes: 0, ..request };
+        store.send(look, || store.get_range(&upload.key, end - 1..end)).await.is_ok()
+    }
+}

@@ -1,0 +1,132 @@
+//! A tenant's owner that makes the edits a server makes, with layers of a few bytes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewell_layer::{Layer, PageMask, Stratum, Tile};
+use tidewell_remote::{
+    AttachError, CommitError, Committer, Dropped, Edit, Expect, NewObject, Store, attach,
+};
+use tidewell_types::{Digest, Generation, Lsn, Mark, PageNo, TenantName, TenantSettings};
+
+pub fn tenant() -> TenantName {
+    "t".parse().unwrap()
+}
+
+pub fn mark(lsn: u64) -> Mark {
+    Mark { lsn: Lsn(lsn), digest: Digest(!lsn) }
+}
+
+pub fn describe(object: &NewObject, body: &[u8]) -> Arc<Layer> {
+    Arc::new(Layer {
+        object: object.name().clone(),
+        id: object.id(),
+        bytes: body.len() as u64,
+        tail_bytes: 4,
+        checksum: tidewell_layer::checksum(body),
+        mask: PageMask(object.name().counter),
+    })
+}
+
+pub fn stratum(start: u64, end: u64, layers: impl IntoIterator<Item = Arc<Layer>>) -> Stratum {
+    let tiles = (0..).zip(layers).map(|(at, layer)| Tile { first_page: PageNo(at * 100), layer });
+    Stratum::new(Lsn(start), Lsn(end), tiles.collect()).unwrap()
+}
+
+pub struct Owner {
+    pub store: Store,
+    pub committer: Committer,
+}
+
+impl Owner {
+    /// Creates the tenant, or takes it over.
+    pub async fn try_attach(store: Store, generation: u64) -> Result<Owner, AttachError> {
+        let expect = Expect::Create(TenantSettings::default());
+        let committer = attach(&store, &tenant(), Generation(generation), expect).await?;
+        Ok(Owner { store, committer })
+    }
+
+    pub async fn attach(store: Store, generation: u64) -> Owner {
+        Owner::try_attach(store, generation).await.unwrap()
+    }
+
+    pub fn durable(&self) -> u64 {
+        self.committer.index().durable().lsn.0
+    }
+
+    pub fn strata(&self) -> Vec<Stratum> {
+        self.committer.index().map().iter().cloned().collect()
+    }
+
+    /// Uploads a layer whose bytes are its key, and adds the proof to `edit`.
+    pub async fn upload(&self, edit: &mut Edit) -> Arc<Layer> {
+        let object = self.committer.names().next();
+        let body = Bytes::from(object.name().to_string());
+        let layer = describe(&object, &body);
+        let mut upload = self.store.upload(object);
+        upload.push(body).await;
+        edit.uploaded.push(upload.finish(layer.clone()).await.unwrap());
+        layer
+    }
+
+    /// Appends so many delta strata, ten positions each.
+    pub async fn plan_flush(&self, strata: u64) -> Edit {
+        let mut edit = Edit::default();
+        for start in (self.durable()..).step_by(10).take(strata as usize) {
+            let layer = self.upload(&mut edit).await;
+            edit.add.push(stratum(start, start + 10, [layer]));
+            edit.marks.push(mark(start + 10));
+        }
+        edit
+    }
+
+    /// Replaces everything above `start`, up to the deltas that end at `end`, by one delta stratum.
+    pub async fn plan_merge(&self, start: u64, end: u64) -> Edit {
+        let inside = |s: &Stratum| s.end().0 > start && s.start().0 < end;
+        let remove = self.strata().into_iter().filter(inside).collect();
+        let mut edit = Edit { remove, ..Edit::default() };
+        let layer = self.upload(&mut edit).await;
+        edit.add.push(stratum(start, end, [layer]));
+        edit
+    }
+
+    /// Inserts an image stratum of two tiles, the first shared with the image stratum below if any.
+    pub async fn plan_image(&self, at: u64) -> Edit {
+        let mut edit = Edit::default();
+        let map = self.committer.index().map();
+        let below = map.downward_from(Lsn(at)).find(|s| s.start() == s.end()).cloned();
+        let first = match below {
+            Some(image) => image.tiles()[0].layer.clone(),
+            None => self.upload(&mut edit).await,
+        };
+        let second = self.upload(&mut edit).await;
+        edit.add.push(stratum(at, at, [first, second]));
+        edit
+    }
+
+    /// Raises the horizon to the image stratum at `at`, and removes everything below it.
+    pub fn plan_collect(&self, at: u64) -> Edit {
+        let remove = self.strata().into_iter().filter(|s| s.start().0 < at).collect();
+        Edit { remove, horizon: Some(Lsn(at)), ..Edit::default() }
+    }
+
+    pub async fn commit(&mut self, edit: Edit) -> Result<Dropped, CommitError> {
+        Ok(self.committer.commit(edit).await?.into_dropped())
+    }
+
+    pub async fn flush(&mut self, strata: u64) -> Dropped {
+        self.commit(self.plan_flush(strata).await).await.unwrap()
+    }
+
+    pub async fn merge(&mut self, start: u64, end: u64) -> Dropped {
+        self.commit(self.plan_merge(start, end).await).await.unwrap()
+    }
+
+    pub async fn image(&mut self, at: u64) -> Dropped {
+        self.commit(self.plan_image(at).await).await.unwrap()
+    }
+
+    pub async fn collect(&mut self, at: u64) -> Dropped {
+        self.commit(self.plan_collect(at)).await.unwrap()
+    }
+}
