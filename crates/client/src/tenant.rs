@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
 use tidewell_types::{Error, ErrorCode, Generation, Incarnation, TenantName};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::connection::ConnectionError;
@@ -250,10 +250,14 @@ impl Tenant {
         in_turns: bool,
     ) {
         self.context.router.doubt(&self.whereabouts);
-        let pause = self.context.backoff.pause(retries).saturating_sub(started.elapsed());
+        let pause = self.context.backoff.pause(retries);
         let rest = async {
-            let _turn = if in_turns { Some(self.whereabouts.turn.lock().await) } else { None };
-            sleep(pause).await;
+            if in_turns {
+                let _turn = self.whereabouts.turn.lock().await;
+                sleep(pause).await;
+            } else {
+                sleep_until(started + pause).await;
+            }
         };
         tokio::select! {
             biased;

@@ -266,3 +266,6 @@ fn encode<D: AsRef<[u8]>>(
     }
     Ok(Mark { lsn, digest: previous.digest.then(&out[start..]) })
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,177 @@
+use proptest::prelude::*;
+use tidewell_types::{Change, Digest, ErrorCode, PAGE_BYTES, PageNo, scan_log};
+
+use super::*;
+
+/// An entry of `images` whole pages, or of one small change.
+fn entry(lsn: u64, images: usize) -> Entry {
+    let image = Change::Image { data: Bytes::from_static(&[7; PAGE_BYTES]) };
+    let mut changes = vec![(PageNo(0), Change::Add { offset: 0, value: lsn })];
+    changes.resize(1 + images, (PageNo(1), image));
+    Entry { lsn: Lsn(lsn), changes }
+}
+
+fn marks(generation: u64, ingested: Mark, durable: Mark) -> Marks {
+    Marks { generation: Generation(generation), ingested, durable, horizon: Lsn(0) }
+}
+
+fn empty() -> Ledger {
+    Ledger::new(Generation(1), Mark::default())
+}
+
+/// The next append's start, end and size.
+fn next(ledger: &mut Ledger) -> Option<(Mark, Mark, usize)> {
+    let Operation::Append { previous, entries } = ledger.next_append()? else { unreachable!() };
+    Some((previous, scan_log(previous, &entries, |_| Ok(())).unwrap(), entries.len()))
+}
+
+/// Appends one entry, and has it acknowledged in generation 1.
+fn ingest(ledger: &mut Ledger, lsn: u64) -> Mark {
+    ledger.push(&[entry(lsn, 0)]).unwrap();
+    let (_, end, _) = next(ledger).unwrap();
+    ledger.observe(marks(1, end, Mark::default())).unwrap();
+    end
+}
+
+#[test]
+fn appends_are_filled_to_a_megabyte_and_a_larger_entry_goes_alone() {
+    let mut ledger = empty();
+    ledger.push(&[entry(1, 60), entry(2, 60), entry(3, 60), entry(4, 200), entry(5, 0)]).unwrap();
+    let mut ends = Vec::new();
+    while let Some((_, end, _)) = next(&mut ledger) {
+        ledger.observe(marks(1, end, Mark::default())).unwrap();
+        ends.push(end.lsn.0);
+    }
+    assert_eq!(ends, [2, 3, 4, 5]);
+}
+
+#[test]
+fn a_batch_with_one_invalid_entry_changes_nothing() {
+    let mut ledger = empty();
+    ledger.push(&[entry(1, 0)]).unwrap();
+    let before = ledger.progress();
+    let nothing = Entry { lsn: Lsn(9), changes: vec![] };
+    for bad in [entry(3, 0), nothing, entry(9, MAX_APPEND_BYTES / PAGE_BYTES)] {
+        let refused = ledger.push(&[entry(2, 200), entry(3, 200), bad]).unwrap_err();
+        assert_eq!((refused.code, ledger.progress()), (ErrorCode::Invalid, before));
+    }
+    assert_eq!(next(&mut ledger), Some((Mark::default(), before.appended, before.held_bytes)));
+}
+
+#[test]
+fn the_same_position_with_another_digest_is_never_reported_durable() {
+    let mut ledger = empty();
+    let ours = ingest(&mut ledger, 1);
+    let theirs = Mark { digest: Digest(ours.digest.0 ^ 1), ..ours };
+    assert_eq!(ledger.observe(marks(2, theirs, theirs)).unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!(ledger.progress().durable, Mark::default());
+}
+
+#[test]
+fn what_was_saved_before_a_second_writer_came_is_still_reported() {
+    let mut ledger = empty();
+    let (saved, lost) = (ingest(&mut ledger, 1), ingest(&mut ledger, 2));
+    let theirs = Mark { digest: Digest(0), ..lost };
+    assert_eq!(ledger.observe(marks(2, theirs, saved)).unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!((ledger.progress().durable, ledger.progress().ingested), (saved, saved));
+}
+
+#[test]
+fn a_new_owner_that_lacks_durable_log_is_corrupt() {
+    let mut ledger = empty();
+    let saved = ingest(&mut ledger, 1);
+    ledger.observe(marks(1, saved, saved)).unwrap();
+    let forgetful = marks(2, Mark::default(), Mark::default());
+    assert_eq!(ledger.observe(forgetful).unwrap_err().code, ErrorCode::Corrupt);
+}
+
+#[test]
+fn later_requests_for_a_flush_do_not_put_off_an_earlier_one() {
+    let mut ledger = empty();
+    ledger.push(&[entry(1, 0)]).unwrap();
+    ledger.want_flush();
+    let (_, first, _) = next(&mut ledger).unwrap();
+    ledger.push(&[entry(2, 0)]).unwrap();
+    ledger.want_flush();
+    assert_eq!(ledger.chore(), Chore::Rest);
+    ledger.observe(marks(1, first, Mark::default())).unwrap();
+    assert_eq!(ledger.chore(), Chore::Flush);
+
+    let (_, second, _) = next(&mut ledger).unwrap();
+    ledger.observe(marks(1, second, first)).unwrap();
+    assert_eq!(ledger.chore(), Chore::Flush);
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Push {
+        images: usize,
+    },
+    Send,
+    /// An append that was sent at any time arrives, perhaps not for the first time.
+    Land(prop::sample::Index),
+    /// Marks that the server had at any time arrive, perhaps not for the first time.
+    Hear(prop::sample::Index),
+    Save,
+    Crash,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        3 => prop::sample::select(&[0, 0, 50, 130]).prop_map(|images| Step::Push { images }),
+        3 => Just(Step::Send),
+        4 => any::<prop::sample::Index>().prop_map(Step::Land),
+        4 => any::<prop::sample::Index>().prop_map(Step::Hear),
+        1 => Just(Step::Save),
+        1 => Just(Step::Crash),
+    ]
+}
+
+/// One of the last few, which are the ones that can still have an effect.
+fn recent<T: Copy>(all: &[T], index: prop::sample::Index) -> Option<T> {
+    (!all.is_empty()).then(|| *index.get(&all[all.len().saturating_sub(4)..]))
+}
+
+proptest! {
+    #[test]
+    fn whatever_is_lost_repeated_or_late_the_whole_log_is_saved(
+        steps in prop::collection::vec(step(), 0..80),
+    ) {
+        let (mut ledger, mut log) = (empty(), Vec::new());
+        let mut server = marks(1, Mark::default(), Mark::default());
+        let (mut sent, mut said) = (Vec::new(), Vec::new());
+        for (lsn, step) in (1..).zip(steps) {
+            let before = ledger.progress();
+            match step {
+                Step::Push { images } => {
+                    entry(lsn, images).encode(&mut log).unwrap();
+                    ledger.push(&[entry(lsn, images)]).unwrap();
+                }
+                Step::Send => sent.extend(next(&mut ledger)),
+                Step::Land(index) => match recent(&sent, index) {
+                    Some((start, end, _)) if start == server.ingested => server.ingested = end,
+                    _ => {}
+                },
+                Step::Hear(index) => ledger.observe(recent(&said, index).unwrap_or(server))?,
+                Step::Save => server.durable = server.ingested,
+                Step::Crash => server = marks(server.generation.0 + 1, server.durable, server.durable),
+            }
+            said.push(server);
+            let now = ledger.progress();
+            prop_assert!((before.durable.lsn..=server.durable.lsn).contains(&now.durable.lsn));
+            prop_assert!(now.generation >= before.generation);
+            prop_assert!(now.generation > before.generation || now.ingested.lsn >= before.ingested.lsn);
+            prop_assert!(now.generation < server.generation || now.ingested.lsn <= server.ingested.lsn);
+        }
+
+        ledger.observe(server)?;
+        while let Some((start, end, _)) = next(&mut ledger) {
+            prop_assert_eq!(start, server.ingested);
+            server.ingested = end;
+            ledger.observe(server)?;
+        }
+        ledger.observe(Marks { durable: server.ingested, ..server })?;
+        prop_assert_eq!(ledger.progress().durable, scan_log(Mark::default(), &log, |_| Ok(()))?);
+        prop_assert_eq!((ledger.held_bytes(), ledger.chore()), (0, Chore::Rest));
+    }
+}

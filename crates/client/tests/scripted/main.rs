@@ -1,0 +1,8 @@
+//! The client against peers on real sockets that say exactly what each test tells them to,
+//! including what no working server would: nothing, nonsense, or the answers of a replaced owner.
+
+mod connection;
+mod operator;
+mod peers;
+mod reads;
+mod writer;

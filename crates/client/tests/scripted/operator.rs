@@ -1,0 +1,107 @@
+//! The HTTP calls: where they go, and what is retried.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use axum::extract::Query;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::routing::{delete, get, post, put};
+use axum::{Json, Router};
+use tidewell_client::{Client, ClientOptions};
+use tidewell_protocol::http::{CreateTenant, ErrorBody, RaiseHorizon, TargetQuery, TenantState};
+use tidewell_types::{Digest, Error, ErrorCode, Generation, Incarnation, Lsn, ServerId};
+
+use crate::peers::{Controller, name, route, serve_http};
+
+fn refusal(error: Error) -> Response {
+    let status = StatusCode::from_u16(error.code.http_status()).unwrap();
+    (status, Json(ErrorBody::from(error))).into_response()
+}
+
+fn state(generation: u64, horizon_lsn: Lsn) -> Json<TenantState> {
+    Json(TenantState {
+        tenant: name("t"),
+        server: ServerId(0),
+        incarnation: Incarnation(1),
+        generation: Generation(generation),
+        ingested_lsn: Lsn(9),
+        digest: Digest(0),
+        durable_lsn: Lsn(9),
+        durable_digest: Digest(0),
+        horizon_lsn,
+        undurable_bytes: 0,
+        layers: 0,
+        layer_bytes: 0,
+        settings: Default::default(),
+    })
+}
+
+#[tokio::test]
+async fn a_call_keeps_its_body_through_redirects_and_retries() {
+    let attempts = Arc::new(AtomicUsize::new(0));
+    let counter = attempts.clone();
+    let create = async move |Json(create): Json<CreateTenant>| match counter.fetch_add(1, SeqCst) {
+        0 => refusal(Error::unavailable("starting")),
+        1 => StatusCode::BAD_GATEWAY.into_response(),
+        _ => refusal(Error::invalid(format!("no server {}", create.server.unwrap()))),
+    };
+    let paths = Router::new()
+        .route("/v1/tenants/t", put(async || Redirect::temporary("/leader")))
+        .route("/leader", put(create));
+    let controller = Controller::start(paths).await;
+    let client = controller.client(ClientOptions::default());
+    let create = CreateTenant { server: Some(ServerId(7)), ..Default::default() };
+    let refused = client.create_tenant(&name("t"), &create).await.unwrap_err();
+    assert_eq!((refused, attempts.load(SeqCst)), (Error::invalid("no server 7"), 3));
+}
+
+#[tokio::test]
+async fn a_delete_whose_answer_was_lost_still_succeeds() {
+    let attempts = Arc::new(AtomicUsize::new(0));
+    let answer = async move || match attempts.fetch_add(1, SeqCst) {
+        0 => StatusCode::GATEWAY_TIMEOUT.into_response(),
+        _ => refusal(Error::no_such_tenant("gone")),
+    };
+    let controller = Controller::start(Router::new().route("/v1/tenants/t", delete(answer))).await;
+    let client = controller.client(ClientOptions::default());
+    assert_eq!(client.delete_tenant(&name("t")).await, Ok(()));
+    assert_eq!(client.delete_tenant(&name("t")).await, Err(Error::no_such_tenant("gone")));
+}
+
+#[tokio::test]
+async fn a_call_leaves_an_owner_that_redirects_hangs_or_is_out_of_date() {
+    let raise = async |Query(target): Query<TargetQuery>, Json(to): Json<RaiseHorizon>| {
+        assert_eq!(
+            (target.incarnation, target.generation),
+            (Some(Incarnation(1)), Some(Generation(3)))
+        );
+        state(3, to.lsn)
+    };
+    let path = "/v1/tenants/t/horizon";
+    let (new, _serving) = serve_http(Router::new().route(path, post(raise))).await;
+    for old in [
+        post(async || Redirect::temporary("http://127.0.0.1:1/")),
+        post(std::future::pending::<()>),
+        post(async || state(1, Lsn(0))),
+    ] {
+        let (old, _serving) = serve_http(Router::new().route(path, old)).await;
+        let controller = Controller::start(Router::new()).await;
+        let tenant = controller.client(ClientOptions::default()).tenant(&name("t"));
+        controller.set(route("t", &old, 2));
+        tenant.route().await.unwrap();
+        controller.set(route("t", &new, 3));
+        assert_eq!(tenant.raise_horizon(Lsn(4)).await, Ok(state(3, Lsn(4)).0));
+    }
+}
+
+#[tokio::test]
+async fn what_is_not_a_controller_gives_a_clear_error_and_no_verdict_on_any_tenant() {
+    let refused = Client::new("localhost:7400", ClientOptions::default()).unwrap_err();
+    assert_eq!(refused.code, ErrorCode::Invalid);
+
+    let (url, _serving) = serve_http(Router::new().route("/v1/servers", get("<html>"))).await;
+    let client = Client::new(&url, ClientOptions::default()).unwrap();
+    assert!(client.servers().await.unwrap_err().message.contains("unexpected answer"));
+    assert_eq!(client.tenant(&name("t")).state().await.unwrap_err().code, ErrorCode::Invalid);
+}
