@@ -1,0 +1,173 @@
+//! Frames survive the wire however it cuts them, and nothing that it carries causes a panic.
+
+use bytes::{BufMut, BytesMut};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+use tidewell_protocol::wire::{
+    Frame, MAX_FRAME_BYTES, MAX_READ_PAGES, Marks, Operation, Pages, Request, Response, Target,
+};
+use tidewell_types::{
+    Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PageNo, Redo, SyntheticRedo,
+    scan_log,
+};
+
+fn mark() -> impl Strategy<Value = Mark> {
+    any::<(u64, u64)>().prop_map(|(lsn, digest)| Mark { lsn: Lsn(lsn), digest: Digest(digest) })
+}
+
+fn marks() -> impl Strategy<Value = Marks> {
+    (any::<(u64, u64)>(), mark(), mark()).prop_map(|((generation, horizon), ingested, durable)| {
+        Marks { generation: Generation(generation), ingested, durable, horizon: Lsn(horizon) }
+    })
+}
+
+fn ask(
+    tenant: &str,
+    (incarnation, generation, wait_ms): (u64, u64, u32),
+    operation: Operation,
+) -> Request {
+    let (incarnation, generation) = (Incarnation(incarnation), Generation(generation));
+    let target = Target { tenant: tenant.parse().unwrap(), incarnation, generation };
+    Request::Tenant { target, wait_ms, operation }
+}
+
+fn request() -> impl Strategy<Value = Request> {
+    let operation = prop_oneof![
+        (any::<u64>(), vec(any::<u64>().prop_map(PageNo), 1..=MAX_READ_PAGES))
+            .prop_map(|(lsn, pages)| Operation::Read { lsn: Lsn(lsn), pages }),
+        (mark(), any::<Vec<u8>>())
+            .prop_map(|(previous, log)| Operation::Append { previous, entries: log.into() }),
+        mark().prop_map(|through| Operation::Flush { through }),
+        any::<u64>().prop_map(|lsn| Operation::Watch { durable_above: Lsn(lsn) }),
+    ];
+    let of_tenant = ("[a-z0-9][a-z0-9_-]{0,62}", any::<(u64, u64, u32)>(), operation)
+        .prop_map(|(tenant, numbers, operation)| ask(&tenant, numbers, operation));
+    prop_oneof![1 => Just(Request::Ping), 8 => of_tenant]
+}
+
+fn response() -> impl Strategy<Value = Response> {
+    let pages = (any::<u64>(), vec(any::<u8>(), 0..4)).prop_map(|(generation, fills)| {
+        let slots = fills.into_iter().flat_map(|fill| [fill; Pages::SLOT_BYTES]).collect();
+        Response::Pages(Pages::new(Generation(generation), slots).unwrap())
+    });
+    let codes: Vec<_> = (0..=u8::MAX).filter_map(ErrorCode::from_wire).collect();
+    let refused = (prop::sample::select(codes), ".*", prop::option::of(marks())).prop_map(
+        |(code, message, marks)| Response::Refused { error: Error { code, message }, marks },
+    );
+    prop_oneof![Just(Response::Pong), pages, marks().prop_map(Response::Marks), refused]
+}
+
+fn encode_request(request: &Request, id: u64) -> Vec<u8> {
+    let mut out = BytesMut::new();
+    request.encode(id, &mut out);
+    out.into()
+}
+
+fn encode_response(response: &Response, id: u64) -> Vec<u8> {
+    let mut out = BytesMut::new();
+    let rest = response.clone().encode(id, &mut out);
+    [&out[..], &rest].concat()
+}
+
+/// The frames of a stream that arrives `piece` bytes at a time.
+fn receive(stream: &[u8], piece: usize) -> Vec<Frame> {
+    let (mut buffer, mut frames) = (BytesMut::new(), Vec::new());
+    for piece in stream.chunks(piece) {
+        buffer.put_slice(piece);
+        frames.extend(std::iter::from_fn(|| Frame::split_from(&mut buffer).unwrap()));
+    }
+    assert!(buffer.is_empty());
+    frames
+}
+
+/// Gives a frame a new length and body, as a peer that is broken but keeps its framing would.
+fn reframe(after_length: &[u8]) -> Frame {
+    receive(&[&(after_length.len() as u32).to_le_bytes(), after_length].concat(), 1 << 20).remove(0)
+}
+
+/// Decodes a frame as far as a server or a client would. What is accepted as a request has one
+/// encoding only, so no byte of it was ignored.
+fn decode_every_way(after_length: &[u8]) {
+    let frame = reframe(after_length);
+    if let Ok(Response::Pages(pages)) = Response::decode(&frame) {
+        pages.iter().for_each(drop);
+    }
+    let Ok(request) = Request::decode(&frame) else { return };
+    assert_eq!(encode_request(&request, frame.id)[4..], *after_length);
+    if let Request::Tenant { operation: Operation::Append { previous, entries }, .. } = request {
+        scan_log(previous, &entries, |r| SyntheticRedo.check(r.record).map_err(Error::invalid))
+            .ok();
+    }
+}
+
+proptest! {
+    #[test]
+    fn requests_arrive_as_they_were_sent(
+        sent in vec((any::<u64>(), request()), 1..6),
+        piece in 1..500usize,
+    ) {
+        let stream: Vec<_> = sent.iter().flat_map(|(id, one)| encode_request(one, *id)).collect();
+        let decode = |frame: &Frame| (frame.id, Request::decode(frame).unwrap());
+        prop_assert_eq!(receive(&stream, piece).iter().map(decode).collect::<Vec<_>>(), sent);
+    }
+
+    #[test]
+    fn responses_arrive_as_they_were_sent(
+        sent in vec((any::<u64>(), response()), 1..6),
+        piece in 1..500usize,
+    ) {
+        let stream: Vec<_> = sent.iter().flat_map(|(id, one)| encode_response(one, *id)).collect();
+        let decode = |frame: &Frame| (frame.id, Response::decode(frame).unwrap());
+        prop_assert_eq!(receive(&stream, piece).iter().map(decode).collect::<Vec<_>>(), sent);
+    }
+
+    #[test]
+    fn garbage_never_panics(garbage in vec(any::<u8>(), 9..200)) {
+        let mut buffer = BytesMut::from(&garbage[..]);
+        while let Ok(Some(_)) = Frame::split_from(&mut buffer) {}
+        for kind in [1, 2, 3, 4, 5, 0x81, 0x82, 0x83, 0xff, garbage[0]] {
+            decode_every_way(&[&[kind], &garbage[1..]].concat());
+        }
+    }
+
+    #[test]
+    fn a_damaged_frame_never_panics(
+        frame in prop_oneof![
+            request().prop_map(|request| encode_request(&request, 1)),
+            response().prop_map(|response| encode_response(&response, 1)),
+        ],
+        (place, byte, cut) in any::<(Index, u8, Index)>(),
+    ) {
+        let mut damaged = frame[4..].to_vec();
+        decode_every_way(&damaged[..9 + cut.index(damaged.len() - 8)]);
+        decode_every_way(&[&damaged[..], &[byte]].concat());
+        let fields = damaged.len().min(128);
+        damaged[place.index(fields)] = byte;
+        decode_every_way(&damaged);
+    }
+}
+
+#[test]
+fn a_length_out_of_range_is_refused_before_its_body_arrives() {
+    let split = |length: usize| {
+        let mut buffer = BytesMut::from(&(length as u32).to_le_bytes()[..]);
+        Frame::split_from(&mut buffer).map(|frame| frame.is_some()).ok()
+    };
+    let lengths = [0, 8, 9, MAX_FRAME_BYTES, MAX_FRAME_BYTES + 1, u32::MAX as usize];
+    assert_eq!(lengths.map(split), [None, None, Some(false), Some(false), None, None]);
+}
+
+#[test]
+fn a_read_asks_for_1_to_256_pages_of_a_tenant_with_a_valid_name() {
+    let read = |count| {
+        let read = Operation::Read { lsn: Lsn(1), pages: vec![PageNo(1); count] };
+        encode_request(&ask("aaa", (1, 1, 0), read), 1)
+    };
+    let is_accepted = |frame: &[u8]| Request::decode(&reframe(&frame[4..])).is_ok();
+    assert_eq!([0, 1, 256, 257].map(|count| is_accepted(&read(count))), [false, true, true, false]);
+
+    let mut escaping = read(1);
+    escaping[14..17].copy_from_slice(b"../");
+    assert!(!is_accepted(&escaping));
+}
