@@ -1,4 +1,8 @@
 //! The emulator as servers and tests meet it: through `object_store` and the control API.
 
+mod faults;
 mod harness;
+mod holds;
+mod observing;
+mod restart;
 mod s3;
