@@ -8,17 +8,21 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{ObjectStoreExt, RetryConfig};
+use object_store::{ObjectStore, ObjectStoreExt, RetryConfig};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tidewell_emulator::{
-    Config, Control, DEFAULT_BUCKET, Emulator, Faults, FeedFilter, aws_variables,
+    Config, Control, ControlError, DEFAULT_BUCKET, Emulator, Faults, FeedFilter, aws_variables,
+    monotonic_ns,
 };
 use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const CORES: usize = 4;
 const THREAD_NAME: &str = "emulator";
@@ -86,16 +90,18 @@ async fn measure(url: &str) -> Result<()> {
         &[(10, put_layer), (64, get_layer), (20, get_page)],
     )
     .await?;
+    load.report("8 KB GETs", &[(500, get_page)]).await?;
     load.report("8 KB GETs", &[(2_000, get_page)]).await?;
 
-    control
-        .start_feed(&FeedFilter { body_prefixes: vec!["indexes/".into()], ..FeedFilter::default() })
-        .await?;
+    let filter = FeedFilter { body_prefixes: vec!["indexes/".into()], ..FeedFilter::default() };
     let put_index: Next = |n| Request::Put(format!("indexes/{}", n % 4_000), 4_000);
-    let puts = [(2_000, put_index)];
-    tokio::select! {
-        outcome = load.report("4 KB PUTs, with the feed read", &puts) => outcome?,
-        outcome = tokio::spawn(follow_feed(control.clone())) => outcome??,
+    for senders in [300, 2_000] {
+        control.start_feed(&filter).await?;
+        let done = CancellationToken::new();
+        let reader = tokio::spawn(follow_feed(control.clone(), done.clone()));
+        load.report("4 KB PUTs, with the feed read", &[(senders, put_index)]).await?;
+        done.cancel();
+        println!("  the feed's reader was at worst {:.0?} behind", reader.await??);
     }
     control.stop_feed().await?;
 
@@ -105,24 +111,24 @@ async fn measure(url: &str) -> Result<()> {
         load.report("new objects", &[(2_000, put_new)]).await?;
     }
     let start = Instant::now();
-    let count = futures::StreamExt::count(object_store::ObjectStore::list(&load.store, None)).await;
+    let count = load.store.list(None).count().await;
     println!("listing {count} objects: {:.1?}", start.elapsed());
     Ok(())
 }
 
-/// Runs until the feed fails, as it does when it is stopped or when this falls behind.
-async fn follow_feed(control: Control) -> std::result::Result<(), tidewell_emulator::ControlError> {
-    let (mut cursor, mut next_report) = (0, 50_000);
+/// Reads the feed until `done`, and returns the age of the oldest change that it ever got.
+async fn follow_feed(
+    control: Control,
+    done: CancellationToken,
+) -> std::result::Result<Duration, ControlError> {
+    let (mut cursor, mut worst_ns) = (0, 0);
     loop {
         let page = control.read_feed(cursor).await?;
         cursor = page.next;
-        if cursor >= next_report {
-            let lag_ms = (tidewell_emulator::monotonic_ns() - page.complete_before_ns) / 1_000_000;
-            println!("  (the feed's reader is at {cursor}, {lag_ms} ms behind)");
-            next_report += 50_000;
-        }
-        if page.changes.is_empty() {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+        match page.changes.first() {
+            Some(oldest) => worst_ns = worst_ns.max(monotonic_ns() - oldest.at_ns),
+            None if done.is_cancelled() => return Ok(Duration::from_nanos(worst_ns)),
+            None => tokio::time::sleep(Duration::from_millis(10)).await,
         }
     }
 }

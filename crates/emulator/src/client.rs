@@ -116,7 +116,7 @@ impl Control {
         order(self.request(Method::PUT, "feed").json(filter)).await
     }
 
-    /// Returns about a megabyte of the changes from `cursor` on, at once, and makes the emulator
+    /// Returns up to about 32 MB of the changes from `cursor` on, at once, and makes the emulator
     /// forget those before it. Fails rather than skip any.
     pub async fn read_feed(&self, cursor: u64) -> Result<Changes> {
         fetch(self.request(Method::GET, &format!("feed?cursor={cursor}"))).await

@@ -15,7 +15,7 @@ const ANY_LOOPBACK_PORT: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4A
 const DEFAULT_SEED: u64 = 1;
 
 /// An emulator's settings.
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, PartialEq, clap::Args)]
 #[group(id = "emulator")]
 pub struct Config {
     /// The directory that holds the objects; created if missing.
@@ -60,4 +60,20 @@ pub fn aws_variables(url: &str, access_key: &str) -> Vec<(&'static str, String)>
     ]
     .map(|(name, value)| (name, value.to_owned()))
     .into()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn flags_that_are_left_out_mean_no_delay_and_no_faults() {
+        let command = Config::augment_args(Command::new("emulator"));
+        let flags = command.get_matches_from(["emulator", "--dir", "store", "--put-error", "0.5"]);
+        let faults = Faults { put_error: 0.5, ..Faults::default() };
+        let expected = Config { faults, ..Config::new("store") };
+        assert_eq!(Config::from_arg_matches(&flags).unwrap(), expected);
+    }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use prometheus_client::metrics::{counter::Counter, family::Family, gauge::ConstG
 use prometheus_client::registry::Registry;
 use serde::Deserialize;
 
-use crate::api::{Changes, FeedFilter, Hold, HoldId, LoggedRequest, ObjectInfo, Stats};
+use crate::api::{FeedFilter, Hold, HoldId, LoggedRequest, ObjectInfo, Stats};
 use crate::faults::Faults;
 use crate::store::{ListQuery, PutRules, Store};
 use crate::traffic::Traffic;
@@ -33,6 +34,10 @@ type Answer<T> = Result<T, Refusal>;
 
 fn refuse<E: Display>(status: StatusCode) -> impl FnOnce(E) -> Refusal {
     move |error| (status, error.to_string())
+}
+
+fn failed(error: impl Display) -> Refusal {
+    refuse(StatusCode::INTERNAL_SERVER_ERROR)(error)
 }
 
 /// Whether a request is for these routes. Only a signature tells `/metrics` from such a bucket.
@@ -180,11 +185,10 @@ struct FeedQuery {
     cursor: u64,
 }
 
-async fn read_feed(
-    State(parts): State<Parts>,
-    Query(query): Query<FeedQuery>,
-) -> Answer<Json<Changes>> {
-    parts.store.feed.read(query.cursor).map(Json).map_err(refuse(StatusCode::CONFLICT))
+async fn read_feed(State(parts): State<Parts>, Query(query): Query<FeedQuery>) -> Answer<Response> {
+    let changes = parts.store.feed.read(query.cursor).map_err(refuse(StatusCode::CONFLICT))?;
+    // Encoding a full page would hold up the requests that share this thread.
+    tokio::task::spawn_blocking(|| Json(changes).into_response()).await.map_err(failed)
 }
 
 #[derive(Default, Deserialize)]
@@ -212,10 +216,6 @@ async fn list_objects(
 #[derive(Deserialize)]
 struct KeyQuery {
     key: String,
-}
-
-fn failed(error: impl Display) -> Refusal {
-    refuse(StatusCode::INTERNAL_SERVER_ERROR)(error)
 }
 
 async fn get_object(State(parts): State<Parts>, Query(query): Query<KeyQuery>) -> Answer<Bytes> {

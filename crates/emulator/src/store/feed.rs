@@ -14,8 +14,8 @@ use crate::api::{Change, ChangeKind, Changes, FeedFilter, monotonic_ns};
 
 /// About 20 s of 10,000 changes a second with bodies of 5 KB.
 const MAX_UNREAD_BYTES: usize = 1 << 30;
-/// Small enough that encoding a page does not hold up the requests that share its thread.
-const PAGE_BYTES: usize = 1 << 20;
+/// A read queues behind every open request, so under load a small page lets the reader fall behind.
+const PAGE_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, thiserror::Error)]
 pub enum FeedError {
