@@ -1,6 +1,5 @@
 //! The client itself, and the calls that concern the cluster and not one tenant's owner.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -9,7 +8,6 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_protocol::http::{Compaction, CreateTenant, Migrate, Route, ServerInfo, ServerStatus};
 use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 
-use crate::backoff::Backoff;
 use crate::http::{Call, Http, parse_url};
 use crate::options::ClientOptions;
 use crate::pool::Pools;
@@ -43,19 +41,13 @@ impl Client {
     pub fn new(controller_url: &str, options: ClientOptions) -> Result<Self, Error> {
         parse_url(controller_url)?;
         let router = Router::new(controller_url.to_owned(), Http::new()?, Pools::new(&options));
-        let context = Context {
-            router: Arc::new(router),
-            backoff: Arc::new(Backoff::new(options.seed)),
-            deadline: options.deadline,
-            work_deadline: options.work_deadline,
-        };
-        Ok(Client { context })
+        Ok(Client { context: Context::new(router, &options) })
     }
 
     /// The same client with another deadline for all its calls, and for the handles that it makes.
     #[must_use]
     pub fn with_deadline(&self, deadline: Duration) -> Self {
-        Client { context: Context { deadline, work_deadline: deadline, ..self.context.clone() } }
+        Client { context: self.context.clone().with_deadlines(deadline, deadline) }
     }
 
     /// A handle to a tenant, which is looked up when the handle is first used.

@@ -104,16 +104,29 @@ impl Whereabouts {
     pub async fn news_of(&self, owner: &Arc<Owner>) {
         let news = self.news.notified();
         self.missed.store(true, SeqCst);
-        if self.owner().is_some_and(|current| Arc::ptr_eq(&current, owner)) {
+        if self.is_at(owner) {
             news.await;
         }
     }
 
+    /// Waits until the route is no longer that to `owner`.
+    pub async fn departure_from(&self, owner: &Arc<Owner>) {
+        self.until(|| !self.is_at(owner)).await;
+    }
+
+    fn is_at(&self, owner: &Arc<Owner>) -> bool {
+        self.owner().is_some_and(|current| Arc::ptr_eq(&current, owner))
+    }
+
     /// Waits until a generation above `known` has been seen.
     pub async fn superseded(&self, known: Generation) {
+        self.until(|| self.generation() > known).await;
+    }
+
+    async fn until(&self, has_happened: impl Fn() -> bool) {
         loop {
             let news = self.news.notified();
-            if self.generation() > known {
+            if has_happened() {
                 return;
             }
             news.await;

@@ -10,11 +10,12 @@ use std::time::Duration;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
 use tidewell_types::{Error, ErrorCode, Generation, Incarnation, TenantName};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::connection::ConnectionError;
 use crate::http::Call;
+use crate::options::ClientOptions;
 use crate::pool::Lane;
 use crate::routes::{Owner, Router, Whereabouts};
 
@@ -23,6 +24,8 @@ use crate::routes::{Owner, Router, Whereabouts};
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// A server's wait ends this long before the deadline at most, so that its refusal arrives in time.
 const LONGEST_MARGIN: Duration = Duration::from_millis(50);
+/// Stands for any longer deadline, which could overflow the clock.
+const NEVER: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 
 /// What a client passes on to its handles.
 #[derive(Clone, Debug)]
@@ -34,6 +37,16 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn new(router: Router, options: &ClientOptions) -> Self {
+        let (router, backoff) = (Arc::new(router), Arc::new(Backoff::new(options.seed)));
+        Context { router, backoff, deadline: NEVER, work_deadline: NEVER }
+            .with_deadlines(options.deadline, options.work_deadline)
+    }
+
+    pub fn with_deadlines(self, deadline: Duration, work_deadline: Duration) -> Self {
+        Context { deadline: deadline.min(NEVER), work_deadline: work_deadline.min(NEVER), ..self }
+    }
+
     pub fn deadline_of(&self, call: &Call) -> Instant {
         Instant::now() + if call.method.is_safe() { self.deadline } else { self.work_deadline }
     }
@@ -92,7 +105,7 @@ impl Tenant {
     /// The same handle with another deadline for all its calls.
     #[must_use]
     pub fn with_deadline(&self, deadline: Duration) -> Self {
-        let context = Context { deadline, work_deadline: deadline, ..self.context.clone() };
+        let context = self.context.clone().with_deadlines(deadline, deadline);
         Tenant { context, ..self.clone() }
     }
 
@@ -241,7 +254,8 @@ impl Tenant {
     /// Has the route checked, and pauses after an attempt that began at `started` has failed.
     ///
     /// Requests that pause `in_turns` do so one after another, so that thousands of reads of a lost
-    /// tenant send one probe at a time. News of the tenant ends the pauses of them all.
+    /// tenant send one probe at a time. Any answer from the tenant ends the pauses of them all.
+    /// Other pauses end early only for a new route: that one page is served says nothing of another.
     pub(crate) async fn pause(
         &self,
         owner: &Arc<Owner>,
@@ -251,18 +265,14 @@ impl Tenant {
     ) {
         self.context.router.doubt(&self.whereabouts);
         let pause = self.context.backoff.pause(retries);
-        let rest = async {
-            if in_turns {
+        if in_turns {
+            let turn = async {
                 let _turn = self.whereabouts.turn.lock().await;
                 sleep(pause).await;
-            } else {
-                sleep_until(started + pause).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = self.whereabouts.news_of(owner) => {}
-            () = rest => {}
+            };
+            tokio::select! { biased; () = self.whereabouts.news_of(owner) => {} () = turn => {} }
+        } else {
+            timeout_at(started + pause, self.whereabouts.departure_from(owner)).await.ok();
         }
     }
 }

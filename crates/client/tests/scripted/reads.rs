@@ -7,7 +7,7 @@ use tidewell_client::{
     Batch, ClientOptions, Position, ReadConnections, ReadError, Tenant, WriterOptions,
 };
 use tidewell_protocol::http::Route;
-use tidewell_protocol::wire::{Pages, Response};
+use tidewell_protocol::wire::{Operation, Pages, Response};
 use tidewell_types::{Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::task::JoinHandle;
 
@@ -288,4 +288,25 @@ async fn reads_use_the_connections_that_were_asked_for_and_log_uses_none_of_them
     assert_eq!(connections_used(ReadConnections::PerServer(3)).await, (shared, 3));
     let own = [0, 1, 2].map(|connection| HashSet::from([connection])).to_vec();
     assert_eq!(connections_used(ReadConnections::PerTenant).await, (own, 3));
+}
+
+#[tokio::test]
+async fn a_refused_read_backs_off_even_while_other_reads_of_its_tenant_succeed() {
+    let mut scene = Scene::new().await;
+    warm(&mut scene).await;
+    let tenant = scene.tenant.clone();
+    tokio::spawn(async move { while tenant.read_page(Lsn(5), PageNo(0)).await.is_ok() {} });
+    let started = tokio::time::Instant::now();
+    let _cold = read_at(&scene.tenant, Lsn(1).into(), 1);
+    let mut refusals = 0;
+    while refusals < 10 {
+        let asked = scene.server.next().await;
+        if let Operation::Read { lsn: Lsn(1), .. } = asked.operation {
+            asked.refuse(Error::unavailable("the store is down"));
+            refusals += 1;
+        } else {
+            asked.serve(1);
+        }
+    }
+    assert!(started.elapsed() >= Duration::from_millis(300), "it did not pause");
 }
