@@ -1,7 +1,7 @@
 //! What a tool that watches a bucket needs to know from the bytes of an index.
 
 use serde::Serialize;
-use tidewell_layer::Stratum;
+use tidewell_layer::{LayerId, Stratum};
 use tidewell_types::{Generation, Incarnation, Lsn, Malformed, Mark, TenantName};
 
 use super::format::{Decoded, Root, decode_chunk, decode_root};
@@ -13,6 +13,9 @@ pub struct NamedObject {
     pub key: String,
     /// The size that it must have.
     pub bytes: u64,
+    /// If it is a layer, the id by which its local copies are named.
+    #[serde(skip)]
+    pub layer: Option<LayerId>,
 }
 
 /// The object at `indexes/TENANT`. A tombstone has no incarnation, and names nothing.
@@ -46,7 +49,10 @@ pub fn summarize_root(body: &[u8]) -> Result<RootSummary, Malformed> {
             sequence: head.sequence,
             durable: head.durable(),
             horizon: head.horizon,
-            chunks: chunks.iter().map(|c| NamedObject { key: c.key(), bytes: c.bytes }).collect(),
+            chunks: chunks
+                .iter()
+                .map(|c| NamedObject { key: c.key(), bytes: c.bytes, layer: None })
+                .collect(),
             layers: layers(&top),
         },
         Decoded::Tombstone { tenant, generation } => RootSummary {
@@ -69,5 +75,11 @@ pub fn summarize_chunk(body: &[u8]) -> Result<Vec<NamedObject>, Malformed> {
 
 fn layers(strata: &[Stratum]) -> Vec<NamedObject> {
     let layers = strata.iter().flat_map(Stratum::tiles).map(|tile| &tile.layer);
-    layers.map(|layer| NamedObject { key: layer.object.to_string(), bytes: layer.bytes }).collect()
+    layers
+        .map(|layer| NamedObject {
+            key: layer.object.to_string(),
+            bytes: layer.bytes,
+            layer: Some(layer.id),
+        })
+        .collect()
 }
