@@ -3,6 +3,7 @@
 //! Answers go to standard output and everything else to standard error. A failure is one line.
 
 mod advice;
+mod bench;
 mod demo;
 mod operator;
 mod output;
@@ -39,6 +40,8 @@ enum Command {
     Append(operator::append::Args),
     /// Reads a page
     Get(operator::get::Args),
+    /// Runs a workload on a cluster of its own, times it, and checks every answer
+    Bench(bench::Args),
     /// Runs a controller
     Controller(tidewell_controller::Config),
     /// Runs an S3-compatible object store with faults
@@ -69,6 +72,7 @@ fn run() -> Result<()> {
         Command::Node(args) => block_on(operator::node::run(args)),
         Command::Append(args) => block_on(operator::append::run(args)),
         Command::Get(args) => block_on(operator::get::run(args)),
+        Command::Bench(args) => bench::run(args),
         Command::Controller(config) => block_on(roles::controller(config)),
         Command::Emulator(config) => block_on(roles::emulator(config)),
     }

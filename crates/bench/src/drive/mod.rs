@@ -1,0 +1,26 @@
+//! Puts a cluster through a workload: setup, the phases with their events, and the audit.
+//!
+//! Reads have threads and cores of their own. Everything else is a task on one shared runtime.
+
+mod ask;
+mod audit;
+mod events;
+mod horizon;
+mod phases;
+mod readers;
+mod run;
+mod sampler;
+mod servers;
+mod setup;
+mod split;
+mod stage;
+mod store;
+mod timer;
+mod writers;
+
+pub use audit::audit;
+pub use phases::run_phases;
+pub use readers::Readers;
+pub use run::{Run, blocking};
+pub use setup::set_up;
+pub use stage::Stage;

@@ -1,0 +1,99 @@
+//! Runs the phases: starts the clock, and gathers what readers, writers and events recorded.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use tokio::task::JoinSet;
+use tokio::time::timeout_at;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::readers::Readers;
+use super::run::{Run, instant_of, run_all};
+use super::sampler::Sampler;
+use super::setup::{Prepared, hold_compaction};
+use super::stage::Stage;
+use super::writers::Writer;
+use super::{events, horizon};
+use crate::Error;
+use crate::record::now;
+use crate::report::{Phases, Report};
+use crate::workload::MB;
+
+/// How long before the first phase its clock is set, so that every task is waiting by then.
+const LEAD_S: f64 = 0.2;
+
+/// Returns when the phases have ended and their open work is done or given up. No writer is left.
+pub async fn run_phases(
+    stage: &Arc<Stage>,
+    readers: Readers,
+    prepared: &mut Prepared,
+    report: &mut Report,
+) -> Result<Phases, Error> {
+    let (run, plan) = (&stage.run, &stage.run.plan);
+    run.progress.stage("connecting", 1);
+    let readers = readers.connect(run, &stage.servers.cluster.url()).await?;
+    let sampler = Sampler::prepare(stage.clone()).await?;
+    stage.store.apply(|_| {}).await?;
+    let origin = *run.origin.get_or_init(|| now() + LEAD_S);
+
+    let _display =
+        AbortOnDropHandle::new(tokio::spawn(display(run.clone(), readers.ended.clone())));
+    let retaining = (0..plan.tenants.len()).filter(|&tenant| plan.data_of(tenant).retain_mb > 0.0);
+    let mut horizons: JoinSet<_> =
+        retaining.map(|tenant| horizon::follow_tip(stage.clone(), tenant)).collect();
+    let writers = prepared.writers.drain(..).map(|writer| write(run.clone(), writer));
+    let events = (0..plan.workload.events.len()).map(|event| events::play(stage.clone(), event));
+    let compaction = async {
+        run.sleep_until(-LEAD_S / 10.0).await;
+        // An event at the very start may take a server away before it has heard.
+        let resumed = timeout_at(instant_of(origin + plan.end_s()), hold_compaction(stage, false));
+        resumed.await.unwrap_or(Ok(()))
+    };
+    let ((sheets, connections), writers, events, samples, ()) = tokio::try_join!(
+        readers.read(),
+        run_all(usize::MAX, writers),
+        run_all(usize::MAX, events),
+        sampler.sample(),
+        compaction,
+    )?;
+    let settled = async { while horizons.join_next().await.is_some() {} };
+    _ = timeout_at(instant_of(run.time_of(run.cutoff_s())), settled).await;
+
+    let failed = writers.iter().filter_map(|writer| writer.client.trouble());
+    let failed: Vec<_> = failed.filter(|error| !error.code.is_retryable()).collect();
+    failed.iter().for_each(|error| run.progress.note("a writer failed", error));
+    report.set("run.writers_failed", failed.len() as f64);
+
+    let mut in_use = vec![false; plan.workload.cluster.servers];
+    plan.tenants.iter().for_each(|tenant| in_use[tenant.first_server] = true);
+    let servers = in_use.into_iter().filter(|&used| used).count();
+    report.set("run.connections", connections.div_ceil(servers) as f64);
+
+    let probes = events.into_iter().map(|played| played.add_to(report)).collect();
+    Ok(Phases { origin, sheets, probes, samples, receipts: Vec::new() })
+}
+
+/// The writer lives on afterwards, to hear of durability and to resend after a crash.
+async fn write(run: Arc<Run>, mut writer: Writer) -> Result<Writer, Error> {
+    // Log that was never acknowledged shows in the report, and a failure in the writer itself.
+    _ = timeout_at(instant_of(run.time_of(run.cutoff_s())), writer.follow_schedule()).await;
+    Ok(writer)
+}
+
+async fn display(run: Arc<Run>, ended_reads: Arc<AtomicU64>) {
+    let acknowledged = || run.known.iter().map(|known| known.acknowledged.get()).sum::<u64>();
+    let mut before = acknowledged();
+    for (phase, time) in run.plan.workload.phases.iter().zip(&run.plan.phases) {
+        run.sleep_until(time.start).await;
+        run.progress.stage(&format!("phase {}", phase.name), phase.seconds as usize);
+        for second in 1..=phase.seconds as u32 {
+            run.sleep_until(time.start + f64::from(second)).await;
+            let (reads, after) = (ended_reads.swap(0, Relaxed), acknowledged());
+            let log_mb = (after - std::mem::replace(&mut before, after)) as f64 / MB;
+            run.progress.detail(format!("{reads} reads/s, {log_mb:.1} MB/s of log"));
+            run.progress.step();
+        }
+    }
+    run.sleep_until(run.plan.end_s()).await;
+    run.progress.stage("waiting for open work", 1);
+}

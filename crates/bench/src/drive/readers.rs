@@ -1,0 +1,238 @@
+//! The threads that make the timed reads.
+//!
+//! Each has a runtime and a client of its own, and its queries written out beforehand, so while the
+//! phases run it takes no shared lock, draws no page and grows no list.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use std::{io, thread};
+
+use futures::StreamExt;
+use futures::future::try_join_all;
+use rayon::prelude::*;
+use smallvec::SmallVec;
+use tidewell_client::{Client, ClientOptions, ReadConnections, Tenant};
+use tidewell_types::{Lsn, PageNo};
+use tokio::sync::{oneshot, watch};
+use tokio::task::{LocalSet, spawn_local, yield_now};
+
+use super::ask::{Question, ask};
+use super::run::{Run, instant_of};
+use super::timer::Timer;
+use crate::Error;
+use crate::machine::pin_thread;
+use crate::plan::Plan;
+use crate::plan::arrivals::{Arrivals, position};
+use crate::record::{Query, Sheet, micros, now};
+use crate::workload::Position;
+
+/// On a core of its own, a thread polls instead of sleeping when a query is due this soon.
+const SPIN_S: f64 = 200e-6;
+/// A thread that is behind starts this many queries between two looks at its sockets.
+const QUERIES_A_TURN: usize = 32;
+
+/// The threads' work, before they have started.
+pub struct Readers(Vec<Share>);
+
+struct Share {
+    sheet: Sheet,
+    cpus: Vec<usize>,
+    connections: ReadConnections,
+}
+
+/// Threads that have their connections open.
+pub(super) struct Connected {
+    go: watch::Sender<bool>,
+    done: Vec<oneshot::Receiver<(Sheet, usize)>>,
+    /// Reads that have ended, for the progress display.
+    pub ended: Arc<AtomicU64>,
+}
+
+impl Readers {
+    /// Deals the queries to a thread for each element of `cpus`, or to fewer if there are to be
+    /// fewer `connections` to a server.
+    pub fn deal(plan: &Plan, cpus: &[Vec<usize>], connections: Option<usize>) -> Readers {
+        let mut tenants_on = vec![0; plan.workload.cluster.servers];
+        plan.tenants.iter().for_each(|tenant| tenants_on[tenant.first_server] += 1);
+        let one_each = connections >= tenants_on.into_iter().max();
+        let connections = connections.unwrap_or(cpus.len());
+        let (threads, arrivals) = (cpus.len().min(connections), Arrivals::new(plan));
+        let share = |thread: usize| {
+            let mut sheet = Sheet::default();
+            arrivals.for_each(|arrival| {
+                let lot = if one_each { arrival.tenant } else { arrival.number as usize };
+                if lot % threads == thread {
+                    let (tenant, group) = (arrival.tenant as u32, arrival.group as u32);
+                    let burst = arrival.burst.map(|event| event as u16);
+                    let query =
+                        Query { at_s: arrival.at_s, tenant, group, burst, ..Query::default() };
+                    sheet.push(query, arrivals.pages(arrival));
+                }
+            });
+            let connections = match one_each {
+                true => ReadConnections::PerTenant,
+                false => ReadConnections::PerServer((connections - thread).div_ceil(threads)),
+            };
+            Share { sheet, cpus: cpus[thread].clone(), connections }
+        };
+        Readers((0..threads).into_par_iter().map(share).collect())
+    }
+
+    pub(super) async fn connect(self, run: &Arc<Run>, url: &str) -> Result<Connected, Error> {
+        let (go, ended) = (watch::Sender::new(false), Arc::<AtomicU64>::default());
+        let (mut all_ready, mut all_done) = (Vec::new(), Vec::new());
+        for (number, share) in self.0.into_iter().enumerate() {
+            let ((ready, is_ready), (done, is_done)) = (oneshot::channel(), oneshot::channel());
+            all_ready.push(is_ready);
+            all_done.push(is_done);
+            let options = ClientOptions {
+                read_connections: share.connections,
+                seed: run.plan.seed.named("readers").at(number as u64).0,
+                ..ClientOptions::default()
+            };
+            let client = Client::new(url, options)?;
+            let (run, mut go, ended) = (run.clone(), go.subscribe(), ended.clone());
+            let mut runtime = tokio::runtime::Builder::new_current_thread();
+            let runtime = runtime.enable_all().build().map_err(Error::System)?;
+            let work = move || {
+                pin_thread(&share.cpus);
+                LocalSet::new().block_on(&runtime, async {
+                    let reader = match Reader::connect(run, &client, share).await {
+                        Ok(reader) => Rc::new(reader),
+                        Err(error) => return drop(ready.send(Err(error))),
+                    };
+                    _ = ready.send(Ok(()));
+                    if go.changed().await.is_ok() {
+                        spawn_local(reader.clone().publish(ended));
+                        let at_first = client.open_connections();
+                        reader.clone().run_queries().await;
+                        let connections = at_first.max(client.open_connections());
+                        _ = done.send((reader.sheet.take(), connections));
+                    }
+                });
+            };
+            thread::Builder::new().name("reader".into()).spawn(work).map_err(Error::System)?;
+        }
+        try_join_all(all_ready).await.map_err(lost)?.into_iter().collect::<Result<(), _>>()?;
+        Ok(Connected { go, done: all_done, ended })
+    }
+}
+
+impl Connected {
+    /// Makes every query. Returns their sheets, and how many connections carried them in all.
+    pub async fn read(self) -> Result<(Vec<Sheet>, usize), Error> {
+        self.go.send_replace(true);
+        let done = try_join_all(self.done).await.map_err(lost)?;
+        let connections = done.iter().map(|(_, connections)| connections).sum();
+        Ok((done.into_iter().map(|(sheet, _)| sheet).collect(), connections))
+    }
+}
+
+fn lost(_: oneshot::error::RecvError) -> Error {
+    Error::System(io::Error::other("a thread that reads has ended"))
+}
+
+struct Reader {
+    run: Arc<Run>,
+    handles: Vec<Tenant>,
+    sheet: RefCell<Sheet>,
+    timer: Timer,
+    spin_s: f64,
+    open_queries: Cell<usize>,
+    ended_reads: Cell<u64>,
+}
+
+impl Reader {
+    /// Looks up the routes and opens the connections, as a compute that is running has done.
+    async fn connect(run: Arc<Run>, client: &Client, share: Share) -> Result<Reader, Error> {
+        let tenants = &run.plan.tenants;
+        let handles: Vec<_> = tenants.iter().map(|tenant| client.tenant(&tenant.name)).collect();
+        let mut routes = futures::stream::iter(&handles).map(Tenant::route).buffer_unordered(2048);
+        while routes.next().await.transpose()?.is_some() {}
+        drop(routes);
+
+        let mut is_read = vec![false; tenants.len()];
+        share.sheet.queries.iter().for_each(|query| is_read[query.tenant as usize] = true);
+        let mut servers = BTreeSet::new();
+        for tenant in (0..tenants.len()).filter(|&tenant| is_read[tenant]) {
+            let connections = match share.connections {
+                ReadConnections::PerTenant => 1,
+                ReadConnections::PerServer(n) if servers.insert(tenants[tenant].first_server) => n,
+                ReadConnections::PerServer(_) => 0,
+            };
+            for _ in 0..connections {
+                // The empty tenant is in no layer, so this warms nothing. It may have expired.
+                _ = handles[tenant].read_page(Lsn(0), PageNo(0)).await;
+            }
+        }
+        Ok(Reader {
+            handles,
+            sheet: share.sheet.into(),
+            timer: Timer::new().map_err(Error::System)?,
+            spin_s: if share.cpus.is_empty() { 0.0 } else { SPIN_S },
+            open_queries: Cell::new(0),
+            ended_reads: Cell::new(0),
+            run,
+        })
+    }
+
+    async fn publish(self: Rc<Self>, ended: Arc<AtomicU64>) {
+        loop {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            ended.fetch_add(self.ended_reads.take(), Relaxed);
+        }
+    }
+
+    /// Starts each query when it is due, whatever became of the others, then waits for them.
+    async fn run_queries(self: Rc<Self>) {
+        let queries = self.sheet.borrow().queries.len();
+        for index in 0..queries {
+            let due = self.run.time_of(self.sheet.borrow().queries[index].at_s);
+            if now() < due - self.spin_s {
+                self.timer.sleep_until(due - self.spin_s / 2.0).await;
+            } else if index % QUERIES_A_TURN == 0 {
+                yield_now().await;
+            }
+            while now() < due {
+                yield_now().await;
+            }
+            self.open_queries.update(|open| open + 1);
+            spawn_local(self.clone().query(index, due));
+        }
+        let cutoff = self.run.time_of(self.run.cutoff_s());
+        while self.open_queries.get() > 0 && now() < cutoff {
+            tokio::time::sleep_until(instant_of(now() + 0.005)).await;
+        }
+    }
+
+    async fn query(self: Rc<Self>, index: usize, mut due: f64) {
+        let (run, plan) = (&*self.run, &self.run.plan);
+        let Query { tenant, group, reads, lsn, .. } = {
+            let query = &mut self.sheet.borrow_mut().queries[index];
+            let (group, tenant) = (query.group as usize, query.tenant as usize);
+            let horizon = Lsn(run.known[tenant].horizon_confirmed.get());
+            query.lsn = position(plan, group, tenant, query.at_s, horizon);
+            query.late_us = micros(now() - due);
+            query.clone()
+        };
+        let (tenant, group) = (tenant as usize, &plan.workload.groups[group as usize]);
+        let is_future = group.lsn == Position::Future;
+        for first in reads.step_by(group.batch as usize) {
+            let step = first as usize..(first + group.batch) as usize;
+            let pages: SmallVec<[_; 8]> = (self.sheet.borrow().reads[step.clone()].iter())
+                .map(|read| PageNo(read.page.into()))
+                .collect();
+            let time = due..due + plan.workload.cluster.timeout_ms / 1000.0;
+            let question = Question { tenant, lsn, pages: &pages, is_future, time };
+            let (reads, ended) = ask(run, &self.handles[tenant], question).await;
+            self.sheet.borrow_mut().reads[step].copy_from_slice(&reads);
+            self.ended_reads.update(|count| count + reads.len() as u64);
+            due = ended;
+        }
+        self.open_queries.update(|open| open - 1);
+    }
+}

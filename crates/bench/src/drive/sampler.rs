@@ -1,0 +1,101 @@
+//! Measures the servers and the store from outside, each second and at the end of each phase.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+
+use super::run::blocking;
+use super::servers::node;
+use super::stage::Stage;
+use crate::Error;
+use crate::observe::{Survey, Usage, resident_bytes, unlinked_files};
+use crate::record::{Sample, Totals};
+
+pub(super) struct Sampler {
+    stage: Arc<Stage>,
+    surveys: Vec<Survey>,
+}
+
+impl Sampler {
+    /// Learns the files that setup left, which takes longer than any later sample.
+    pub async fn prepare(stage: Arc<Stage>) -> Result<Sampler, Error> {
+        let surveys = (0..stage.run.plan.workload.cluster.servers).map(|server| {
+            let mut survey = Survey::new(stage.servers.cluster.dir_of(node(server)));
+            blocking(move || {
+                survey.sample();
+                survey.sample();
+                survey
+            })
+        });
+        Ok(Sampler { surveys: try_join_all(surveys).await?, stage })
+    }
+
+    pub async fn sample(self) -> Result<Vec<Sample>, Error> {
+        let (stage, plan) = (&*self.stage, &self.stage.run.plan);
+        let mut times: Vec<_> = (0..=plan.end_s() as u32).map(f64::from).collect();
+        times.retain(|&second| plan.phases.iter().all(|phase| (phase.end - second).abs() > 1e-7));
+        times.extend(plan.phases.iter().map(|phase| phase.end));
+        times.sort_by(f64::total_cmp);
+
+        // Walking a server's files takes a while, and must not make the totals late.
+        let surveys = self.surveys.into_iter().enumerate();
+        let held = surveys.map(|(server, survey)| follow_server(stage, server, survey, &times));
+        let (mut samples, held) =
+            tokio::try_join!(follow_totals(stage, &times), try_join_all(held))?;
+        for of_server in held {
+            for (sample, (disk_bytes, memory_bytes)) in samples.iter_mut().zip(of_server) {
+                sample.disk_bytes = sample.disk_bytes.max(disk_bytes);
+                sample.memory_bytes = sample.memory_bytes.max(memory_bytes);
+            }
+        }
+        Ok(samples)
+    }
+}
+
+async fn follow_totals(stage: &Stage, times: &[f64]) -> Result<Vec<Sample>, Error> {
+    let mut samples = Vec::new();
+    for &at_s in times {
+        stage.run.sleep_until(at_s).await;
+        let Usage { cpu_s, read_bytes, write_bytes } = stage.servers.usage();
+        let stats = stage.store.stats().await?;
+        let requests = stats.total();
+        let totals = Totals {
+            store_gets: requests.gets,
+            store_puts: requests.puts,
+            store_lists: requests.lists,
+            store_deletes: requests.deletes,
+            store_get_bytes: requests.get_bytes,
+            store_put_bytes: requests.put_bytes,
+            store_bytes: stats.bytes,
+            disk_read_bytes: read_bytes,
+            disk_write_bytes: write_bytes,
+            cpu_s,
+        };
+        samples.push(Sample { at_s, totals, ..Sample::default() });
+    }
+    Ok(samples)
+}
+
+/// A server's bytes of disk and of memory at each of `times`.
+async fn follow_server(
+    stage: &Stage,
+    server: usize,
+    mut survey: Survey,
+    times: &[f64],
+) -> Result<Vec<(u64, u64)>, Error> {
+    let mut held = Vec::new();
+    for &at_s in times {
+        stage.run.sleep_until(at_s).await;
+        let pid = stage.servers.cluster.pid(node(server));
+        let measure = move || {
+            let resident = pid.map_or(0, resident_bytes);
+            let mut files = pid.map(unlinked_files).unwrap_or_default();
+            files.add(survey.sample());
+            (survey, (files.disk_bytes, resident + files.cached_bytes))
+        };
+        let sample;
+        (survey, sample) = blocking(measure).await?;
+        held.push(sample);
+    }
+    Ok(held)
+}

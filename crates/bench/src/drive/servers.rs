@@ -1,0 +1,105 @@
+//! The cluster's processes under events that may overlap, and what they have used in all.
+//!
+//! A server runs when no kill or wipe holds it down, and moves when no pause holds it still. A
+//! process that is gone for any other reason has crashed.
+
+use parking_lot::Mutex;
+use tidewell_local::{Cluster, LaunchError, Node};
+
+use crate::observe::Usage;
+
+pub struct Servers {
+    pub cluster: Cluster,
+    /// Locked while a server is signalled, erased or started.
+    holds: Vec<tokio::sync::Mutex<Holds>>,
+    /// For each server, the last reading of each process that it has had.
+    meters: Mutex<Vec<Vec<(u32, Usage)>>>,
+}
+
+#[derive(Default)]
+struct Holds {
+    down: usize,
+    still: usize,
+}
+
+pub(super) fn node(server: usize) -> Node {
+    Node::Server(server as u32)
+}
+
+impl Servers {
+    pub(super) fn new(cluster: Cluster, count: usize) -> Servers {
+        let holds = (0..count).map(|_| Default::default()).collect();
+        Servers { cluster, holds, meters: Mutex::new(vec![Vec::new(); count]) }
+    }
+
+    /// Kills a server, which stays down until [`Servers::release`].
+    pub(super) async fn kill(&self, server: usize) {
+        let mut holds = self.holds[server].lock().await;
+        holds.down += 1;
+        self.usage();
+        self.cluster.kill(node(server)).await;
+    }
+
+    pub(super) async fn release(&self, server: usize) -> Result<(), LaunchError> {
+        let mut holds = self.holds[server].lock().await;
+        holds.down -= 1;
+        if holds.down == 0 {
+            self.cluster.start(node(server)).await?;
+        }
+        if holds.down == 0 && holds.still > 0 {
+            self.cluster.pause(node(server)).await?;
+        }
+        Ok(())
+    }
+
+    /// Freezes a server until [`Servers::resume`].
+    pub(super) async fn pause(&self, server: usize) -> Result<(), LaunchError> {
+        let mut holds = self.holds[server].lock().await;
+        holds.still += 1;
+        if holds.down == 0 { self.cluster.pause(node(server)).await } else { Ok(()) }
+    }
+
+    pub(super) async fn resume(&self, server: usize) -> Result<(), LaunchError> {
+        let mut holds = self.holds[server].lock().await;
+        holds.still -= 1;
+        if holds.down + holds.still == 0 { self.cluster.resume(node(server)) } else { Ok(()) }
+    }
+
+    /// Each process that has ended by itself, and how.
+    pub async fn crashes(&self) -> Vec<String> {
+        let mut crashes = Vec::new();
+        for node in self.cluster.nodes().collect::<Vec<_>>() {
+            let holds = match node {
+                Node::Server(server) => Some(self.holds[server as usize].lock().await),
+                Node::Emulator | Node::Controller => None,
+            };
+            if holds.as_ref().is_none_or(|holds| holds.down == 0)
+                && self.cluster.pid(node).is_none()
+            {
+                let log = std::fs::read_to_string(self.cluster.log_of(node)).unwrap_or_default();
+                let last_line = log.lines().next_back().unwrap_or_default();
+                let how = self.cluster.ended(node).await;
+                crashes.push(format!("{node} ended by itself ({how}) after \"{last_line}\""));
+            }
+        }
+        crashes
+    }
+
+    /// What every process of every server has used so far.
+    pub(super) fn usage(&self) -> Usage {
+        let mut total = Usage::default();
+        for (server, processes) in self.meters.lock().iter_mut().enumerate() {
+            let pid = self.cluster.pid(node(server));
+            if let Some((pid, usage)) = pid.zip(pid.and_then(Usage::of)) {
+                processes.pop_if(|(last, _)| *last == pid);
+                processes.push((pid, usage));
+            }
+            for (_, usage) in processes {
+                total.cpu_s += usage.cpu_s;
+                total.read_bytes += usage.read_bytes;
+                total.write_bytes += usage.write_bytes;
+            }
+        }
+        total
+    }
+}

@@ -1,0 +1,156 @@
+//! Makes the tenants and their history through the real API, and leaves each cache as it should be.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_protocol::http::{Compaction, CreateTenant};
+use tidewell_types::{ServerId, TenantSettings};
+
+use super::ask::ask_aside;
+use super::horizon;
+use super::run::{blocking, run_all};
+use super::servers::node;
+use super::stage::{PATIENCE, Stage};
+use super::writers::Writer;
+use crate::Error;
+use crate::observe::local_layers;
+use crate::record::{Outcome, Sheet, now};
+use crate::report::Report;
+use crate::workload::MB;
+
+const TENANTS_AT_ONCE: usize = 256;
+const WARMING_READS_AT_ONCE: usize = 64;
+const PAGES_A_WARMING_READ: u32 = 32;
+
+/// What setup leaves to the phases.
+pub struct Prepared {
+    pub(super) writers: Vec<Writer>,
+    /// The reads that warmed the caches, which are checked like any other.
+    pub warming: Sheet,
+}
+
+pub async fn set_up(stage: &Arc<Stage>, report: &mut Report) -> Result<Prepared, Error> {
+    let started = now();
+    let prepared = tokio::select! {
+        prepared = prepare(stage) => prepared?,
+        error = breakdown(stage) => return Err(error),
+    };
+    let mut local_files = 0;
+    for server in 0..stage.run.plan.workload.cluster.servers {
+        let dir = stage.servers.cluster.dir_of(node(server));
+        local_files += blocking(move || local_layers(&dir)).await?;
+    }
+    report.set("setup.local_files", local_files as f64);
+    report.set("setup.store_mb", stage.store.stats().await?.bytes as f64 / MB);
+    report.set("setup.seconds", now() - started);
+    Ok(prepared)
+}
+
+/// Ends with a reason to stop waiting for setup, whose calls would otherwise retry for minutes.
+async fn breakdown(stage: &Stage) -> Error {
+    loop {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        if let Some(crash) = stage.servers.crashes().await.pop() {
+            return Error::Setup(crash);
+        }
+        if stage.store.stats().await.is_ok_and(|stats| stats.outgrew_limit) {
+            return Error::Setup("the store outgrew its max_mb".into());
+        }
+    }
+}
+
+async fn prepare(stage: &Arc<Stage>) -> Result<Prepared, Error> {
+    let (plan, progress) = (&stage.run.plan, &stage.run.progress);
+    let tenants = 0..plan.tenants.len();
+    hold_compaction(stage, true).await?;
+    progress.stage("setup: writing", tenants.len());
+    let jobs = tenants.clone().map(|tenant| fill_in_time(stage.clone(), tenant));
+    let writers = run_all(TENANTS_AT_ONCE, jobs).await?;
+
+    let (warm, cold): (Vec<_>, Vec<_>) = tenants.partition(|&tenant| plan.data_of(tenant).warm);
+    progress.stage("setup: evicting", cold.len());
+    run_all(TENANTS_AT_ONCE, cold.into_iter().map(|tenant| evict(stage.clone(), tenant))).await?;
+
+    let mut reads = Vec::new();
+    for tenant in warm {
+        let firsts = (0..plan.tenants[tenant].log.pages()).step_by(PAGES_A_WARMING_READ as usize);
+        reads.extend(firsts.map(|first| (tenant, first)));
+    }
+    progress.stage("setup: warming", reads.len());
+    let jobs = reads.into_iter().map(|(tenant, first)| warm_up(stage.clone(), tenant, first));
+    Ok(Prepared { writers, warming: Sheet::join(run_all(WARMING_READS_AT_ONCE, jobs).await?) })
+}
+
+/// Pauses or resumes the servers' own compactions, if some group's history is to be left in files.
+pub(super) async fn hold_compaction(stage: &Stage, paused: bool) -> Result<(), Error> {
+    let workload = &stage.run.plan.workload;
+    if workload.groups.iter().any(|group| group.history_files > 0) {
+        for server in 0..workload.cluster.servers {
+            stage.client.set_compaction(ServerId(server as u32), Compaction { paused }).await?;
+        }
+    }
+    Ok(())
+}
+
+/// A writer retries for ever, so its work needs a deadline from outside.
+async fn fill_in_time(stage: Arc<Stage>, tenant: usize) -> Result<Writer, Error> {
+    let name = &stage.run.plan.tenants[tenant].name;
+    match tokio::time::timeout(PATIENCE * 4, fill(&stage, tenant)).await {
+        Ok(Ok(writer)) => Ok(writer),
+        Ok(Err(error)) => Err(Error::Setup(format!("tenant {name}: {error}"))),
+        Err(_) => Err(Error::Setup(format!("tenant {name} is still not durable"))),
+    }
+}
+
+async fn fill(stage: &Stage, tenant: usize) -> Result<Writer, tidewell_types::Error> {
+    let (run, handle) = (&stage.run, &stage.handles[tenant]);
+    let (group, planned) = (run.plan.data_of(tenant), &run.plan.tenants[tenant]);
+    let layer_bytes = (group.layer_mb > 0.0).then_some((group.layer_mb * MB) as u64);
+    let create = CreateTenant {
+        server: Some(ServerId(planned.first_server as u32)),
+        settings: TenantSettings { layer_bytes, ..TenantSettings::default() },
+    };
+    stage.client.create_tenant(&planned.name, &create).await?;
+
+    let mut writer = Writer::open(run.clone(), tenant, handle).await?;
+    let images = u64::from(planned.log.pages());
+    writer.hand_over(images).await?;
+    writer.client.flush().await?;
+    run.known[tenant].note_state(&handle.compact().await?);
+
+    let (history, files) = (planned.log.setup_entries - images, group.history_files.max(1));
+    for file in 1..=files {
+        writer.hand_over(images + history * file / files).await?;
+        writer.client.flush().await?;
+    }
+    if group.history_files > 0 {
+        let mut deltas = handle.layers().await?;
+        deltas.retain(|layer| layer.kind == "delta" && layer.end_lsn > planned.log.images_end());
+        if (deltas.len() as u64) < files {
+            let found = format!("{files} flushes left only {} delta files", deltas.len());
+            return Err(tidewell_types::Error::conflict(found));
+        }
+    }
+    horizon::advance(stage, tenant, 0.0).await?;
+    run.progress.step();
+    Ok(writer)
+}
+
+async fn evict(stage: Arc<Stage>, tenant: usize) -> Result<(), Error> {
+    stage.run.known[tenant].note_state(&stage.handles[tenant].evict().await?);
+    stage.run.progress.step();
+    Ok(())
+}
+
+async fn warm_up(stage: Arc<Stage>, tenant: usize, first: u32) -> Result<Sheet, Error> {
+    let (run, planned) = (&stage.run, &stage.run.plan.tenants[tenant]);
+    let pages = first..planned.log.pages().min(first + PAGES_A_WARMING_READ);
+    let read = (tenant, planned.log.setup_end(), pages.collect());
+    let deadline = now() + PATIENCE.as_secs_f64();
+    let sheet = ask_aside(run, &stage.handles[tenant], read, 0.0, deadline).await;
+    run.progress.step();
+    match sheet.count(Outcome::Failed) {
+        0 => Ok(sheet),
+        _ => Err(Error::Setup(format!("page {first} of {} could not be read", planned.name))),
+    }
+}

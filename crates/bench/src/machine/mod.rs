@@ -1,0 +1,9 @@
+//! The machine that a run borrows: its cores, its room, and the directories that it must give back.
+
+mod cores;
+mod room;
+mod scratch;
+
+pub use cores::{Cores, pin_thread};
+pub use room::{default_data_parent, find_room, require_disk};
+pub use scratch::Scratch;

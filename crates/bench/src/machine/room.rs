@@ -1,0 +1,96 @@
+//! Whether a workload fits on this machine, decided before anything is started.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use crate::Error;
+use crate::observe::proc_field;
+use crate::plan::Plan;
+use crate::workload::MB;
+
+const SHARED_MEMORY: &str = "/dev/shm";
+/// How many copies of its log a store may come to hold, in deltas and in images.
+const COPIES: f64 = 2.5;
+/// What the tool keeps of a read and of a query until they are checked, generously.
+const RECORD_BYTES: f64 = 120.0;
+const SLACK_MB: f64 = 100.0;
+
+/// Where the servers' directories go by default: somewhere temporary, and on a real disk.
+pub fn default_data_parent() -> PathBuf {
+    let places = [std::env::temp_dir(), "/var/tmp".into()];
+    let on_disk = places.iter().find(|place| place.is_dir() && !is_memory(place));
+    on_disk.unwrap_or(&places[0]).clone()
+}
+
+fn is_memory(dir: &Path) -> bool {
+    rustix::fs::statfs(dir).is_ok_and(|system| system.f_type == libc::TMPFS_MAGIC)
+}
+
+/// Checks that there is room, and says which directory the store goes in: `chosen`, or else one in
+/// memory if it fits there, or else that of the servers.
+pub fn find_room(plan: &Plan, data: &Path, chosen: Option<&Path>) -> Result<PathBuf, Error> {
+    let needs = Needs::of(plan);
+    let store = match chosen {
+        Some(chosen) => chosen,
+        None if needs.check(data, Path::new(SHARED_MEMORY)).is_ok() => Path::new(SHARED_MEMORY),
+        None => data,
+    };
+    needs.check(data, store).map(|()| store.into())
+}
+
+/// In MB. Budgets are limits, so each need is the lesser of its budget and what could fill it.
+struct Needs {
+    servers_disk: f64,
+    store: f64,
+    memory: f64,
+}
+
+impl Needs {
+    fn of(plan: &Plan) -> Needs {
+        let (workload, cluster) = (&plan.workload, &plan.workload.cluster);
+        let (mut log, mut stored) = (0.0, SLACK_MB);
+        for tenant in 0..plan.tenants.len() {
+            let mb = plan.tip(tenant, plan.end_s()).0 as f64 / MB;
+            log += mb;
+            stored += mb * COPIES * (1.0 - 0.8 * plan.data_of(tenant).compress);
+        }
+        let reads = workload.phases.iter().map(|p| p.seconds * p.reads.values().sum::<f64>());
+        let servers = cluster.servers as f64;
+        let of_servers = (servers * cluster.memory_mb).min(servers * SLACK_MB + log);
+        // The writers keep whatever the servers have not made durable.
+        let of_tool = SLACK_MB + reads.sum::<f64>() * RECORD_BYTES / MB + of_servers / 2.0;
+        Needs {
+            servers_disk: (servers * cluster.disk_mb).min(stored),
+            store: workload.store.max_mb.min(stored),
+            memory: of_servers + of_tool,
+        }
+    }
+
+    fn check(&self, data: &Path, store: &Path) -> Result<(), Error> {
+        let (mut memory, mut devices) = (self.memory, BTreeMap::new());
+        for (dir, mb) in [(data, self.servers_disk), (store, self.store)] {
+            let device = fs::metadata(dir).map_err(Error::file(dir))?.dev();
+            devices.entry(device).or_insert((dir, 0.0)).1 += mb;
+            memory += if is_memory(dir) { mb } else { 0.0 };
+        }
+        devices.into_values().try_for_each(|(dir, mb)| require_disk(dir, mb))?;
+        let info = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+        match proc_field(&info, "MemAvailable:").map(|kib| kib as f64 * 1024.0 / MB) {
+            Some(free_mb) if free_mb < memory => {
+                Err(Error::NoRoom { place: "memory".into(), needed_mb: memory, free_mb })
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub fn require_disk(dir: &Path, needed_mb: f64) -> Result<(), Error> {
+    let system = rustix::fs::statvfs(dir).map_err(|why| Error::file(dir)(why.into()))?;
+    let free_mb = system.f_bavail as f64 * system.f_frsize as f64 / MB;
+    if free_mb < needed_mb {
+        return Err(Error::NoRoom { place: dir.display().to_string(), needed_mb, free_mb });
+    }
+    Ok(())
+}

@@ -1,0 +1,10 @@
+//! Sees the servers and the store from outside, taking no server's word for anything.
+
+mod files;
+mod indexes;
+mod page_cache;
+mod process;
+
+pub use files::{Survey, flip_a_byte, layer_copies, local_layers};
+pub use indexes::Indexes;
+pub use process::{Usage, field as proc_field, resident_bytes, unlinked_files};

@@ -1,0 +1,186 @@
+//! One tenant's log: an endless stream in which any record can be made without those before it.
+//!
+//! An entry's position is the size of the log up to its end, so positions have gaps and the
+//! distance between two of them is bytes of log. The log starts with one image of each page.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use fastrand::Rng;
+use tidewell_types::{Lsn, PAGE_BYTES};
+
+use super::deck::{Deck, Kind, RECORD_OVERHEAD_BYTES};
+use super::random::{Seed, Zipf};
+use crate::workload::{Group, MB, WriteKeys};
+
+const IMAGE_BYTES: u64 = RECORD_OVERHEAD_BYTES + PAGE_BYTES as u64;
+
+/// What the logs of one group have in common.
+#[derive(Debug)]
+pub struct Shape {
+    pages: u32,
+    deck: Deck,
+    compress: f64,
+    scans: bool,
+    write_ranks: Zipf,
+    write_order: Vec<u32>,
+    read_order: Vec<u32>,
+}
+
+impl Shape {
+    pub fn new(group: &Group, seed: Seed) -> Arc<Shape> {
+        Arc::new(Shape {
+            pages: group.pages,
+            deck: Deck::new(group, seed.named("deck")),
+            compress: group.compress,
+            scans: group.write_keys == WriteKeys::Scan,
+            write_ranks: Zipf::new(group.pages, group.write_skew),
+            write_order: seed.named("write order").permutation(group.pages),
+            read_order: seed.named("read order").permutation(group.pages),
+        })
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Log {
+    shape: Arc<Shape>,
+    seed: Seed,
+    /// Each tenant turns its group's two orders of pages by its own amounts.
+    write_turn: u32,
+    read_turn: u32,
+    /// Where in the deck the entry after the first images is, in entries, records and bytes.
+    deck_entry: u64,
+    deck_record: u64,
+    deck_byte: u64,
+    /// How many entries setup writes, first images included.
+    pub setup_entries: u64,
+    /// Where the phases' supply of log starts: somewhere inside the first entry after setup.
+    ///
+    /// Were it always that entry's start, every tenant would owe a part of an entry at any moment,
+    /// and 40,000 of them would fall 100 MB short of their rate.
+    pub supply_start: u64,
+}
+
+/// A record whose offset and payload have not been drawn yet.
+#[derive(Debug)]
+pub struct Record {
+    pub page: u32,
+    pub kind: Kind,
+    rng: Rng,
+}
+
+impl Log {
+    pub fn new(group: &Group, shape: Arc<Shape>, seed: Seed) -> Log {
+        let (deck, mut rng) = (&shape.deck, seed.named("start").rng());
+        let history_bytes = (group.history_mb * MB).round() as u64;
+        let rounds = history_bytes / deck.bytes() + group.history_files / deck.entries() + 2;
+        let spot = rounds * deck.bytes() + rng.u64(..deck.bytes());
+        let after_setup = deck.entries_within(spot);
+        let deck_entry = deck
+            .entries_within(deck.bytes_before(after_setup) - history_bytes)
+            .min(after_setup - group.history_files);
+        let (pages, deck_byte) = (u64::from(group.pages), deck.bytes_before(deck_entry));
+        Log {
+            seed: seed.named("records"),
+            write_turn: rng.u32(..group.pages),
+            read_turn: rng.u32(..group.pages),
+            deck_entry,
+            deck_record: deck.records_before(deck_entry),
+            deck_byte,
+            setup_entries: pages + after_setup - deck_entry,
+            supply_start: pages * IMAGE_BYTES + spot - deck_byte,
+            shape,
+        }
+    }
+
+    /// A log with the same positions and other records: what a split's old owner is sent.
+    pub fn rival(&self) -> Log {
+        Log { seed: self.seed.named("rival"), ..self.clone() }
+    }
+
+    /// The number of its pages, and so of the entries that hold the first images.
+    pub fn pages(&self) -> u32 {
+        self.shape.pages
+    }
+
+    pub fn images_end(&self) -> Lsn {
+        Lsn(u64::from(self.pages()) * IMAGE_BYTES)
+    }
+
+    pub fn setup_end(&self) -> Lsn {
+        self.end_of(self.setup_entries)
+    }
+
+    /// The position that the first `entries` entries reach.
+    #[inline]
+    pub fn end_of(&self, entries: u64) -> Lsn {
+        let Some(later) = entries.checked_sub(self.pages().into()) else {
+            return Lsn(entries * IMAGE_BYTES);
+        };
+        let bytes = self.shape.deck.bytes_before(self.deck_entry + later) - self.deck_byte;
+        Lsn(self.images_end().0 + bytes)
+    }
+
+    /// How many entries are at or below `lsn`.
+    #[inline]
+    pub fn entries_through(&self, lsn: Lsn) -> u64 {
+        let Some(later) = lsn.0.checked_sub(self.images_end().0) else {
+            return lsn.0 / IMAGE_BYTES;
+        };
+        let entries = self.shape.deck.entries_within(self.deck_byte + later) - self.deck_entry;
+        u64::from(self.pages()) + entries
+    }
+
+    /// How many records the first `entries` entries hold.
+    #[inline]
+    pub fn records_in(&self, entries: u64) -> u64 {
+        let Some(later) = entries.checked_sub(self.pages().into()) else { return entries };
+        let records = self.shape.deck.records_before(self.deck_entry + later) - self.deck_record;
+        u64::from(self.pages()) + records
+    }
+
+    /// The numbers of one entry's records.
+    #[inline]
+    pub fn records_of(&self, entry: u64) -> Range<u64> {
+        self.records_in(entry)..self.records_in(entry + 1)
+    }
+
+    #[inline]
+    pub fn record(&self, number: u64) -> Record {
+        let (mut rng, pages) = (self.seed.at(number).rng(), u64::from(self.pages()));
+        let Some(later) = number.checked_sub(pages) else {
+            return Record { page: number as u32, kind: Kind::Image, rng };
+        };
+        let page = self.written_page(later, &mut rng);
+        Record { page, kind: self.shape.deck.kind(self.deck_record + later), rng }
+    }
+
+    /// A page drawn as the writes' pages are. A scan gives the one at `cursor`.
+    #[inline]
+    pub fn written_page(&self, cursor: u64, rng: &mut Rng) -> u32 {
+        if self.shape.scans {
+            return (cursor % u64::from(self.pages())) as u32;
+        }
+        let rank = self.shape.write_ranks.draw(rng);
+        (self.shape.write_order[rank as usize] + self.write_turn) % self.pages()
+    }
+
+    /// The page that has this rank for random reads.
+    #[inline]
+    pub fn read_page(&self, rank: u32) -> u32 {
+        (self.shape.read_order[rank as usize] + self.read_turn) % self.pages()
+    }
+
+    /// Appends the record's payload to `out`, and returns its offset in the page.
+    #[inline]
+    pub fn payload(&self, Record { kind, mut rng, .. }: Record, out: &mut Vec<u8>) -> u16 {
+        let bytes = self.shape.deck.payload_bytes(kind);
+        let zeros = (bytes as f64 * self.shape.compress + 0.5) as usize;
+        let start = out.len();
+        out.resize(start + bytes, 0);
+        let (before, rest) = out[start..].split_at_mut(rng.usize(..=bytes - zeros));
+        rng.fill(before);
+        rng.fill(&mut rest[zeros..]);
+        rng.usize(..=PAGE_BYTES - bytes) as u16
+    }
+}

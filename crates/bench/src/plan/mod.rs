@@ -1,0 +1,17 @@
+//! Everything that the seed fixes: the tenants, their logs, and when each entry and query is due.
+//!
+//! All of it is a pure function of the workload. Readers, writers and the model therefore agree on
+//! a tenant's log without sharing any state, and none of it depends on the machine.
+
+pub mod arrivals;
+mod deck;
+mod log;
+mod random;
+mod schedule;
+#[cfg(test)]
+mod tests;
+mod window;
+
+pub use deck::Kind;
+pub use log::Log;
+pub use schedule::Plan;

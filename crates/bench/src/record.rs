@@ -1,0 +1,186 @@
+//! What a run writes down while it goes on. It is checked and summed only afterwards, so that
+//! neither competes with the reads that are being timed.
+
+use std::ops::Range;
+
+use crc_fast::CrcAlgorithm;
+use rustix::time::{ClockId, clock_gettime};
+use tidewell_types::Lsn;
+
+/// Seconds on the machine's monotonic clock, which the store's process shares.
+#[inline]
+pub fn now() -> f64 {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+/// Stands for every byte of a page. No flipped bit or byte can leave it unchanged, and any other
+/// difference does so once in 2^64 times.
+#[inline]
+pub fn fingerprint(page: &[u8]) -> u64 {
+    crc_fast::checksum(CrcAlgorithm::Crc64Nvme, page)
+}
+
+/// Whole microseconds, rounded against the server.
+#[inline]
+pub fn micros(seconds: f64) -> u32 {
+    (seconds * 1e6).ceil() as u32
+}
+
+/// Queries, earliest first, and their reads.
+#[derive(Debug, Default)]
+pub struct Sheet {
+    pub queries: Vec<Query>,
+    pub reads: Vec<Read>,
+}
+
+/// Reads of one tenant at one position.
+#[derive(Clone, Debug, Default)]
+pub struct Query {
+    /// When it was due, from the start of the first phase.
+    pub at_s: f64,
+    pub lsn: Lsn,
+    /// Its part of [`Sheet::reads`].
+    pub reads: Range<u32>,
+    pub tenant: u32,
+    pub group: u32,
+    /// The event, if it is part of a burst.
+    pub burst: Option<u16>,
+    /// How long after `at_s` the tool sent it.
+    pub late_us: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Read {
+    /// The [`fingerprint`] of the answer.
+    pub fingerprint: u64,
+    pub page: u32,
+    /// From when it was due until it ended.
+    pub wait_us: u32,
+    pub retries: u32,
+    pub outcome: Outcome,
+    /// Whether the reply said that it waited on the store.
+    pub remote: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Outcome {
+    /// Neither answered nor refused as expected. Every read is this until it is known to be better.
+    #[default]
+    Failed,
+    Answered,
+    /// Refused, as it had to be or was allowed to be.
+    Refused,
+    /// Answered with other bytes than the model's, or where a refusal was required.
+    Wrong,
+}
+
+impl Sheet {
+    /// Adds a query with a read, not yet made, of each of `pages`.
+    pub fn push(&mut self, query: Query, pages: impl IntoIterator<Item = u32>) {
+        let first = self.reads.len() as u32;
+        self.reads.extend(pages.into_iter().map(|page| Read { page, ..Read::default() }));
+        self.queries.push(Query { reads: first..self.reads.len() as u32, ..query });
+    }
+
+    /// One sheet with the queries of them all.
+    pub fn join(sheets: Vec<Sheet>) -> Sheet {
+        let mut all = Sheet::default();
+        for Sheet { queries, reads } in sheets {
+            let before = all.reads.len() as u32;
+            all.queries.extend(queries.into_iter().map(|query| Query {
+                reads: query.reads.start + before..query.reads.end + before,
+                ..query
+            }));
+            all.reads.extend(reads);
+        }
+        all.queries.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        all
+    }
+
+    pub fn reads_of(&self, query: &Query) -> &[Read] {
+        &self.reads[query.reads.start as usize..query.reads.end as usize]
+    }
+
+    /// The queries that were due in `time`.
+    pub fn during(&self, time: &Range<f64>) -> &[Query] {
+        let before = |at_s| self.queries.partition_point(|query| query.at_s < at_s);
+        &self.queries[before(time.start)..before(time.end)]
+    }
+
+    pub fn first_wrong(&self) -> Option<(&Query, &Read)> {
+        self.queries.iter().find_map(|query| {
+            Some((query, self.reads_of(query).iter().find(|read| read.outcome == Outcome::Wrong)?))
+        })
+    }
+
+    pub fn count(&self, outcome: Outcome) -> usize {
+        self.reads.iter().filter(|read| read.outcome == outcome).count()
+    }
+}
+
+/// Each time that one of a tenant's marks was reported higher than ever before.
+#[derive(Clone, Debug, Default)]
+pub struct Rises(Vec<(f64, Lsn)>);
+
+impl Rises {
+    pub fn note(&mut self, time: f64, lsn: Lsn) {
+        if lsn > self.highest() {
+            self.0.push((time, lsn));
+        }
+    }
+
+    pub fn highest(&self) -> Lsn {
+        self.0.last().map_or(Lsn(0), |&(_, lsn)| lsn)
+    }
+
+    /// The highest that had been reported by `time`.
+    pub fn at(&self, time: f64) -> Lsn {
+        let earlier = self.0.partition_point(|&(when, _)| when <= time);
+        self.0[..earlier].last().map_or(Lsn(0), |&(_, lsn)| lsn)
+    }
+
+    /// When the mark first passed `lsn`.
+    pub fn passed(&self, lsn: Lsn) -> Option<f64> {
+        self.0.get(self.0.partition_point(|&(_, mark)| mark <= lsn)).map(|&(time, _)| time)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (f64, Lsn)> {
+        self.0.iter().copied()
+    }
+}
+
+/// What servers said about one tenant's log, by the clock of [`now`].
+#[derive(Clone, Debug, Default)]
+pub struct Receipts {
+    pub acknowledged: Rises,
+    pub durable: Rises,
+}
+
+/// Running totals at one moment, over all servers and all their restarts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Totals {
+    pub store_gets: u64,
+    pub store_puts: u64,
+    pub store_lists: u64,
+    pub store_deletes: u64,
+    pub store_get_bytes: u64,
+    pub store_put_bytes: u64,
+    /// What the store holds, which alone can fall.
+    pub store_bytes: u64,
+    pub disk_read_bytes: u64,
+    pub disk_write_bytes: u64,
+    pub cpu_s: f64,
+}
+
+/// What was measured from outside the servers at one moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    /// When it was due, from the start of the first phase.
+    pub at_s: f64,
+    pub totals: Totals,
+    /// Of the server that has the most.
+    pub disk_bytes: u64,
+    /// Of the server that has the most.
+    pub memory_bytes: u64,
+}

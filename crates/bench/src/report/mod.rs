@@ -1,0 +1,16 @@
+//! Turns the record of a run into its figures, and those into text, JSON and a page.
+
+mod figures;
+pub(crate) mod html;
+mod ingest;
+mod reads;
+mod resources;
+mod series;
+mod summary;
+pub(crate) mod table;
+#[cfg(test)]
+mod tests;
+
+pub use figures::Report;
+pub use series::Series;
+pub(crate) use summary::{Phases, summarise};

@@ -1,0 +1,35 @@
+//! The figures that were measured outside the servers.
+
+use crate::record::Sample;
+use crate::workload::MB;
+
+const SECONDS_A_MONTH: f64 = 30.0 * 24.0 * 3600.0;
+const USD_A_GET: f64 = 0.0004 / 1000.0;
+const USD_A_PUT_OR_LIST: f64 = 0.005 / 1000.0;
+
+/// What was used from the sample `first` to the last of `samples`, which hold the peaks.
+pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 13] {
+    let last = samples.last().unwrap_or(first);
+    let (from, to, seconds) = (first.totals, last.totals, last.at_s - first.at_s);
+    let grown = |from: u64, to: u64| to.saturating_sub(from) as f64;
+    let peak = |of: fn(&Sample) -> u64| samples.iter().map(of).max().unwrap_or(0) as f64 / MB;
+    let gets = grown(from.store_gets, to.store_gets);
+    let puts = grown(from.store_puts, to.store_puts);
+    let lists = grown(from.store_lists, to.store_lists);
+    let usd = gets * USD_A_GET + (puts + lists) * USD_A_PUT_OR_LIST;
+    [
+        ("store_gets", gets),
+        ("store_puts", puts),
+        ("store_lists", lists),
+        ("store_deletes", grown(from.store_deletes, to.store_deletes)),
+        ("store_get_mb", grown(from.store_get_bytes, to.store_get_bytes) / MB),
+        ("store_put_mb", grown(from.store_put_bytes, to.store_put_bytes) / MB),
+        ("store_mb", to.store_bytes as f64 / MB),
+        ("store_usd_month", usd / seconds * SECONDS_A_MONTH),
+        ("disk_peak_mb", peak(|sample| sample.disk_bytes)),
+        ("mem_peak_mb", peak(|sample| sample.memory_bytes)),
+        ("disk_read_mb", grown(from.disk_read_bytes, to.disk_read_bytes) / MB),
+        ("disk_write_mb", grown(from.disk_write_bytes, to.disk_write_bytes) / MB),
+        ("cpu_cores", (to.cpu_s - from.cpu_s) / seconds),
+    ]
+}

@@ -1,0 +1,83 @@
+//! The run from each sample to the next, for plots and for finding out what happened when.
+
+use indexmap::IndexMap;
+use rayon::prelude::*;
+
+use super::figures::INFINITY;
+use super::ingest::{Ingest, Undurable};
+use super::reads::Tally;
+use super::resources;
+use crate::plan::Plan;
+use crate::record::{Sample, Sheet};
+use crate::workload::MB;
+
+/// Named columns with a row for each second. Counts and sizes that add up are per second.
+#[derive(Debug, Default)]
+pub struct Series {
+    columns: IndexMap<String, Vec<f64>>,
+}
+
+impl Series {
+    pub(super) fn new(
+        plan: &Plan,
+        sheets: &[Sheet],
+        ingest: &Ingest,
+        samples: &[Sample],
+        undurable: &[(f64, Vec<Undurable>)],
+    ) -> Series {
+        let row = |index: usize| {
+            let time = samples[index - 1].at_s..samples[index].at_s;
+            let seconds = time.end - time.start;
+            let mut all = Tally::of(plan, sheets, &time, None);
+            let log = ingest.acknowledged_bytes(time.end) - ingest.acknowledged_bytes(time.start);
+            let undurable: u64 = undurable[index].1.iter().map(|group| group.bytes).sum();
+            let reads = [
+                ("end_s", time.end),
+                ("reads_ok", all.ok as f64 / seconds),
+                ("reads_failed", all.failed as f64 / seconds),
+                ("retries", all.retries as f64 / seconds),
+                ("p50_ms", all.waits.ms(500)),
+                ("p99_ms", all.waits.ms(990)),
+                ("p999_ms", all.waits.ms(999)),
+                ("max_ms", all.waits.ms(1000)),
+                ("remote_p99_ms", all.remote.ms(990)),
+                ("gen_lag_p99_ms", all.late.ms(990)),
+                ("ingest_mb", log as f64 / MB / seconds),
+                ("undurable_mb", undurable as f64 / MB),
+            ];
+            let used = resources::figures(&samples[index - 1], &samples[index..=index]);
+            let used = used.map(|(key, value)| match key {
+                "store_mb" | "store_usd_month" | "disk_peak_mb" | "mem_peak_mb" | "cpu_cores" => {
+                    (key, value)
+                }
+                _ => (key, value / seconds),
+            });
+            let groups = plan.workload.groups.iter().enumerate().map(|(index, group)| {
+                let p99 = Tally::of(plan, sheets, &time, Some(index)).waits.ms(990);
+                (format!("group.{}.p99_ms", group.name), p99)
+            });
+            let fixed = reads.into_iter().chain(used).map(|(key, value)| (key.to_owned(), value));
+            fixed.chain(groups).collect::<Vec<_>>()
+        };
+        let rows: Vec<_> = (1..samples.len()).into_par_iter().map(row).collect();
+        let mut series = Series::default();
+        for (key, value) in rows.into_iter().flatten() {
+            series.columns.entry(key).or_default().push(value.min(INFINITY));
+        }
+        series
+    }
+
+    pub(super) fn column(&self, key: &str) -> &[f64] {
+        self.columns.get(key).map_or(&[], Vec::as_slice)
+    }
+
+    /// Comma-separated values, under a line of names.
+    pub fn to_csv(&self) -> String {
+        let mut lines = vec![self.columns.keys().cloned().collect::<Vec<_>>().join(",")];
+        lines.extend((0..self.column("end_s").len()).map(|row| {
+            let cells = self.columns.values().map(|column| (column[row] * 1e3).round() / 1e3);
+            cells.map(|cell| cell.to_string()).collect::<Vec<_>>().join(",")
+        }));
+        lines.join("\n") + "\n"
+    }
+}

@@ -1,0 +1,114 @@
+//! `tidewell bench`: runs a workload, or measures the bare machine. See `docs/workloads.md`.
+
+use std::fs;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tidewell_bench::workload::Workload;
+use tidewell_bench::{Limits, Options};
+
+use crate::output;
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// The workload, such as bench/workloads/smoke.toml
+    #[arg(required = true)]
+    file: Option<PathBuf>,
+    /// Write the report to this file, as one flat JSON object
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// Write a page with plots over time to this file
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// Use this seed in place of the workload's
+    #[arg(long, value_name = "N", allow_negative_numbers = true)]
+    seed: Option<i64>,
+    /// Spread the reads over this many connections a server, up to one for each tenant
+    #[arg(long, value_name = "N")]
+    connections: Option<NonZeroUsize>,
+    /// Multiply every rate of reads and of log by this; thresholds stay as they are
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = positive)]
+    scale: f64,
+    /// Keep the servers' files under this directory, on the disk to be tested
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Keep the store's objects under this directory, and not in memory
+    #[arg(long, value_name = "DIR")]
+    store_dir: Option<PathBuf>,
+    /// Leave each process's log and last metrics, and the figures by second, in this directory
+    #[arg(long, value_name = "DIR")]
+    diagnostics: Option<PathBuf>,
+    /// Make the cluster of this tidewell executable, and not of the one that is running
+    #[arg(long, value_name = "FILE")]
+    executable: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Measures this machine: answers over loopback, random direct reads, sequential writes
+    Limits {
+        /// Write the figures to this file, as one flat JSON object
+        #[arg(long, value_name = "FILE")]
+        json: Option<PathBuf>,
+        /// Test the disk that holds this directory
+        #[arg(long, value_name = "DIR")]
+        data_dir: Option<PathBuf>,
+        /// The size of the file that is written and then read
+        #[arg(long, value_name = "MB", default_value_t = 4000)]
+        file_mb: u32,
+        /// How long each rate is measured
+        #[arg(long, default_value_t = 2.0, value_parser = positive)]
+        seconds: f64,
+    },
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|&number| number > 0.0 && number <= 1e6);
+    number.ok_or("it must be a number above 0, and at most a million")
+}
+
+pub fn run(args: Args) -> Result<()> {
+    if let Some(Command::Limits { json, data_dir, file_mb, seconds }) = args.command {
+        let limits =
+            Limits::measure(data_dir.as_deref(), file_mb, Duration::from_secs_f64(seconds))?;
+        save_json(json.as_deref(), &limits.0)?;
+        return output::write(limits.table().as_bytes());
+    }
+    let file = args.file.context("name a workload")?;
+    let text = fs::read_to_string(&file).with_context(|| file.display().to_string())?;
+    let workload = Workload::parse(&text).with_context(|| file.display().to_string())?;
+    for path in args.json.iter().chain(&args.html) {
+        let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
+        ensure!(folder.is_none_or(Path::is_dir), "{} is in no directory", path.display());
+    }
+    let options = Options {
+        executable: args.executable.map_or_else(std::env::current_exe, Ok)?,
+        seed: args.seed,
+        scale: args.scale,
+        connections: args.connections.map(NonZeroUsize::get),
+        data_dir: args.data_dir,
+        store_dir: args.store_dir,
+        diagnostics_dir: args.diagnostics,
+    };
+    let results = tidewell_bench::run(workload, &options)?;
+    save_json(args.json.as_deref(), &results.report.to_json())?;
+    save(args.html.as_deref(), &results.html)?;
+    // A closed output must not turn a failed workload into a success.
+    let printed = output::write(results.table.as_bytes());
+    ensure!(results.report.passed(), "the workload failed: {}", results.report.failures.join(", "));
+    printed
+}
+
+fn save_json(path: Option<&Path>, value: &impl Serialize) -> Result<()> {
+    save(path, &(serde_json::to_string_pretty(value)? + "\n"))
+}
+
+fn save(path: Option<&Path>, text: &str) -> Result<()> {
+    path.map_or(Ok(()), |path| fs::write(path, text).with_context(|| path.display().to_string()))
+}
