@@ -215,7 +215,8 @@ impl Committer {
         let Proposal { plan, claims, .. } = *proposal;
         self.index = Arc::new(plan.index);
         self.image_uses.update(plan.image_uses);
-        self.ledger.confirm(self.index.clone(), &claims, &plan.dropped_layers);
+        self.store.pins().watch(&plan.dropped_layers);
+        self.ledger.confirm(self.index.clone(), &claims);
         // A layer of another namespace is only borrowed, and is not ours to delete.
         let ours = |layer: &Arc<Layer>| layer.object.namespace == *self.index.namespace();
         self.unreported.layers.extend(plan.dropped_layers.into_iter().filter(ours));

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use tidewell_layer::{Layer, LayerId, Namespace, ObjectName};
+use tidewell_layer::{LayerId, Namespace, ObjectName};
 use tidewell_types::Generation;
 
 use crate::index::Index;
@@ -25,8 +25,6 @@ struct State {
     confirmed: Arc<Index>,
     next_counter: u64,
     claimed: HashSet<u64>,
-    /// Layers that are not in `confirmed`, but that a reader may hold.
-    outside: Vec<(ObjectName, Weak<Layer>)>,
 }
 
 /// What was needed at one moment. Whatever it does not cover will never be needed again.
@@ -34,7 +32,6 @@ pub(crate) struct Needs {
     pub(crate) index: Arc<Index>,
     next_counter: u64,
     claimed: HashSet<u64>,
-    pub(crate) held: HashSet<ObjectName>,
 }
 
 impl Needs {
@@ -59,7 +56,6 @@ impl Ledger {
                 confirmed: index,
                 next_counter: 0,
                 claimed: HashSet::default(),
-                outside: Vec::new(),
             }),
         })
     }
@@ -69,9 +65,8 @@ impl Ledger {
     }
 
     /// Takes `index` as confirmed, which ends the claims of its proposal.
-    pub(crate) fn confirm(&self, index: Arc<Index>, proposed: &[u64], dropped: &[Arc<Layer>]) {
+    pub(crate) fn confirm(&self, index: Arc<Index>, proposed: &[u64]) {
         let mut state = self.state.lock();
-        state.note_outside(dropped);
         for counter in proposed {
             state.claimed.remove(counter);
         }
@@ -83,21 +78,11 @@ impl Ledger {
 
     pub(crate) fn needs(&self) -> Needs {
         let state = self.state.lock();
-        let held = state.outside.iter().filter(|(_, layer)| layer.strong_count() > 0);
         Needs {
             index: state.confirmed.clone(),
             next_counter: state.next_counter,
             claimed: state.claimed.clone(),
-            held: held.map(|(name, _)| name.clone()).collect(),
         }
-    }
-}
-
-impl State {
-    fn note_outside(&mut self, layers: &[Arc<Layer>]) {
-        self.outside.retain(|(_, layer)| layer.strong_count() > 0);
-        self.outside.extend(layers.iter().map(|l| (l.object.clone(), Arc::downgrade(l))));
-        self.outside.shrink_to(2 * self.outside.len());
     }
 }
 
@@ -119,7 +104,7 @@ impl Names {
         let name = ObjectName { namespace: namespace.clone(), generation: *generation, counter };
         let identity = [&nonce.to_le_bytes(), name.to_string().as_bytes()].concat();
         let id = LayerId(xxhash_rust::xxh3::xxh3_128(&identity).to_le_bytes());
-        NewObject { name, id, ledger: Arc::downgrade(&self.0), layer: None }
+        NewObject { name, id, ledger: Arc::downgrade(&self.0) }
     }
 }
 
@@ -129,8 +114,6 @@ pub struct NewObject {
     name: ObjectName,
     id: LayerId,
     ledger: Weak<Ledger>,
-    /// Set once it is uploaded, from when readers may ask the store for it.
-    layer: Option<Arc<Layer>>,
 }
 
 impl NewObject {
@@ -142,10 +125,6 @@ impl NewObject {
     /// The identity of the layer that is written under it.
     pub fn id(&self) -> LayerId {
         self.id
-    }
-
-    pub(crate) fn note_uploaded(&mut self, layer: Arc<Layer>) {
-        self.layer = Some(layer);
     }
 
     pub(crate) fn is_from(&self, ledger: &Arc<Ledger>) -> bool {
@@ -163,9 +142,7 @@ impl NewObject {
 impl Drop for NewObject {
     fn drop(&mut self) {
         if let Some(ledger) = self.ledger.upgrade() {
-            let mut state = ledger.state.lock();
-            state.note_outside(self.layer.as_slice());
-            state.claimed.remove(&self.name.counter);
+            ledger.state.lock().claimed.remove(&self.name.counter);
         }
     }
 }

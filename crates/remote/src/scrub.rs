@@ -20,8 +20,8 @@ const TENANTS_IN_FLIGHT: usize = 32;
 /// A deep scrub holds each layer in memory while it checks it.
 const DEEP_TENANTS_IN_FLIGHT: usize = 4;
 const DEEP_LAYERS_IN_FLIGHT: usize = 4;
-/// A layer is downloaded this often before it is called damaged, in case the network was to blame.
-const DOWNLOADS: usize = 3;
+/// How often a layer that arrives damaged in ever new ways is downloaded.
+const DOWNLOADS: usize = 5;
 
 /// What to audit.
 #[derive(Clone, Debug, Default)]
@@ -225,15 +225,22 @@ impl Audit<'_> {
                 self.store.read(object, last_byte, Priority::Background).await?;
             }
         }
-        let mut damage = None;
-        for _ in 0..if self.deep { DOWNLOADS } else { 0 } {
+        if self.deep { self.verify(layer).await } else { Ok(None) }
+    }
+
+    /// Calls a layer damaged only if the same bad bytes come twice running.
+    async fn verify(self, layer: &Layer) -> Result<Option<Finding>, ReadError> {
+        let (Layer { object, bytes, .. }, mut last_bad) = (layer, None);
+        for _ in 0..DOWNLOADS {
             let mut download = self.store.download(object, 0..*bytes, Priority::Background);
-            match tidewell_layer::verify(layer, &download.next(*bytes as usize).await?) {
-                Ok(()) => return Ok(None),
-                Err(why) => damage = Some(finding(object, why)),
+            let file = download.next(*bytes as usize).await?;
+            let Err(why) = tidewell_layer::verify(layer, &file) else { return Ok(None) };
+            let bad = tidewell_layer::checksum(&file);
+            if last_bad.replace(bad) == Some(bad) {
+                return Ok(Some(finding(object, why)));
             }
         }
-        Ok(damage)
+        Err(ReadError::unavailable(&object.to_string(), "it keeps arriving damaged"))
     }
 
     /// Withdraws the findings about layers that a commit has dropped since the index was read.

@@ -13,7 +13,7 @@ use tidewell_types::Generation;
 
 use crate::keys;
 use crate::ledger::{Ledger, Needs};
-use crate::store::{Listed, ReadError, Store, Tries};
+use crate::store::{Listed, Pins, ReadError, Store, Tries};
 use crate::stored::{Corruption, Ownership, check_owner};
 
 /// Sweeps one attachment's tenant. It never holds up a commit.
@@ -74,7 +74,7 @@ impl Sweeper {
             }
             Ownership::Corrupt(corruption) => return Err(SweepError::Corrupt(corruption)),
         }
-        let orphans = orphans(&needs, objects);
+        let orphans = orphans(&needs, store.pins(), objects);
         uploads.retain(|u| keys::parse_object(&u.key).is_some_and(|n| !needs.may_be_added(&n)));
         drop(needs);
 
@@ -93,13 +93,13 @@ impl Sweeper {
 }
 
 /// Those of `objects` that are garbage and that no local reader holds.
-fn orphans(needs: &Needs, mut objects: Vec<Listed>) -> Vec<Listed> {
+fn orphans(needs: &Needs, pins: &Pins, mut objects: Vec<Listed>) -> Vec<Listed> {
     let map = needs.index.map();
     let layers = map.iter().flat_map(Stratum::tiles).map(|tile| &tile.layer.object);
     let named: HashSet<&ObjectName> = layers.chain(map.chunks().map(|chunk| &chunk.name)).collect();
     objects.retain(|object| {
         keys::parse_object(&object.key).is_some_and(|name| {
-            !named.contains(&name) && !needs.may_be_added(&name) && !needs.held.contains(&name)
+            !named.contains(&name) && !needs.may_be_added(&name) && !pins.is_held(&name)
         })
     });
     objects

@@ -17,7 +17,7 @@ use crate::store::{Lane, Operation, Request, Store, Tries, UnfinishedUpload};
 #[derive(Debug)]
 pub struct Uploaded {
     pub(crate) object: NewObject,
-    layer: Arc<Layer>,
+    pub(crate) layer: Arc<Layer>,
 }
 
 impl Uploaded {
@@ -99,7 +99,8 @@ impl Upload {
             Some(upload) if self.complete(tenant, &upload).await => {}
             Some(_) => return Err(UploadError::PartsLost(self.object)),
         }
-        self.object.note_uploaded(layer.clone());
+        // From now on readers may ask the store for it, even if it is never committed.
+        self.store.pins().watch(std::slice::from_ref(&layer));
         Ok(Uploaded { object: self.object, layer })
     }
 

@@ -17,6 +17,7 @@ use super::metrics::{Metrics, Operation};
 use super::options::StoreOptions;
 use super::outage::Outage;
 use super::pace::Pace;
+use super::pins::Pins;
 use super::s3::{OpenError, S3Bucket};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -38,6 +39,7 @@ pub(super) struct Shared {
     write_outage: Outage,
     pub(super) hedging: Mutex<Hedging>,
     pub(super) metrics: Metrics,
+    pins: Pins,
     random: Mutex<fastrand::Rng>,
 }
 
@@ -92,6 +94,7 @@ impl Store {
             write_outage: Outage::default(),
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
+            pins: Pins::default(),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             options,
         }))
@@ -114,6 +117,10 @@ impl Store {
 
     pub(crate) fn bucket(&self) -> &dyn Bucket {
         &*self.0.bucket
+    }
+
+    pub(crate) fn pins(&self) -> &Pins {
+        &self.0.pins
     }
 
     pub(crate) fn nonce(&self) -> u128 {

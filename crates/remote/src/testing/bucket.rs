@@ -243,7 +243,8 @@ impl TestBucket {
                 return Err(injected());
             }
             None if request.is_write() && self.happens(faults.lost_reply) => {
-                return effect().map_or(Err(injected()), |_| Err(injected()));
+                drop(effect());
+                return Err(injected());
             }
             None => drop(reply.send(effect())),
         }

@@ -16,5 +16,17 @@ mod bucket;
 mod contents;
 mod faults;
 
+use std::sync::Arc;
+
+use tidewell_layer::Layer;
+
+use crate::ledger::NewObject;
+use crate::upload::Uploaded;
+
 pub use bucket::TestBucket;
 pub use faults::{Faults, Hold, Kind, Logged};
+
+/// A proof of upload for a layer that was never uploaded, for measuring indexes without their data.
+pub fn pretend_uploaded(object: NewObject, layer: Arc<Layer>) -> Uploaded {
+    Uploaded { object, layer }
+}

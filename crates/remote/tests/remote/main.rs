@@ -1,4 +1,14 @@
-//! The promises of the remote index, tested against a bucket in memory with time under control.
+//! The promises of the remote index, tested with faults, order and time under control.
 
+mod attach;
+mod commit;
+mod deletion;
 mod life;
+mod link;
+mod map;
 mod owner;
+mod retention;
+mod s3;
+mod scrub;
+mod sweep;
+mod transfer;

@@ -1,13 +1,16 @@
 //! A tenant's owner that makes the edits a server makes, with layers of a few bytes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_layer::{Layer, PageMask, Stratum, Tile};
+use tidewell_remote::testing::{Hold, Kind, TestBucket};
 use tidewell_remote::{
-    AttachError, CommitError, Committer, Dropped, Edit, Expect, NewObject, Store, attach,
+    AttachError, CommitError, Committer, Deleter, Dropped, Edit, Expect, NewObject, Store, attach,
 };
 use tidewell_types::{Digest, Generation, Lsn, Mark, PageNo, TenantName, TenantSettings};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub fn tenant() -> TenantName {
     "t".parse().unwrap()
@@ -129,4 +132,37 @@ impl Owner {
     pub async fn collect(&mut self, at: u64) -> Dropped {
         self.commit(self.plan_collect(at)).await.unwrap()
     }
+}
+
+/// A deleter that runs until the guard is dropped.
+pub fn start_deleter(store: &Store) -> (Deleter, DropGuard) {
+    let (deleter, stop) = (Deleter::new(store.clone()), CancellationToken::new());
+    let (running, guard) = (deleter.clone(), stop.clone().drop_guard());
+    tokio::spawn(async move { running.run(stop).await });
+    (deleter, guard)
+}
+
+/// Whether `work` is still unfinished after ten minutes of paused time. It is then dropped.
+pub async fn hangs(work: impl Future) -> bool {
+    tokio::time::timeout(Duration::from_secs(600), work).await.is_err()
+}
+
+/// Runs `work` until `hold` has caught one of its requests.
+pub async fn until_caught(hold: &Hold, work: impl Future) {
+    tokio::select! {
+        () = hold.caught(1) => {}
+        _ = work => panic!("it finished without making the request"),
+    }
+}
+
+pub fn keys_of(dropped: &Dropped) -> Vec<String> {
+    dropped.layers().iter().map(|layer| layer.object.to_string()).collect()
+}
+
+pub fn kinds(bucket: &TestBucket) -> Vec<Kind> {
+    bucket.take_log().iter().map(|request| request.kind).collect()
+}
+
+pub fn assert_tidy(bucket: &TestBucket) {
+    assert_eq!((bucket.dangling(), bucket.orphans()), (vec![], vec![]), "dangling, orphans");
 }

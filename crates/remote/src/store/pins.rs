@@ -1,0 +1,36 @@
+//! Knows which layers a reader in this process may hold although no current index names them.
+//!
+//! It belongs to the process and not to an attachment, because a reader can outlive one.
+
+use std::sync::{Arc, Weak};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tidewell_layer::{Layer, ObjectName};
+
+#[derive(Default)]
+pub(crate) struct Pins(Mutex<Watched>);
+
+#[derive(Default)]
+struct Watched {
+    layers: HashMap<ObjectName, Weak<Layer>>,
+    /// Layers that nobody holds are forgotten when there are this many entries.
+    prune_at: usize,
+}
+
+impl Pins {
+    /// Starts to watch layers, which must happen before a sweep can take them for orphans.
+    pub(crate) fn watch(&self, layers: &[Arc<Layer>]) {
+        let Watched { layers: watched, prune_at } = &mut *self.0.lock();
+        if watched.len() >= *prune_at {
+            watched.retain(|_, layer| layer.strong_count() > 0);
+            *prune_at = (2 * watched.len()).max(1024);
+            watched.shrink_to(*prune_at);
+        }
+        watched.extend(layers.iter().map(|layer| (layer.object.clone(), Arc::downgrade(layer))));
+    }
+
+    pub(crate) fn is_held(&self, name: &ObjectName) -> bool {
+        self.0.lock().layers.get(name).is_some_and(|layer| layer.strong_count() > 0)
+    }
+}

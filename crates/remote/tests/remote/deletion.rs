@@ -1,0 +1,117 @@
+//! Deleting layers after the commit and the last reader, and deleting tenants.
+
+use std::sync::mpsc;
+
+use tidewell_remote::testing::{Kind, TestBucket};
+use tidewell_remote::{AttachError, CommitError, Deleter, Edit, delete_tenant, purge};
+use tidewell_types::Generation;
+use tokio_util::sync::CancellationToken;
+
+use crate::owner::{Owner, assert_tidy, hangs, kinds, start_deleter, tenant, until_caught};
+
+#[tokio::test(start_paused = true)]
+async fn a_layer_is_deleted_only_after_its_last_reader_lets_go() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    owner.flush(2).await;
+    let pinned = owner.strata()[0].tiles()[0].layer.clone();
+    let (sender, released) = mpsc::channel();
+    deleter
+        .enqueue(owner.merge(0, 20).await, move |layer| sender.send(layer.object.counter).unwrap());
+
+    assert!(hangs(deleter.drained()).await);
+    assert_eq!(bucket.orphans(), [pinned.object.to_string()]);
+    assert_eq!(released.try_iter().collect::<Vec<_>>(), [1]);
+    bucket.set_down(true);
+    drop(pinned);
+    assert!(hangs(deleter.drained()).await);
+    assert_eq!(released.try_iter().collect::<Vec<_>>(), [0], "local copies go during an outage");
+    bucket.set_down(false);
+    deleter.drained().await;
+    assert_tidy(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletions_go_in_batches() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    owner.flush(2500).await;
+    let dropped = owner.merge(0, 25_000).await;
+    bucket.take_log();
+    deleter.enqueue(dropped, |_| {}).done().await;
+    assert!(kinds(&bucket).len() <= 4);
+    assert_tidy(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_held_across_a_restart_and_a_second_compaction_harms_nothing() {
+    let bucket = TestBucket::new(1);
+    bucket.audit_every_write();
+    let held = bucket.hold(|request| request.kind == Kind::Delete);
+    for generation in 1..=3 {
+        let mut owner = Owner::attach(bucket.store(), generation).await;
+        let (deleter, _running) = start_deleter(&owner.store);
+        owner.flush(2).await;
+        for _ in 0..2 {
+            deleter.enqueue(owner.merge(0, 20).await, |_| {});
+        }
+        held.caught(held.count() + 1).await;
+    }
+    let before = bucket.keys().len();
+    held.release();
+    assert!(bucket.keys().len() < before);
+    assert_eq!(bucket.dangling(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hung_delete_does_not_block_shutdown() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    owner.flush(2).await;
+    let (deleter, stop) = (Deleter::new(owner.store.clone()), CancellationToken::new());
+    deleter.enqueue(owner.merge(0, 20).await, |_| {});
+    let hung = bucket.hold(|request| request.kind == Kind::Delete);
+    let mut run = Box::pin(deleter.run(stop.clone()));
+    until_caught(&hung, &mut run).await;
+    stop.cancel();
+    assert!(!hangs(futures::future::join(run, deleter.drained())).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_that_comes_late_removes_the_old_tenant_and_spares_the_new_one() {
+    let bucket = TestBucket::new(1);
+    let mut old = Owner::attach(bucket.store(), 1).await;
+    old.flush(300).await;
+    let tombstone = delete_tenant(&old.store, &tenant(), Generation(2)).await.unwrap();
+    assert_eq!(delete_tenant(&old.store, &tenant(), Generation(2)).await.as_ref(), Ok(&tombstone));
+    let mut new = Owner::attach(bucket.store(), 10).await;
+    assert_eq!((new.durable(), new.committer.index().namespace().incarnation.0), (0, 10));
+    new.flush(1).await;
+
+    let fenced = CommitError::Fenced { stored: Generation(10), deleted: true };
+    assert_eq!(old.commit(Edit::default()).await.unwrap_err(), fenced);
+    let repeated = delete_tenant(&old.store, &tenant(), Generation(2)).await;
+    assert_eq!(repeated, Err(AttachError::Superseded { stored: Generation(10) }));
+    purge(&old.store, &tombstone).await;
+    assert_eq!(bucket.keys(), ["indexes/t", "objects/t/10/10-0"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_whose_index_is_unreadable_or_gone_can_be_deleted_above_its_objects() {
+    for lost in [false, true] {
+        let bucket = TestBucket::new(1);
+        let store = bucket.store();
+        Owner::attach(store.clone(), 5).await.flush(1).await;
+        if lost {
+            bucket.lose("indexes/t")
+        } else {
+            bucket.plant("indexes/t", "garbage")
+        }
+        let too_low = delete_tenant(&store, &tenant(), Generation(4)).await;
+        assert_eq!(too_low, Err(AttachError::Superseded { stored: Generation(5) }));
+        purge(&store, &delete_tenant(&store, &tenant(), Generation(6)).await.unwrap()).await;
+        assert_eq!(bucket.keys(), ["indexes/t"]);
+    }
+}
