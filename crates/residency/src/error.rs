@@ -1,0 +1,37 @@
+//! Why bytes could not be had, sorted by what the caller should do.
+
+use tidewell_layer::ObjectName;
+use tidewell_remote::ReadError;
+use tidewell_types::Malformed;
+
+/// A failed read of a layer.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// Try again later.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The store lacks the object. Only the remote index can tell whether that is damage.
+    #[error("{0} is missing from the store")]
+    Missing(ObjectName),
+    /// The store gave the same bad bytes twice.
+    #[error("{0} is damaged in the store: {1}")]
+    Corrupt(ObjectName, Malformed),
+}
+
+impl Error {
+    pub(crate) fn from_store(object: &ObjectName, error: ReadError) -> Self {
+        match error {
+            ReadError::Missing { .. } => Error::Missing(object.clone()),
+            ReadError::Unavailable { .. } => Error::Unavailable(error.to_string()),
+        }
+    }
+
+    pub(crate) fn interrupted() -> Self {
+        Error::Unavailable("a fetch was interrupted".into())
+    }
+}
+
+/// The disk lost part of a layer before it was uploaded. Its log must be sent again.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the only copy of {0} was damaged before it was uploaded")]
+pub struct OnlyCopyLost(pub ObjectName);

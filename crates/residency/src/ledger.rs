@@ -1,0 +1,342 @@
+//! The state of every extent and the account of disk space: one state machine, with no I/O.
+//!
+//! ```text
+//!           begin_fetch            hold              reserve           written
+//! (store) ──────────────► Arriving ────► InMemory ───────────► Writing ───────► OnDisk
+//!    ▲ ▲ ▲   fetch_failed    │            ▲ │  ▲   write_failed   │               │
+//!    │ │ └───────────────────┘  hold_new ─┘ │  └──────────────────┘               │ reserve,
+//!    │ └────────────────────────────────────┘ release, unpin                      │ evict,
+//!    └────────────────────────────────────────────────────── Leaving ◄────────────┘ condemn
+//!                            removed
+//! ```
+//!
+//! - Space is counted from `reserve` until `removed`, so the files never pass the budget.
+//! - A reader of a file holds its `Arc<ExtentFile>`, and a [`Removal`] waits for it to let go.
+//! - An extent that is leaving cannot be fetched, so a late unlink never hits a newer file.
+//! - A *pinned* extent is the only copy. It leaves only if it is found damaged.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+
+use crate::extent::{Extent, ExtentFile, ExtentKey, footprint};
+use crate::heat::{Age, Heat};
+
+/// How many extents are compared to choose one to evict.
+const SAMPLE: usize = 32;
+/// How many extents that are not here have their reads counted.
+const MAX_GHOSTS: usize = 1 << 16;
+/// A request costs about as much time as transferring this much.
+const REQUEST_WORTH_BYTES: u64 = 2 << 20;
+
+/// `A` lets readers wait for a download.
+enum State<A> {
+    Arriving(A),
+    InMemory(Bytes),
+    Writing(Bytes),
+    OnDisk(Arc<ExtentFile>),
+    Leaving,
+}
+
+struct Entry<A> {
+    state: State<A>,
+    bytes: u64,
+    heat: Heat,
+    pinned: bool,
+}
+
+/// What is remembered of an extent that is only in the store.
+#[derive(Default)]
+struct Ghost {
+    heat: Heat,
+    misses: u32,
+}
+
+/// Where a reader can get an extent's bytes.
+pub enum Whereabouts<A> {
+    Memory(Bytes),
+    Disk(Arc<ExtentFile>),
+    Arriving(A),
+    Store,
+}
+
+/// The answer to [`Ledger::reserve`].
+pub enum Room {
+    Reserved,
+    /// Carry this out, then ask again.
+    After(Removal),
+    /// Other removals are under way; ask again shortly.
+    Soon,
+    None,
+}
+
+/// The duty to unlink a file once it is unread, and then to call [`Ledger::removed`].
+#[must_use]
+pub struct Removal(Arc<ExtentFile>);
+
+impl Removal {
+    /// The file, once its last reader has let go. No new reader can find it.
+    pub fn unread(&self) -> Option<&ExtentFile> {
+        (Arc::strong_count(&self.0) == 1).then_some(&self.0)
+    }
+}
+
+impl fmt::Display for Removal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+pub struct Ledger<A> {
+    entries: IndexMap<ExtentKey, Entry<A>, FixedState>,
+    ghosts: IndexMap<ExtentKey, Ghost, FixedState>,
+    budget_bytes: u64,
+    used_bytes: u64,
+    /// What downloads in progress will want, so that they do not all count on the same free space.
+    arriving_bytes: u64,
+    leaving: usize,
+    now: Age,
+    random: fastrand::Rng,
+}
+
+impl<A: Clone> Ledger<A> {
+    pub fn new(budget_bytes: u64, seed: u64) -> Self {
+        Ledger {
+            entries: IndexMap::default(),
+            ghosts: IndexMap::default(),
+            budget_bytes,
+            used_bytes: 0,
+            arriving_bytes: 0,
+            leaving: 0,
+            now: Age::default(),
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn whereabouts(&self, key: ExtentKey) -> Whereabouts<A> {
+        match self.entries.get(&key).map(|entry| &entry.state) {
+            Some(State::OnDisk(file)) => Whereabouts::Disk(file.clone()),
+            Some(State::InMemory(data) | State::Writing(data)) => Whereabouts::Memory(data.clone()),
+            Some(State::Arriving(arrival)) => Whereabouts::Arriving(arrival.clone()),
+            Some(State::Leaving) | None => Whereabouts::Store,
+        }
+    }
+
+    /// Counts a read at `offset` in the layer, and says whether it continues a scan.
+    pub fn note_read(&mut self, extent: &Extent, offset: u64) -> bool {
+        self.now.tick(self.entries.len());
+        let now = self.now;
+        let heat = match self.entries.get_mut(&extent.key) {
+            Some(entry) => &mut entry.heat,
+            None => {
+                let ghost = self.ghost(extent.key);
+                ghost.misses = ghost.misses.saturating_add(1);
+                &mut ghost.heat
+            }
+        };
+        heat.note_read(now, offset - extent.range.start, extent.bytes())
+    }
+
+    /// Makes an extent the first to be evicted, unless it is read again.
+    pub fn cool(&mut self, key: ExtentKey) {
+        if let Some(entry) = self.entries.get_mut(&key) {
+            entry.heat = Heat::default();
+        }
+    }
+
+    /// Whether ranged reads of an extent have cost as much as a download would, and it would stay.
+    pub fn deserves_download(&mut self, extent: &Extent) -> bool {
+        match self.ghosts.get(&extent.key) {
+            Some(ghost) if u64::from(ghost.misses) * REQUEST_WORTH_BYTES >= extent.bytes() => {
+                self.admits(ghost.heat, extent.bytes())
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether an extent that is in memory is worth room on the disk.
+    pub fn deserves_room(&mut self, key: ExtentKey) -> bool {
+        let entry = &self.entries[&key];
+        self.admits(entry.heat, entry.bytes)
+    }
+
+    /// Takes note of a file that an earlier run left.
+    pub fn found(&mut self, file: ExtentFile) -> Result<(), ExtentFile> {
+        if self.entries.contains_key(&file.key) {
+            return Err(file);
+        }
+        let (key, bytes, heat) = (file.key, file.bytes, Heat::fresh(self.now));
+        self.used_bytes += footprint(bytes);
+        let state = State::OnDisk(Arc::new(file));
+        self.entries.insert(key, Entry { state, bytes, heat, pinned: false });
+        Ok(())
+    }
+
+    /// Claims an extent for a download. False if it is not just in the store.
+    pub fn begin_fetch(&mut self, extent: &Extent, arrival: A) -> bool {
+        if self.entries.contains_key(&extent.key) {
+            return false;
+        }
+        let heat = self.ghosts.swap_remove(&extent.key).unwrap_or_default().heat;
+        let (state, bytes) = (State::Arriving(arrival), extent.bytes());
+        self.arriving_bytes += footprint(bytes);
+        self.entries.insert(extent.key, Entry { state, bytes, heat, pinned: false });
+        true
+    }
+
+    pub fn fetch_failed(&mut self, key: ExtentKey) {
+        self.arriving_bytes -= footprint(self.entries[&key].bytes);
+        self.forget(key);
+    }
+
+    /// A download has brought the extent.
+    pub fn hold(&mut self, key: ExtentKey, data: Bytes) {
+        let entry = &mut self.entries[&key];
+        debug_assert!(matches!(entry.state, State::Arriving(_)));
+        self.arriving_bytes -= footprint(entry.bytes);
+        entry.state = State::InMemory(data);
+    }
+
+    /// Flush or compaction has made the extent.
+    pub fn hold_new(&mut self, key: ExtentKey, data: Bytes, pinned: bool) {
+        self.now.tick(self.entries.len());
+        let (bytes, heat) = (data.len() as u64, Heat::fresh(self.now));
+        let entry = Entry { state: State::InMemory(data), bytes, heat, pinned };
+        assert!(self.entries.insert(key, entry).is_none(), "a layer's identity is never reused");
+    }
+
+    /// Asks for room for an extent that is in memory, at the cost of the least worthy file.
+    pub fn reserve(&mut self, key: ExtentKey) -> Room {
+        let Some(entry) = self.entries.get_mut(&key) else { return Room::None };
+        let (State::InMemory(data), needed) = (&entry.state, footprint(entry.bytes)) else {
+            return Room::None;
+        };
+        if needed > self.budget_bytes {
+            return Room::None;
+        }
+        if self.used_bytes + needed <= self.budget_bytes {
+            self.used_bytes += needed;
+            entry.state = State::Writing(data.clone());
+            return Room::Reserved;
+        }
+        match self.evict_least_worthy() {
+            Some(removal) => Room::After(removal),
+            None if self.leaving > 0 => Room::Soon,
+            None => Room::None,
+        }
+    }
+
+    pub fn written(&mut self, file: ExtentFile) {
+        let entry = &mut self.entries[&file.key];
+        debug_assert!(matches!(entry.state, State::Writing(_)));
+        entry.state = State::OnDisk(Arc::new(file));
+    }
+
+    pub fn write_failed(&mut self, key: ExtentKey) {
+        let entry = &mut self.entries[&key];
+        if let State::Writing(data) = &entry.state {
+            entry.state = State::InMemory(data.clone());
+            self.used_bytes -= footprint(entry.bytes);
+        }
+    }
+
+    /// Lets go of an extent that is only in memory, unless it is pinned.
+    pub fn release(&mut self, key: ExtentKey) {
+        if let Some(Entry { state: State::InMemory(_), pinned: false, .. }) = self.entries.get(&key)
+        {
+            self.forget(key);
+        }
+    }
+
+    /// The extent is no longer the only copy, or no longer wanted.
+    pub fn unpin(&mut self, key: ExtentKey) {
+        if let Some(entry) = self.entries.get_mut(&key) {
+            entry.pinned = false;
+            self.release(key);
+        }
+    }
+
+    /// Begins to remove an extent's file, if it has one and is not pinned.
+    pub fn evict(&mut self, key: ExtentKey) -> Option<Removal> {
+        if self.entries.get(&key)?.pinned { None } else { self.condemn(key) }
+    }
+
+    /// Begins to remove a file while the disk is over its budget, as after a smaller one was set.
+    pub fn evict_excess(&mut self) -> Option<Removal> {
+        if self.used_bytes > self.budget_bytes { self.evict_least_worthy() } else { None }
+    }
+
+    /// Begins to remove an extent's file even if it is pinned, because it is damaged.
+    pub fn condemn(&mut self, key: ExtentKey) -> Option<Removal> {
+        let entry = self.entries.get_mut(&key)?;
+        let State::OnDisk(file) = &entry.state else { return None };
+        let removal = Removal(file.clone());
+        entry.state = State::Leaving;
+        self.leaving += 1;
+        Some(removal)
+    }
+
+    pub fn removed(&mut self, Removal(file): Removal) {
+        self.used_bytes -= footprint(file.bytes);
+        self.leaving -= 1;
+        self.forget(file.key);
+    }
+
+    fn admits(&mut self, heat: Heat, bytes: u64) -> bool {
+        if self.used_bytes + self.arriving_bytes + footprint(bytes) <= self.budget_bytes {
+            return true;
+        }
+        let now = self.now;
+        footprint(bytes) <= self.budget_bytes
+            && self.least_worthy().is_some_and(|(_, victim)| {
+                victim.heat.is_cold(now)
+                    || heat.displaces(now, bytes, victim.heat.worth(now, victim.bytes))
+            })
+    }
+
+    fn evict_least_worthy(&mut self) -> Option<Removal> {
+        let key = *self.least_worthy()?.0;
+        self.condemn(key)
+    }
+
+    /// The least worthy of a sample. Keeping them all in order would cost every read far more.
+    fn least_worthy(&mut self) -> Option<(&ExtentKey, &Entry<A>)> {
+        let (entries, now) = (&self.entries, self.now);
+        let evictable =
+            |(_, entry): &(_, &Entry<A>)| !entry.pinned && matches!(entry.state, State::OnDisk(_));
+        let worth = |(_, entry): &(_, &Entry<A>)| entry.heat.worth(now, entry.bytes);
+        let least = |left: &_, right: &_| worth(left).total_cmp(&worth(right));
+        if entries.len() <= SAMPLE {
+            return entries.iter().filter(evictable).min_by(least);
+        }
+        (0..SAMPLE)
+            .filter_map(|_| entries.get_index(self.random.usize(..entries.len())))
+            .filter(evictable)
+            .min_by(least)
+            .or_else(|| entries.iter().find(evictable))
+    }
+
+    fn forget(&mut self, key: ExtentKey) {
+        if let Some(Entry { heat, .. }) = self.entries.swap_remove(&key)
+            && !heat.is_cold(self.now)
+        {
+            self.ghost(key).heat = heat;
+        }
+    }
+
+    fn ghost(&mut self, key: ExtentKey) -> &mut Ghost {
+        if self.ghosts.len() >= MAX_GHOSTS && !self.ghosts.contains_key(&key) {
+            let [one, other] = [(); 2].map(|()| self.random.usize(..MAX_GHOSTS));
+            let reads = |at: usize| self.ghosts[at].heat.reads(self.now);
+            self.ghosts.swap_remove_index(if reads(one) < reads(other) { one } else { other });
+        }
+        self.ghosts.entry(key).or_default()
+    }
+}

@@ -1,0 +1,33 @@
+//! Knows where the bytes of layers are, so that nothing above has to.
+//!
+//! A caller asks for a layer's table or blocks and gets checked bytes, or an error that says to
+//! retry. They may have come from memory, from the disk, from a download in progress or from a
+//! ranged request, and the caller learns only whether it waited for the store.
+//!
+//! Layers are immutable and never share an identity, so a copy is never stale. It can only be
+//! damaged, which its checksums show, and then it is dropped. For the same reason copies are kept
+//! by layer and not by attachment: work left over from one attachment cannot harm the next.
+//!
+//! The unit on disk is the [extent](extent), and [`ledger`] is the one state machine for them.
+
+mod crowd;
+mod disk;
+mod error;
+mod extent;
+mod fetch;
+mod flight;
+mod heat;
+mod ledger;
+mod memory;
+mod meter;
+mod metrics;
+mod residency;
+mod shelf;
+mod stage;
+
+pub use error::{Error, OnlyCopyLost};
+pub use extent::EXTENT_BYTES;
+pub use memory::OpenTable;
+pub use meter::{Charge, Meter};
+pub use residency::{Config, Residency, Sourced};
+pub use stage::{Staged, Staging};

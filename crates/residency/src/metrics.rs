@@ -1,0 +1,29 @@
+//! What the cache counts.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+
+#[derive(Clone, Default)]
+pub struct Metrics {
+    pub disk_reads: Counter,
+    pub ranged_fetches: Counter,
+    pub downloaded_bytes: Counter,
+    pub evictions: Counter,
+    pub damaged_files: Counter,
+    pub failed_writes: Counter,
+}
+
+impl Metrics {
+    pub fn register(&self, registry: &mut Registry) {
+        for (name, help, counter) in [
+            ("disk_reads", "Reads of local files", &self.disk_reads),
+            ("ranged_fetches", "Ranges of layers asked of the store", &self.ranged_fetches),
+            ("downloaded_bytes", "Bytes of whole extents downloaded", &self.downloaded_bytes),
+            ("evictions", "Local files removed to make room", &self.evictions),
+            ("damaged_files", "Local files dropped as damaged", &self.damaged_files),
+            ("failed_disk_writes", "Local files that could not be written", &self.failed_writes),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+    }
+}

@@ -1,0 +1,364 @@
+//! The face of the crate: tables and blocks from wherever they are, checked on the way.
+
+use std::cell::Cell;
+use std::collections::{HashMap, HashSet};
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tidewell_layer::{Block, Layer, LayerId, Table};
+use tidewell_remote::{Priority, Store};
+use tidewell_types::{Malformed, TenantName};
+use tokio::runtime::Handle;
+
+use crate::disk::Disk;
+use crate::error::Error;
+use crate::extent::{Extent, ExtentKey};
+use crate::fetch::Fetcher;
+use crate::flight::Flights;
+use crate::ledger::{Ledger, Whereabouts};
+use crate::memory::{MemoryCache, OpenTable};
+use crate::meter::Meter;
+use crate::metrics::Metrics;
+use crate::shelf::Shelf;
+use crate::stage::{Stage, Staging};
+
+/// A layer this small is read whole with its table, since that is one I/O either way.
+const ONE_READ_BYTES: u64 = 16 << 10;
+/// One in this many hits in memory warms the file behind it, which then outlasts unread ones.
+const HIT_SAMPLE: u32 = 64;
+/// How often a range that fails its checksum is asked of the store again.
+const REFETCHES: usize = 4;
+
+/// Where the cache lives and how large it may be.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// A directory that holds nothing else.
+    pub directory: PathBuf,
+    /// What its files may take.
+    pub disk_bytes: u64,
+    /// What tables and blocks may take in memory at first.
+    pub cache_bytes: u64,
+    /// What downloads on their way to the disk may take, and as much again for uploads from it.
+    pub buffer_bytes: u64,
+    /// How many files may stay open.
+    pub open_files: usize,
+    /// Into how many requests the download of a layer is divided.
+    pub download_parts: usize,
+    /// Seeds the choice of what to evict.
+    pub seed: u64,
+}
+
+/// Something that was read, and the one thing that can be known of where it came from.
+#[derive(Clone, Debug)]
+pub struct Sourced<T> {
+    /// What was read.
+    pub value: T,
+    /// Whether the store had to be waited for.
+    pub waited_on_store: bool,
+}
+
+/// See the crate's description.
+pub struct Residency {
+    memory: Arc<MemoryCache>,
+    shelf: Arc<Shelf>,
+    fetcher: Arc<Fetcher>,
+    stage: Arc<Stage>,
+    table_loads: Flights<LayerId, Sourced<Arc<OpenTable>>>,
+    /// The files that were there at the start, until their tenant's index has been seen.
+    unreconciled: Mutex<HashMap<TenantName, Vec<ExtentKey>>>,
+    metrics: Metrics,
+}
+
+impl Residency {
+    /// Lists the directory, which blocks. Downloads and writes will run on `background`.
+    pub fn open(config: &Config, store: Store, background: Handle) -> io::Result<Arc<Residency>> {
+        let (disk, files) = Disk::open(&config.directory, config.open_files)?;
+        let mut ledger = Ledger::new(config.disk_bytes, config.seed);
+        let mut unreconciled: HashMap<_, Vec<_>> = HashMap::new();
+        for file in files {
+            unreconciled.entry(file.tenant.clone()).or_default().push(file.key);
+            ledger.found(file).or_else(|twin| disk.remove(&twin))?;
+        }
+        while let Some(removal) = ledger.evict_excess() {
+            removal.unread().map(|file| disk.remove(file)).transpose()?;
+            ledger.removed(removal);
+        }
+
+        let metrics = Metrics::default();
+        let memory = Arc::new(MemoryCache::new(config.cache_bytes));
+        let shelf = Arc::new(Shelf::new(ledger, disk, background.clone(), metrics.clone()));
+        let (buffer_bytes, parts) = (config.buffer_bytes, config.download_parts);
+        let fetcher =
+            Fetcher::new(store, shelf.clone(), buffer_bytes, parts, background, metrics.clone());
+        let stage = Stage {
+            shelf: shelf.clone(),
+            memory: memory.clone(),
+            held: Meter::default(),
+            spare_copy_bytes: buffer_bytes,
+        };
+        Ok(Arc::new(Residency {
+            memory,
+            shelf,
+            fetcher: Arc::new(fetcher),
+            stage: Arc::new(stage),
+            table_loads: Flights::default(),
+            unreconciled: Mutex::new(unreconciled),
+            metrics,
+        }))
+    }
+
+    /// A layer's table, if that takes no waiting.
+    pub fn table_at_hand(&self, layer: &Layer) -> Option<Arc<OpenTable>> {
+        self.memory.table(layer.id)
+    }
+
+    /// A layer's table, for a reader.
+    pub async fn table(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+    ) -> Result<Sourced<Arc<OpenTable>>, Error> {
+        if let Some(value) = self.table_at_hand(layer) {
+            return Ok(Sourced { value, waited_on_store: false });
+        }
+        let _counted = self.fetcher.join_crowd(layer);
+        let load = || self.clone().load_table(layer.clone(), Priority::Reader);
+        self.table_loads.join(layer.id, &Handle::current(), load).await
+    }
+
+    /// A layer's table, for background work, which brings nothing onto the disk.
+    pub async fn table_for_scan(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+    ) -> Result<Arc<OpenTable>, Error> {
+        Ok(self.clone().load_table(layer.clone(), Priority::Background).await?.value)
+    }
+
+    /// One block, if that takes no waiting.
+    pub fn block_at_hand(&self, layer: &Layer, table: &OpenTable, number: u32) -> Option<Block> {
+        thread_local!(static HITS: Cell<u32> = const { Cell::new(0) });
+        let block = self.memory.block(table, number)?;
+        if HITS.replace((HITS.get() + 1) % HIT_SAMPLE) == 0 {
+            let offset = table.span(number..number + 1).start;
+            self.shelf.ledger().note_read(&Extent::at(layer, offset), offset);
+        }
+        Some(block)
+    }
+
+    /// Consecutive blocks, for a reader. They are kept in memory.
+    pub async fn blocks(
+        &self,
+        layer: &Arc<Layer>,
+        table: &OpenTable,
+        numbers: Range<u32>,
+    ) -> Result<Sourced<Vec<Block>>, Error> {
+        let blocks = self.read_blocks(layer, table, numbers.clone(), Priority::Reader).await?;
+        for (number, block) in numbers.zip(&blocks.value) {
+            self.memory.insert_block(table, number, block.clone());
+        }
+        Ok(blocks)
+    }
+
+    /// Consecutive blocks, for background work. What the cache holds does not change, so this
+    /// works when the disk is full and cannot evict its own next input.
+    pub async fn blocks_for_scan(
+        &self,
+        layer: &Arc<Layer>,
+        table: &OpenTable,
+        numbers: Range<u32>,
+    ) -> Result<Vec<Block>, Error> {
+        if let Some(blocks) = numbers.clone().map(|at| self.memory.block(table, at)).collect() {
+            return Ok(blocks);
+        }
+        Ok(self.read_blocks(layer, table, numbers, Priority::Background).await?.value)
+    }
+
+    /// Starts to take in a new layer, which is `pinned` if it will be read before it is uploaded.
+    pub fn stage(&self, tenant: TenantName, layer: LayerId, pinned: bool) -> Staging {
+        Staging::new(self.stage.clone(), tenant, layer, pinned)
+    }
+
+    /// Drops a layer from memory and, unless it is pinned, from the disk.
+    /// Resolves when its files are gone; they go even if that is not waited for.
+    pub fn evict(&self, layer: &Layer) -> impl Future<Output = ()> + use<> {
+        self.memory.remove(layer.id);
+        let keys: Vec<_> = Extent::all(layer).map(|extent| extent.key).collect();
+        self.shelf.evict(keys.into_iter())
+    }
+
+    /// Notes that reads at the newest position no longer need a layer, so it can go first.
+    pub fn cool(&self, layer: &Layer) {
+        self.memory.remove(layer.id);
+        Extent::all(layer).for_each(|extent| self.shelf.ledger().cool(extent.key));
+    }
+
+    /// Removes the files that an earlier run left for `tenant`, except those of `layers`.
+    pub fn reconcile<'a>(&self, tenant: &TenantName, layers: impl Iterator<Item = &'a Layer>) {
+        let Some(found) = self.unreconciled.lock().remove(tenant) else { return };
+        let named: HashSet<LayerId> = layers.map(|layer| layer.id).collect();
+        drop(self.shelf.evict(found.into_iter().filter(|key| !named.contains(&key.layer))));
+    }
+
+    /// How much of a layer is on the disk.
+    pub fn local_bytes(&self, layer: &Layer) -> u64 {
+        let ledger = self.shelf.ledger();
+        let local =
+            |extent: &Extent| matches!(ledger.whereabouts(extent.key), Whereabouts::Disk(_));
+        Extent::all(layer).filter(local).map(|extent| extent.bytes()).sum()
+    }
+
+    /// Disk that is used or reserved.
+    pub fn disk_bytes(&self) -> u64 {
+        self.shelf.ledger().used_bytes()
+    }
+
+    /// Memory that holds tables and blocks.
+    pub fn cache_bytes(&self) -> u64 {
+        self.memory.bytes()
+    }
+
+    /// Memory that holds layers until they are uploaded.
+    pub fn staged_bytes(&self) -> u64 {
+        self.stage.held.bytes()
+    }
+
+    /// Changes how much memory tables and blocks may take.
+    pub fn set_cache_limit(&self, bytes: u64) {
+        self.memory.set_limit(bytes);
+    }
+
+    /// Adds the cache's counters to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.metrics.register(registry);
+    }
+
+    async fn load_table(
+        self: Arc<Self>,
+        layer: Arc<Layer>,
+        priority: Priority,
+    ) -> Result<Sourced<Arc<OpenTable>>, Error> {
+        if let Some(value) = self.table_at_hand(&layer) {
+            return Ok(Sourced { value, waited_on_store: false });
+        }
+        let tail = layer.tail();
+        let start = if layer.bytes <= ONE_READ_BYTES { 0 } else { tail.start };
+        let decode = |bytes: &Bytes| {
+            let table =
+                Table::decode(layer.id, tail.start, &bytes[(tail.start - start) as usize..]);
+            table.map(|table| (table, bytes.clone()))
+        };
+        let Sourced { value: (table, bytes), waited_on_store } =
+            self.read_checked(&layer, start..tail.end, priority, decode).await?;
+        let table = self.memory.insert_table(layer.id, table);
+        if start == 0 {
+            // A damaged block is left for the read that needs it to find.
+            let blocks = check_blocks(&layer, &table, 0..table.blocks(), &bytes);
+            for (number, block) in (0..).zip(blocks.unwrap_or_default()) {
+                self.memory.insert_block(&table, number, block);
+            }
+        }
+        Ok(Sourced { value: table, waited_on_store })
+    }
+
+    async fn read_blocks(
+        &self,
+        layer: &Arc<Layer>,
+        table: &Table,
+        numbers: Range<u32>,
+        priority: Priority,
+    ) -> Result<Sourced<Vec<Block>>, Error> {
+        let check = |bytes: &Bytes| check_blocks(layer, table, numbers.clone(), bytes);
+        self.read_checked(layer, table.span(numbers.clone()), priority, check).await
+    }
+
+    /// Reads `range` from the nearest place, and from the store itself if `check` refuses that.
+    async fn read_checked<T>(
+        &self,
+        layer: &Arc<Layer>,
+        range: Range<u64>,
+        priority: Priority,
+        check: impl Fn(&Bytes) -> Result<T, Malformed>,
+    ) -> Result<Sourced<T>, Error> {
+        let pieces = Extent::covering(layer, range.clone()).map(|extent| {
+            let piece = range.start.max(extent.range.start)..range.end.min(extent.range.end);
+            self.read_piece(layer, extent, piece, priority)
+        });
+        let pieces = try_join_all(pieces).await?;
+        let waited_on_store = pieces.iter().any(|piece| piece.waited_on_store);
+        let bytes = match &pieces[..] {
+            [only] => only.value.clone(),
+            _ => pieces.into_iter().map(|piece| piece.value).collect::<Vec<_>>().concat().into(),
+        };
+        match check(&bytes) {
+            Ok(value) => return Ok(Sourced { value, waited_on_store }),
+            Err(why) => Extent::covering(layer, range.clone())
+                .for_each(|extent| self.shelf.drop_damaged(extent.key, &why)),
+        }
+
+        // Damage on the way differs each time. Damage in the store repeats itself.
+        let mut previous = None;
+        for _ in 0..REFETCHES {
+            let bytes = self.fetcher.fetch_range(layer, range.clone(), priority).await?;
+            match check(&bytes) {
+                Ok(value) => return Ok(Sourced { value, waited_on_store: true }),
+                Err(why) if previous.as_ref() == Some(&bytes) => {
+                    return Err(Error::Corrupt(layer.object.clone(), why));
+                }
+                Err(_) => previous = Some(bytes),
+            }
+        }
+        Err(Error::Unavailable(format!("{} keeps arriving damaged", layer.object)))
+    }
+
+    /// Reads `range`, which lies in `extent`, unchecked.
+    async fn read_piece(
+        &self,
+        layer: &Arc<Layer>,
+        extent: Extent,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Sourced<Bytes>, Error> {
+        let for_reader = matches!(priority, Priority::Reader);
+        let scanning = for_reader && self.shelf.ledger().note_read(&extent, range.start);
+        let mut waited_on_store = false;
+        loop {
+            let whereabouts = self.shelf.ledger().whereabouts(extent.key);
+            let near = match whereabouts {
+                Whereabouts::Memory(data) => Some(extent.slice(&data, &range)),
+                Whereabouts::Disk(file) => self.shelf.read(file, extent.within(&range)).await.ok(),
+                Whereabouts::Arriving(_) | Whereabouts::Store if for_reader => {
+                    waited_on_store = true;
+                    let fetch = self.fetcher.fetch(layer, &extent, range.clone(), scanning);
+                    let Some(fetched) = Box::pin(fetch).await else { continue };
+                    Some(fetched?)
+                }
+                Whereabouts::Arriving(_) | Whereabouts::Store => None,
+            };
+            if let Some(value) = near {
+                return Ok(Sourced { value, waited_on_store });
+            }
+            let value = Box::pin(self.fetcher.fetch_range(layer, range, priority)).await?;
+            return Ok(Sourced { value, waited_on_store: true });
+        }
+    }
+}
+
+/// Cuts `bytes`, which begin with the first of these blocks, into checked blocks.
+fn check_blocks(
+    layer: &Layer,
+    table: &Table,
+    numbers: Range<u32>,
+    bytes: &[u8],
+) -> Result<Vec<Block>, Malformed> {
+    let origin = table.span(numbers.clone()).start;
+    let check = |number| {
+        let Range { start, end } = table.span(number..number + 1);
+        Block::check(layer.id, start, &bytes[(start - origin) as usize..(end - origin) as usize])
+    };
+    numbers.map(check).collect()
+}

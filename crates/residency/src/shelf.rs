@@ -1,0 +1,191 @@
+//! Carries out on the disk what the ledger decides.
+//!
+//! Every step that changes the disk runs in a task of its own, so a caller that is cancelled
+//! never leaves a file that the ledger does not know of.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use parking_lot::{Mutex, MutexGuard};
+use tidewell_types::TenantName;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use crate::disk::{Disk, is_transient};
+use crate::error::Error;
+use crate::extent::{ExtentFile, ExtentKey};
+use crate::ledger::{Ledger, Removal, Room};
+use crate::metrics::Metrics;
+
+const CONCURRENT_READS: usize = 64;
+const CONCURRENT_CHANGES: usize = 16;
+/// After a write fails, nothing is downloaded for the disk's sake for this long.
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
+/// Readers hold a file for one read, so they are gone within moments.
+const MOMENT: Duration = Duration::from_millis(1);
+
+/// Lets readers wait for an extent that is being downloaded.
+#[derive(Clone)]
+pub struct Arrival {
+    pub data: Shared<oneshot::Receiver<Result<Bytes, Error>>>,
+    /// Whether it was begun for readers, and not just to warm the disk.
+    pub urgent: bool,
+}
+
+pub struct Shelf {
+    ledger: Mutex<Ledger<Arrival>>,
+    disk: Disk,
+    reads: Arc<Semaphore>,
+    changes: Semaphore,
+    failed_at: Mutex<Option<Instant>>,
+    background: Handle,
+    metrics: Metrics,
+}
+
+impl Shelf {
+    pub fn new(ledger: Ledger<Arrival>, disk: Disk, background: Handle, metrics: Metrics) -> Self {
+        Shelf {
+            ledger: Mutex::new(ledger),
+            disk,
+            reads: Arc::new(Semaphore::new(CONCURRENT_READS)),
+            changes: Semaphore::new(CONCURRENT_CHANGES),
+            failed_at: Mutex::new(None),
+            background,
+            metrics,
+        }
+    }
+
+    pub fn ledger(&self) -> MutexGuard<'_, Ledger<Arrival>> {
+        self.ledger.lock()
+    }
+
+    /// False for a while after the disk has refused a write.
+    pub fn takes_writes(&self) -> bool {
+        self.failed_at.lock().is_none_or(|at| at.elapsed() > REST_AFTER_FAILURE)
+    }
+
+    /// Reads part of a file, unchecked. A file that cannot be read is dropped.
+    pub async fn read(
+        self: &Arc<Self>,
+        file: Arc<ExtentFile>,
+        range: Range<u64>,
+    ) -> io::Result<Bytes> {
+        let (shelf, key) = (self.clone(), file.key);
+        let turn = self.reads.clone().acquire_owned().await;
+        let read = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            shelf.disk.read(&file, range)
+        });
+        self.metrics.disk_reads.inc();
+        let read = read.await?;
+        if let Some(error) = read.as_ref().err().filter(|error| !is_transient(error)) {
+            self.drop_damaged(key, error);
+        }
+        read
+    }
+
+    pub fn drop_damaged(self: &Arc<Self>, key: ExtentKey, why: &dyn std::error::Error) {
+        let removal = self.ledger().condemn(key);
+        if let Some(removal) = removal {
+            tracing::warn!(file = %removal, %why, "dropping a damaged local copy");
+            self.metrics.damaged_files.inc();
+            self.background.spawn(self.clone().remove(removal));
+        }
+    }
+
+    /// Writes an extent that the ledger holds in memory, evicting others to make room.
+    /// Resolves to whether it is on the disk; the work goes on if that is not waited for.
+    pub fn keep(
+        self: &Arc<Self>,
+        tenant: TenantName,
+        key: ExtentKey,
+        data: Bytes,
+    ) -> impl Future<Output = bool> + use<> {
+        let shelf = self.clone();
+        let task = self.background.spawn(async move {
+            let file = ExtentFile { tenant, key, bytes: data.len() as u64 };
+            let kept = shelf.make_room(key).await && shelf.write(file, data).await;
+            shelf.ledger().release(key);
+            kept
+        });
+        async { task.await.unwrap_or(false) }
+    }
+
+    /// Removes the files of those of `keys` that have one and are not pinned.
+    /// Resolves when they are gone; the work goes on if that is not waited for.
+    pub fn evict<Keys: Iterator<Item = ExtentKey>>(
+        self: &Arc<Self>,
+        keys: Keys,
+    ) -> impl Future<Output = ()> + use<Keys> {
+        let removals = keys.filter_map(|key| self.ledger().evict(key));
+        let tasks: Vec<_> =
+            removals.map(|removal| self.background.spawn(self.clone().remove(removal))).collect();
+        async {
+            futures::future::join_all(tasks).await;
+        }
+    }
+
+    async fn make_room(self: &Arc<Self>, key: ExtentKey) -> bool {
+        loop {
+            let room = self.ledger().reserve(key);
+            match room {
+                Room::Reserved => return true,
+                Room::After(removal) => {
+                    self.metrics.evictions.inc();
+                    self.clone().remove(removal).await;
+                }
+                Room::Soon => sleep(MOMENT).await,
+                Room::None => return false,
+            }
+        }
+    }
+
+    async fn write(self: &Arc<Self>, file: ExtentFile, data: Bytes) -> bool {
+        let key = file.key;
+        match self.change(move |disk| disk.write(&file, &data).map(|()| file)).await.flatten() {
+            Ok(file) => {
+                self.ledger().written(file);
+                true
+            }
+            Err(error) => {
+                if self.takes_writes() {
+                    tracing::warn!(%error, "the disk refused a write; carrying on without it");
+                    *self.failed_at.lock() = Some(Instant::now());
+                }
+                self.metrics.failed_writes.inc();
+                self.ledger().write_failed(key);
+                false
+            }
+        }
+    }
+
+    async fn remove(self: Arc<Self>, removal: Removal) {
+        while removal.unread().is_none() {
+            sleep(MOMENT).await;
+        }
+        let unlinked = self.change(move |disk| {
+            if let Some(Err(error)) = removal.unread().map(|file| disk.remove(file)) {
+                tracing::warn!(file = %removal, %error, "could not remove a local copy");
+            }
+            removal
+        });
+        if let Ok(removal) = unlinked.await {
+            self.ledger().removed(removal);
+        }
+    }
+
+    /// Fails only if the runtime is shutting down.
+    async fn change<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Disk) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let (shelf, _turn) = (self.clone(), self.changes.acquire().await);
+        Ok(self.background.spawn_blocking(move || work(&shelf.disk)).await?)
+    }
+}

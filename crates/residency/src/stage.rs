@@ -1,0 +1,141 @@
+//! Puts a new layer on the disk while it is being made.
+//!
+//! A flushed layer is read before it is uploaded, so its extents are pinned until then. If the
+//! disk has no room for one, it stays in memory and counts against the memory for log, which holds
+//! ingest back. Nothing here ever waits for room, so a full disk cannot stop an upload.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewell_layer::{Finished, Layer, LayerId, checksum};
+use tidewell_types::TenantName;
+
+use crate::disk::is_transient;
+use crate::error::OnlyCopyLost;
+use crate::extent::{Extent, ExtentKey};
+use crate::ledger::Whereabouts;
+use crate::memory::MemoryCache;
+use crate::meter::{Charge, Meter};
+use crate::shelf::Shelf;
+
+/// What every layer that is being staged shares.
+pub(crate) struct Stage {
+    pub shelf: Arc<Shelf>,
+    pub memory: Arc<MemoryCache>,
+    /// Pinned extents that are in memory.
+    pub held: Meter,
+    /// Up to this much is held even though it is on the disk, to save reading it back.
+    pub spare_copy_bytes: u64,
+}
+
+struct Pinned {
+    key: ExtentKey,
+    bytes: u64,
+    checksum: u32,
+    copy: Option<(Bytes, Charge)>,
+}
+
+/// Pins until it is dropped.
+struct Pins {
+    shelf: Arc<Shelf>,
+    extents: Vec<Pinned>,
+}
+
+impl Drop for Pins {
+    fn drop(&mut self) {
+        self.extents.iter().for_each(|extent| self.shelf.ledger().unpin(extent.key));
+    }
+}
+
+/// A layer that is being made.
+pub struct Staging {
+    stage: Arc<Stage>,
+    tenant: TenantName,
+    next: ExtentKey,
+    offset: u64,
+    pinned: bool,
+    pins: Pins,
+}
+
+/// A layer that has been made. If it was pinned, it cannot be evicted until this is dropped.
+pub struct Staged {
+    layer: Arc<Layer>,
+    pins: Pins,
+}
+
+impl Staging {
+    pub(crate) fn new(stage: Arc<Stage>, tenant: TenantName, layer: LayerId, pinned: bool) -> Self {
+        let pins = Pins { shelf: stage.shelf.clone(), extents: Vec::new() };
+        Staging { stage, tenant, next: ExtentKey { layer, number: 0 }, offset: 0, pinned, pins }
+    }
+
+    /// Takes the layer's next [`EXTENT_BYTES`](crate::EXTENT_BYTES) of blocks.
+    pub async fn add(&mut self, data: Bytes) {
+        let (stage, key, bytes) = (&self.stage, self.next, data.len() as u64);
+        self.next.number += 1;
+        self.offset += bytes;
+        stage.shelf.ledger().hold_new(key, data.clone(), self.pinned);
+        if self.pinned {
+            let copy = Some((data.clone(), stage.held.charge(bytes)));
+            self.pins.extents.push(Pinned { key, bytes, checksum: checksum(&data), copy });
+        }
+        let on_disk = stage.shelf.keep(self.tenant.clone(), key, data).await;
+        if let Some(pinned) = self.pins.extents.last_mut()
+            && on_disk
+            && stage.held.bytes() > stage.spare_copy_bytes
+        {
+            pinned.copy = None;
+        }
+    }
+
+    /// Takes the rest of the layer, and keeps its table in memory.
+    pub async fn finish(mut self, Finished { layer, table, mut rest }: Finished) -> Staged {
+        for extent in Extent::covering(&layer, self.offset..layer.bytes) {
+            self.add(rest.split_to(extent.bytes() as usize)).await;
+        }
+        self.stage.memory.insert_table(layer.id, table);
+        Staged { layer: Arc::new(layer), pins: self.pins }
+    }
+}
+
+impl Staged {
+    /// The layer.
+    pub fn layer(&self) -> &Arc<Layer> {
+        &self.layer
+    }
+
+    /// In how many pieces a pinned layer can be read back.
+    pub fn pieces(&self) -> usize {
+        self.pins.extents.len().saturating_sub(1).max(1)
+    }
+
+    /// One piece, checked. Each is an extent of blocks, and the last has the table too.
+    pub async fn piece(&self, number: usize) -> Result<Bytes, OnlyCopyLost> {
+        let data = self.read_back(&self.pins.extents[number]).await?;
+        match &self.pins.extents[number + 1..] {
+            [table] => Ok([data, self.read_back(table).await?].concat().into()),
+            _ => Ok(data),
+        }
+    }
+
+    async fn read_back(&self, extent: &Pinned) -> Result<Bytes, OnlyCopyLost> {
+        if let Some((data, _)) = &extent.copy {
+            return Ok(data.clone());
+        }
+        let (shelf, lost) = (&self.pins.shelf, OnlyCopyLost(self.layer.object.clone()));
+        loop {
+            let Whereabouts::Disk(file) = shelf.ledger().whereabouts(extent.key) else {
+                return Err(lost);
+            };
+            match shelf.read(file, 0..extent.bytes).await {
+                Ok(data) if checksum(&data) == extent.checksum => return Ok(data),
+                Ok(_) => shelf.drop_damaged(extent.key, &lost),
+                Err(error) if is_transient(&error) => {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+                Err(_) => return Err(lost),
+            }
+        }
+    }
+}
