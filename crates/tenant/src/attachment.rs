@@ -1,0 +1,264 @@
+//! One tenant on one server in one generation: the state that its reads and its jobs share.
+//!
+//! - The view changes before the marks that depend on it, so a reader that has seen a position
+//!   finds it in the view.
+//! - The durable position and the horizon come only from an index whose commit is confirmed.
+//! - An attachment ends once and for good. Its jobs stop, and it answers everything with `moved`.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use tidewell_layer::Namespace;
+use tidewell_remote::{CommitError, Committer, Edit, Names, Ownership, Sweeper, check_owner};
+use tidewell_residency::{self as residency, Meter};
+use tidewell_types::{Error, Generation, Lsn, Mark, Retention};
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::context::Context;
+use crate::log::Log;
+use crate::view::View;
+
+/// Whatever a tenant asks for, a layer stays well within what one multipart upload can carry.
+const MAX_LAYER_BYTES: u64 = 4 << 30;
+
+/// Where a tenant's log stands: `horizon <= durable <= ingested`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    /// The end of what can be read.
+    pub ingested: Mark,
+    /// The end of what is saved.
+    pub durable: Mark,
+    /// The lowest position that can be read.
+    pub horizon: Lsn,
+}
+
+pub struct Attachment {
+    pub context: Arc<Context>,
+    pub namespace: Arc<Namespace>,
+    pub generation: Generation,
+    pub names: Names,
+    pub sweeper: Sweeper,
+    pub view: ArcSwap<View>,
+    pub log: Mutex<Log>,
+    /// This tenant's share of [`Context::undurable`].
+    pub undurable: Meter,
+    pub committer: tokio::sync::Mutex<Committer>,
+    /// Held by the one compaction that may touch the bottom of the history.
+    pub compacting: tokio::sync::Mutex<()>,
+    /// Held while chains are being cut.
+    pub condensing: tokio::sync::Mutex<()>,
+    pub wake: Wakers,
+    pub ended: CancellationToken,
+    /// The highest generation seen in the index, if the attachment ended without being asked to.
+    pub lost_to: OnceLock<Generation>,
+    progress: watch::Sender<Progress>,
+    /// A copy of the ingested position that reads can check without a lock.
+    ingested_lsn: AtomicU64,
+    /// When the last successful look at the stored index began.
+    owner_checked: tokio::sync::Mutex<Option<Instant>>,
+}
+
+/// One for each of the tenant's standing jobs. A wake-up that finds its job busy is kept.
+#[derive(Default)]
+pub struct Wakers {
+    pub flush_timer: Notify,
+    pub condenser: Notify,
+    pub compactor: Notify,
+    pub retention: Notify,
+    pub sweeper: Notify,
+}
+
+impl Attachment {
+    pub fn new(context: Arc<Context>, committer: Committer, ended: CancellationToken) -> Self {
+        let index = committer.index().clone();
+        let (durable, horizon) = (index.durable(), index.horizon());
+        Attachment {
+            context,
+            namespace: index.namespace().clone(),
+            generation: index.generation(),
+            names: committer.names(),
+            sweeper: committer.sweeper(),
+            view: ArcSwap::from_pointee(View { index, unsaved: Vec::new() }),
+            log: Mutex::new(Log { ingested: durable, ..Log::default() }),
+            undurable: Meter::default(),
+            committer: tokio::sync::Mutex::new(committer),
+            compacting: tokio::sync::Mutex::default(),
+            condensing: tokio::sync::Mutex::default(),
+            wake: Wakers::default(),
+            ended,
+            lost_to: OnceLock::new(),
+            progress: watch::Sender::new(Progress { ingested: durable, durable, horizon }),
+            ingested_lsn: AtomicU64::new(durable.lsn.0),
+            owner_checked: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub fn progress(&self) -> Progress {
+        *self.progress.borrow()
+    }
+
+    pub fn has_ingested(&self, lsn: Lsn) -> bool {
+        lsn.0 <= self.ingested_lsn.load(Ordering::Acquire)
+    }
+
+    /// Lets reads in up to `ingested`, all of which the view must hold.
+    pub fn publish_ingested(&self, ingested: Mark) {
+        self.progress.send_modify(|progress| {
+            self.ingested_lsn.store(ingested.lsn.0, Ordering::Release);
+            progress.ingested = ingested;
+        });
+    }
+
+    /// Waits until `reached` holds or the deadline passes, and returns the progress either way.
+    pub async fn wait_until(
+        &self,
+        deadline: Instant,
+        reached: impl FnMut(&Progress) -> bool,
+    ) -> Result<Progress, Error> {
+        let mut progress = self.progress.subscribe();
+        let wait = async { drop(progress.wait_for(reached).await) };
+        let _ = tokio::time::timeout_at(deadline, self.ended.run_until_cancelled(wait)).await;
+        self.check_live().map(|()| self.progress())
+    }
+
+    /// The size that this tenant's layers aim for.
+    pub fn layer_bytes(&self) -> u64 {
+        let chosen = self.view.load().index.settings().layer_bytes;
+        chosen.unwrap_or(self.context.config.layer_bytes).clamp(1, MAX_LAYER_BYTES)
+    }
+
+    /// Runs `job` in the background until it finishes or the attachment ends, whether or not the
+    /// result is waited for. Commits happen only in such jobs, so none is dropped half way.
+    pub fn spawn<T, Job, Start: FnOnce(Arc<Self>) -> Job>(
+        self: &Arc<Self>,
+        job: Start,
+    ) -> impl Future<Output = Result<T, Error>> + use<T, Job, Start>
+    where
+        T: Send + 'static,
+        Job: Future<Output = Result<T, Error>> + Send + 'static,
+    {
+        let job = self.ended.clone().run_until_cancelled_owned(job(self.clone()));
+        let (task, attachment) = (self.context.background.spawn(job), self.clone());
+        async move {
+            match task.await {
+                Ok(Some(result)) => result,
+                Ok(None) | Err(_) => Err(attachment.moved()),
+            }
+        }
+    }
+
+    pub async fn commit(&self, edit: Edit) -> Result<(), Error> {
+        self.commit_with(&mut *self.committer.lock().await, edit).await
+    }
+
+    /// Commits `edit`, then shows it to readers, then reports it, then deletes what it dropped.
+    pub async fn commit_with(
+        &self,
+        committer: &mut Committer,
+        mut edit: Edit,
+    ) -> Result<(), Error> {
+        self.check_live()?;
+        edit.horizon = edit.horizon.max(Some(self.retained_from(committer, &edit)));
+        let committed = match committer.commit(edit).await {
+            Ok(committed) => committed,
+            Err(CommitError::Fenced { stored, .. }) => return Err(self.fenced(stored)),
+            Err(error) => return Err(self.abandon(&error)),
+        };
+        let index = committed.index().clone();
+        self.view.rcu(|view| view.with_index(&index));
+        self.progress.send_modify(|progress| {
+            (progress.durable, progress.horizon) = (index.durable(), index.horizon());
+        });
+        self.log.lock().trim(index.durable().lsn);
+        let residency = self.context.residency.clone();
+        let drop_copies = move |layer: &_| drop(residency.evict(layer));
+        self.context.deleter.enqueue(committed.into_dropped(), drop_copies);
+        self.wake.compactor.notify_one();
+        self.wake.retention.notify_one();
+        self.wake.sweeper.notify_one();
+        Ok(())
+    }
+
+    /// Where retention lets the horizon go. Every commit takes it there, since that is free.
+    fn retained_from(&self, committer: &Committer, edit: &Edit) -> Lsn {
+        let index = committer.index();
+        match edit.settings.unwrap_or(index.settings()).retention {
+            Retention::Positions(distance) => {
+                let durable = edit.marks.last().copied().unwrap_or(index.durable());
+                Lsn(durable.lsn.0.saturating_sub(distance))
+            }
+            Retention::Seconds(_) if edit.settings.is_some() => index.horizon(),
+            Retention::Seconds(_) => self.context.store.retention_horizon(index),
+        }
+    }
+
+    /// Reads the stored index, and ends the attachment if another has replaced it.
+    /// Callers that overlap share a request.
+    pub async fn check_owner(&self) -> Result<(), Error> {
+        let asked = Instant::now();
+        let mut checked = self.owner_checked.lock().await;
+        self.check_live()?;
+        if checked.is_some_and(|began| began > asked) {
+            return Ok(());
+        }
+        let (began, index) = (Instant::now(), self.view.load().index.clone());
+        match check_owner(&self.context.store, &index).await.map_err(Error::unavailable)? {
+            Ownership::Current => *checked = Some(began),
+            Ownership::Fenced { stored, .. } => return Err(self.fenced(stored)),
+            Ownership::Corrupt(why) => return Err(Error::corrupt(why)),
+        }
+        Ok(())
+    }
+
+    /// Starts a check of the owner, unless one is under way.
+    pub fn suspect_replacement(self: &Arc<Self>) {
+        if self.owner_checked.try_lock().is_ok() {
+            drop(self.spawn(|attachment| async move { attachment.check_owner().await }));
+        }
+    }
+
+    /// Turns a failure to read a layer of `view` into what a client should hear.
+    pub async fn explain(&self, view: &View, error: residency::Error) -> Error {
+        match &error {
+            residency::Error::Unavailable(_) => Error::unavailable(error),
+            residency::Error::Corrupt(..) => Error::corrupt(error),
+            // The view keeps this owner from deleting it, but not a later one.
+            residency::Error::Missing(object) => match self.check_owner().await {
+                Err(verdict) => verdict,
+                Ok(()) if view.has_saved(object) => Error::corrupt(error),
+                Ok(()) => Error::unavailable(error),
+            },
+        }
+    }
+
+    pub fn check_live(&self) -> Result<(), Error> {
+        if self.ended.is_cancelled() { Err(self.moved()) } else { Ok(()) }
+    }
+
+    /// Gives up what is not durable. The controller attaches the tenant again, and the writer
+    /// sends that log again.
+    pub fn abandon(&self, why: &dyn std::error::Error) -> Error {
+        tracing::error!(tenant = %self.namespace.tenant, %why, "giving up the attachment");
+        self.lose(self.generation)
+    }
+
+    pub fn fenced(&self, stored: Generation) -> Error {
+        tracing::info!(tenant = %self.namespace.tenant, %stored, "fenced by a higher generation");
+        self.lose(stored)
+    }
+
+    fn lose(&self, stored: Generation) -> Error {
+        self.lost_to.get_or_init(|| stored);
+        self.ended.cancel();
+        self.moved()
+    }
+
+    fn moved(&self) -> Error {
+        let (tenant, generation) = (&self.namespace.tenant, self.generation);
+        Error::moved(format!("generation {generation} of {tenant} has ended here"))
+    }
+}

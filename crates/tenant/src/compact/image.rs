@@ -1,0 +1,56 @@
+//! Makes an image stratum from the one before it and the deltas between them.
+//!
+//! A layer of the earlier stratum whose pages have not changed is shared, not written again.
+
+use tidewell_layer::{Stratum, Version};
+use tidewell_residency::Error;
+use tidewell_types::{PAGE_BYTES, PageNo};
+
+use super::scan::{Reading, Scan, layers_of};
+use crate::attachment::Attachment;
+use crate::output::{Output, Uploading, Written};
+use crate::read::apply_record;
+
+pub async fn write_images(
+    attachment: &Attachment,
+    reading: Reading<'_>,
+    base: Option<&Stratum>,
+    deltas: &[Stratum],
+) -> Result<Written, Error> {
+    let redo = &*attachment.context.redo;
+    let lsn = deltas.last().expect("an image is planned above deltas").end();
+    let spans: Vec<_> = match base {
+        Some(base) => base.spans().map(|(pages, layer)| (pages, Some(layer))).collect(),
+        None => vec![(PageNo(0)..=PageNo(u64::MAX), None)],
+    };
+    let mut changes = Scan::open(reading, layers_of(deltas)).await?;
+    let mut output = Output::new(attachment, Uploading::AsWritten);
+    let mut contents = Box::new([0; PAGE_BYTES]);
+
+    for (pages, old_layer) in spans {
+        let changed = changes.next_page().is_some_and(|page| pages.contains(&page));
+        if let Some(layer) = old_layer.filter(|_| !changed) {
+            output.share(*pages.start(), layer).await;
+            continue;
+        }
+        output.reach(*pages.start()).await;
+        let mut old = Scan::open(reading, vec![old_layer.into_iter().cloned().collect()]).await?;
+        while let Some(page) = old.next_page().into_iter().chain(changes.next_page()).min()
+            && pages.contains(&page)
+        {
+            contents.fill(0);
+            for scan in [&mut old, &mut changes] {
+                while let Some((version, layer)) = scan.next_of(page).await? {
+                    apply_record(redo, version.record, &mut contents)
+                        .map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
+                }
+            }
+            if *contents != [0; PAGE_BYTES] {
+                output.reach(page).await;
+                output.add(Version { page, lsn, record: &redo.base_of(&contents) });
+                output.drain().await;
+            }
+        }
+    }
+    Ok(output.finish(lsn, lsn).await)
+}

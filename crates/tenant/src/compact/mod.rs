@@ -1,0 +1,169 @@
+//! Compaction: keeps reads shallow and files few, and drops history below the horizon.
+//!
+//! A job reads only committed strata and uploads its output as it goes. Readers see nothing of it
+//! before its one commit, so a job that fails or is cut short leaves only unnamed objects behind.
+
+mod image;
+mod merge;
+mod plan;
+mod scan;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_layer::{Layer, Stratum, StratumKind, Tile};
+use tidewell_remote::Edit;
+use tidewell_residency::EXTENT_BYTES;
+use tidewell_types::{Error, ErrorCode, Lsn};
+use tokio::time::{sleep, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use self::plan::{DEPTH, Plan, plan, plan_above, plan_thorough};
+use self::scan::{Reading, WINDOWS_BYTES};
+use crate::attachment::Attachment;
+use crate::output::Written;
+use crate::pace::Pacer;
+use crate::view::View;
+
+/// What a large job holds: its windows, and extents on their way to the disk and the store.
+const JOB_MEMORY_BYTES: u64 = WINDOWS_BYTES + 6 * EXTENT_BYTES;
+const SMALLEST_JOB_MEMORY_BYTES: u64 = 2 << 20;
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(600);
+/// A tenant has outrun compaction when this many deltas of some size lie above its newest image.
+const OUTRUN_DEPTH: usize = 8 * DEPTH;
+
+/// A standing job.
+pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
+    let context = &attachment.context;
+    loop {
+        if next_plan(&attachment).is_none() {
+            attachment.wake.compactor.notified().await;
+            continue;
+        }
+        sleep_until(context.started + context.config.compaction_delay).await;
+        drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
+        if let Err(error) = Box::pin(compact_once(&attachment)).await {
+            attachment.check_live()?;
+            tracing::warn!(tenant = %attachment.namespace.tenant, %error, "a compaction failed");
+            let is_corrupt = error.code == ErrorCode::Corrupt;
+            let pause = if is_corrupt { RETRY_CORRUPT_AFTER } else { RETRY_AFTER };
+            sleep(pause.mul_f64(1.0 + context.jitter())).await;
+        }
+    }
+}
+
+/// Makes images at `tip`, which is durable, and drops all that it can below the horizon.
+pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result<(), Error> {
+    let _alone = attachment.compacting.lock().await;
+    let horizon = attachment.progress().horizon;
+    let next_plan = || plan_thorough(attachment.view.load().index.map().iter(), horizon, tip);
+    while let Some(plan) = next_plan() {
+        run(&attachment, plan, None).await?;
+    }
+    Ok(())
+}
+
+/// Whether the tenant's ingest should wait for its compaction. Many small deltas do not count,
+/// since they are dealt with in moments once their turn comes.
+pub fn is_outrun(attachment: &Attachment) -> bool {
+    let view = attachment.view.load();
+    let newest = || view.index.map().iter().rev().take(OUTRUN_DEPTH);
+    let least_bytes = attachment.context.config.layer_bytes / 8 * OUTRUN_DEPTH as u64;
+    newest().take_while(|stratum| stratum.kind() == StratumKind::Delta).count() == OUTRUN_DEPTH
+        && newest().map(Stratum::bytes).sum::<u64>() >= least_bytes
+        && !*attachment.context.compaction_paused.borrow()
+}
+
+fn next_plan(attachment: &Attachment) -> Option<Plan> {
+    let index = &attachment.view.load().index;
+    plan(index.map().iter(), index.horizon(), attachment.layer_bytes())
+}
+
+/// Runs the next job. Images of a large tenant take long, so flushes that arrive meanwhile are
+/// merged beside it.
+async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
+    let _alone = attachment.compacting.lock().await;
+    let Some(plan) = next_plan(attachment) else { return Ok(()) };
+    let floor = attachment.view.load().index.durable().lsn;
+    let (pacer, done) = (Some(&attachment.context.compaction_pace), CancellationToken::new());
+    let is_long = input_bytes(&plan) > OUTRUN_DEPTH as u64 / 2 * attachment.layer_bytes();
+    let job = async {
+        let _done = done.drop_guard_ref();
+        run(attachment, plan, pacer).await
+    };
+    let beside = async {
+        while is_long && !done.is_cancelled() {
+            let plan = plan_above(attachment.view.load().index.map().iter(), floor);
+            match plan {
+                Some(plan) => run(attachment, plan, pacer).await?,
+                None => drop(done.run_until_cancelled(attachment.wake.compactor.notified()).await),
+            }
+        }
+        Ok(())
+    };
+    let (job, beside) = tokio::join!(job, beside);
+    job.and(beside)
+}
+
+async fn run(attachment: &Attachment, plan: Plan, pacer: Option<&Pacer>) -> Result<(), Error> {
+    let context = &attachment.context;
+    let wanted = (3 * input_bytes(&plan)).clamp(SMALLEST_JOB_MEMORY_BYTES, JOB_MEMORY_BYTES);
+    let memory = context.compaction_memory.borrow(wanted).await;
+    // Not the whole view, which would keep open layers in memory for as long as the job runs.
+    let view = View { index: attachment.view.load().index.clone(), unsaved: Vec::new() };
+    let reading = Reading { context, pacer };
+    let (written, remove) = match &plan {
+        Plan::Collect(strata) => (Ok(None), strata.clone()),
+        Plan::Image { base, deltas } => {
+            let images = image::write_images(attachment, reading, base.as_ref(), deltas);
+            (images.await.map(Some), Vec::new())
+        }
+        Plan::Merge(strata) => {
+            let deltas: Vec<_> = plan.inputs().collect();
+            let merged = merge::write_merged(attachment, &view, reading, &deltas);
+            (merged.await.map(Some), strata.clone())
+        }
+    };
+    drop(memory);
+
+    let mut edit = Edit { remove, ..Edit::default() };
+    let mut to_cool = Vec::new();
+    match written {
+        Err(error) => return Err(attachment.explain(&view, error).await),
+        Ok(None) => {}
+        Ok(Some(Written { stratum, uploaded, .. })) => {
+            let uploaded: Vec<_> =
+                uploaded.into_iter().collect::<Result<_, _>>().map_err(Error::unavailable)?;
+            let new_bytes = uploaded.iter().map(|uploaded| uploaded.layer().bytes).sum();
+            context.metrics.compacted_bytes.inc_by(new_bytes);
+            to_cool = past_layers(&view, &plan, &stratum);
+            (edit.add, edit.uploaded) = (vec![stratum], uploaded);
+        }
+    }
+    attachment.commit(edit).await?;
+    context.metrics.compactions.inc();
+    to_cool.iter().for_each(|layer| context.residency.cool(layer));
+    Ok(())
+}
+
+/// The layers around a job that only reads of the past will need once `output` is committed.
+fn past_layers(view: &View, plan: &Plan, output: &Stratum) -> Vec<Arc<Layer>> {
+    let mut newer = view.index.map().iter().rev().take_while(|it| it.end() >= output.end());
+    let is_covered = newer.any(|stratum| stratum.kind() == StratumKind::Image);
+    let tiles: Vec<&Tile> = match plan {
+        _ if is_covered => output.tiles().iter().collect(),
+        Plan::Image { .. } => plan.inputs().flat_map(Stratum::tiles).collect(),
+        Plan::Collect(_) | Plan::Merge(_) => Vec::new(),
+    };
+    // An image of pages that have not changed may still serve the tip.
+    let newest = view.index.map().iter().rfind(|stratum| stratum.kind() == StratumKind::Image);
+    let serving = if is_covered { newest } else { Some(output) };
+    let serves =
+        |tile: &Tile| serving.is_some_and(|it| it.layer_for(tile.first_page) == &tile.layer);
+    tiles.into_iter().filter(|tile| !serves(tile)).map(|tile| tile.layer.clone()).collect()
+}
+
+fn input_bytes(plan: &Plan) -> u64 {
+    plan.inputs().map(Stratum::bytes).sum()
+}

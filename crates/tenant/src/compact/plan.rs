@@ -1,0 +1,194 @@
+//! Decides what to compact, from the sizes and positions of strata alone.
+//!
+//! The deltas between two image strata are an *interval*. In order of urgency:
+//!
+//! 1. **Collect** what lies under an image at or below the horizon.
+//! 2. **Keep the top interval shallow**, since nearly all reads are there: cover it with images if
+//!    they would cost no more than twice its size, and otherwise merge deltas of similar size.
+//! 3. **Fold** expired deltas into an image once that frees more than it writes.
+//! 4. **Merge small files** under the newest image, first within an interval and then across
+//!    several, dropping the images between them. Each byte is merged only a few times.
+
+use std::ops::Range;
+
+use tidewell_layer::{Stratum, StratumKind};
+use tidewell_types::Lsn;
+
+/// This many deltas above the newest image are too many.
+pub const DEPTH: usize = 6;
+/// The most strata that one job reads, which bounds its memory.
+const MAX_INPUTS: usize = 128;
+/// Small files collect near the top, so only this many strata are searched for them.
+const SEARCHED: usize = 4 * MAX_INPUTS;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Plan {
+    /// Drops these strata.
+    Collect(Vec<Stratum>),
+    /// Adds an image stratum at the end of `deltas`, which follow `base` or the empty tenant.
+    Image { base: Option<Stratum>, deltas: Vec<Stratum> },
+    /// Replaces these adjacent strata, oldest first, by one of deltas. Images among them go.
+    Merge(Vec<Stratum>),
+}
+
+impl Plan {
+    /// The strata that it reads.
+    pub fn inputs(&self) -> impl Iterator<Item = &Stratum> {
+        let (base, strata) = match self {
+            Plan::Collect(_) => (None, &[][..]),
+            Plan::Image { base, deltas } => (base.as_ref(), &deltas[..]),
+            Plan::Merge(strata) => (None, &strata[..]),
+        };
+        base.into_iter().chain(strata.iter().filter(|stratum| is_delta(stratum)))
+    }
+}
+
+/// A tenant's strata, oldest first. Plans look only at its two ends.
+pub trait Strata<'a>: DoubleEndedIterator<Item = &'a Stratum> + Clone {}
+
+impl<'a, T: DoubleEndedIterator<Item = &'a Stratum> + Clone> Strata<'a> for T {}
+
+/// The next job that is worth its cost.
+pub fn plan<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {
+    collect(strata.clone(), horizon)
+        .or_else(|| flatten_top(strata.clone()))
+        .or_else(|| fold(strata.clone(), horizon))
+        .or_else(|| merge_small(strata, horizon, layer_bytes))
+}
+
+/// The next job towards images at `tip` and nothing expired, whatever that costs.
+pub fn plan_thorough<'a>(strata: impl Strata<'a>, horizon: Lsn, tip: Lsn) -> Option<Plan> {
+    collect(strata.clone(), horizon)
+        .or_else(|| Interval::expired(strata.clone(), horizon).image())
+        .or_else(|| Interval::top(strata.rev().skip_while(|stratum| stratum.end() > tip)).image())
+}
+
+/// A merge of deltas above `floor`, which can run beside a long job below it.
+pub fn plan_above<'a>(strata: impl Strata<'a>, floor: Lsn) -> Option<Plan> {
+    Interval::top(strata.rev().take_while(|stratum| stratum.start() >= floor)).merge_similar()
+}
+
+/// Deltas, oldest first, and the image under them.
+struct Interval<'a> {
+    base: Option<&'a Stratum>,
+    deltas: Vec<&'a Stratum>,
+}
+
+impl<'a> Interval<'a> {
+    fn top(downward: impl Iterator<Item = &'a Stratum>) -> Self {
+        let mut downward = downward.peekable();
+        let mut deltas: Vec<_> =
+            std::iter::from_fn(|| downward.next_if(|it| is_delta(it))).collect();
+        deltas.reverse();
+        Interval { base: downward.next(), deltas }
+    }
+
+    /// The deltas at the bottom that end at or below the horizon.
+    fn expired(strata: impl Strata<'a>, horizon: Lsn) -> Self {
+        let mut upward = strata.peekable();
+        let base = upward.next_if(|stratum| !is_delta(stratum));
+        let deltas = upward.take_while(|stratum| is_delta(stratum) && stratum.end() <= horizon);
+        Interval { base, deltas: deltas.collect() }
+    }
+
+    fn base_bytes(&self) -> u64 {
+        self.base.map_or(0, Stratum::bytes)
+    }
+
+    fn image(&self) -> Option<Plan> {
+        let deltas = owned(&self.deltas[..self.deltas.len().min(MAX_INPUTS)]);
+        (!deltas.is_empty()).then(|| Plan::Image { base: self.base.cloned(), deltas })
+    }
+
+    fn merge_similar(&self) -> Option<Plan> {
+        let newest = &self.deltas[self.deltas.len().saturating_sub(MAX_INPUTS)..];
+        let sizes: Vec<u64> = newest.iter().map(|stratum| stratum.bytes()).collect();
+        similar_run(&sizes).map(|run| Plan::Merge(owned(&newest[run])))
+    }
+}
+
+fn collect<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
+    let mut expired = Vec::new();
+    let mut under_an_image = 0;
+    for stratum in strata.take_while(|stratum| stratum.end() <= horizon) {
+        if !is_delta(stratum) {
+            under_an_image = expired.len();
+            if under_an_image >= SEARCHED {
+                break;
+            }
+        }
+        expired.push(stratum);
+    }
+    (under_an_image > 0).then(|| Plan::Collect(owned(&expired[..under_an_image])))
+}
+
+fn flatten_top<'a>(strata: impl Strata<'a>) -> Option<Plan> {
+    let top = Interval::top(strata.rev());
+    if top.deltas.len() < DEPTH {
+        return None;
+    }
+    let batch = &top.deltas[..top.deltas.len().min(MAX_INPUTS)];
+    if 2 * bytes(batch) >= top.base_bytes() { top.image() } else { top.merge_similar() }
+}
+
+fn fold<'a>(mut strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
+    let expired = Interval::expired(strata.clone(), horizon);
+    // While the horizon is still moving, it may soon pass an image that is there already.
+    let all_expired = strata.next_back()?.end() <= horizon;
+    let worthwhile = if all_expired { expired.base_bytes() / 2 } else { expired.base_bytes() * 2 };
+    expired.image().filter(|_| bytes(&expired.deltas) >= worthwhile)
+}
+
+fn merge_small<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {
+    // What the horizon has reached is about to go anyway.
+    let under_newest_image = strata.rev().skip_while(|stratum| is_delta(stratum)).skip(1);
+    let retained = under_newest_image.take_while(|stratum| stratum.start() >= horizon);
+    let mut history: Vec<&Stratum> = retained.take(SEARCHED).collect();
+    history.reverse();
+
+    let is_small = |stratum: &&Stratum| is_delta(stratum) && stratum.bytes() < layer_bytes / 8;
+    if let Some(run) = history.rsplit(|it| !is_small(it)).find(|run| run.len() > 1) {
+        return Some(Plan::Merge(owned(&run[run.len().saturating_sub(MAX_INPUTS)..])));
+    }
+
+    let intervals: Vec<&[&Stratum]> = history.split_inclusive(|it| !is_delta(it)).collect();
+    let size = |interval: &[&Stratum]| {
+        interval.iter().filter(|it| is_delta(it)).map(|it| it.bytes()).sum::<u64>()
+    };
+    let is_large = |interval: &&[&Stratum]| !(1..layer_bytes / 2).contains(&size(interval));
+    intervals.rsplit(is_large).find_map(|small| {
+        let small = &small[small.len().saturating_sub(2 * DEPTH * DEPTH)..];
+        let run = similar_run(&small.iter().map(|interval| size(interval)).collect::<Vec<_>>())?;
+        let mut strata = small[run].concat();
+        strata.pop_if(|last| !is_delta(last));
+        Some(Plan::Merge(owned(&strata)))
+    })
+}
+
+/// The longest run, as late as possible, of at least [`DEPTH`] sizes of which none is over a third
+/// of their sum. Merging such runs at least triples the file that a byte is in, every time.
+fn similar_run(sizes: &[u64]) -> Option<Range<usize>> {
+    (DEPTH..=sizes.len()).rev().find_map(|end| {
+        let (mut sum, mut largest, mut longest) = (0, 0, None);
+        for start in (0..end).rev() {
+            sum += sizes[start];
+            largest = sizes[start].max(largest);
+            if end - start >= DEPTH && 3 * largest <= sum {
+                longest = Some(start..end);
+            }
+        }
+        longest
+    })
+}
+
+fn is_delta(stratum: &Stratum) -> bool {
+    stratum.kind() == StratumKind::Delta
+}
+
+fn bytes(strata: &[&Stratum]) -> u64 {
+    strata.iter().map(|stratum| stratum.bytes()).sum()
+}
+
+fn owned(strata: &[&Stratum]) -> Vec<Stratum> {
+    strata.iter().copied().cloned().collect()
+}

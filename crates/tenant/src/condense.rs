@@ -1,0 +1,60 @@
+//! Cuts long chains while they are still in memory.
+//!
+//! When a page has had many records since its last base, the newest is replaced by the page
+//! itself. The flush writes that like any other record, so this one step bounds reads at the tip
+//! and, for ever after, in the past. It changes no answer, so it may fail or come late.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
+
+use crate::attachment::Attachment;
+use crate::open::OpenLayer;
+use crate::read::read_page;
+
+/// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
+const CONCURRENT_CUTS: usize = 16;
+
+/// A standing job.
+pub async fn condense_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
+    loop {
+        attachment.wake.condenser.notified().await;
+        Box::pin(condense(&attachment)).await;
+    }
+}
+
+/// Makes every cut that is waiting, in all the tenant's open layers.
+async fn condense(attachment: &Attachment) {
+    let layers: Vec<_> = attachment.view.load().open_layers().cloned().collect();
+    for layer in layers {
+        condense_layer(attachment, &layer).await;
+    }
+}
+
+/// Returns when every cut that was waiting in `layer` has been made.
+pub async fn condense_layer(attachment: &Attachment, layer: &OpenLayer) {
+    // Taking turns by the batch lets a flush in, however fast new cuts arrive.
+    loop {
+        let _turn = attachment.condensing.lock().await;
+        let batch = std::iter::from_fn(|| layer.next_cut()).take(16 * CONCURRENT_CUTS);
+        let cuts: Vec<_> = batch.map(|(page, lsn)| cut(attachment, layer, page, lsn)).collect();
+        if cuts.is_empty() {
+            return;
+        }
+        stream::iter(cuts).buffer_unordered(CONCURRENT_CUTS).collect::<()>().await;
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn cut(attachment: &Attachment, layer: &OpenLayer, page: PageNo, lsn: Lsn) {
+    let (context, view) = (&attachment.context, attachment.view.load_full());
+    let mut contents = Box::new([0; PAGE_BYTES]);
+    // A view that has moved on from the layer may no longer reach back to `lsn`.
+    if view.open_layers().any(|open| std::ptr::eq(&**open, layer))
+        && read_page(context, &view, page, lsn, &mut contents).await.is_ok()
+    {
+        layer.cut(page, lsn, context.redo.base_of(&contents).into());
+        context.metrics.condensed_chains.inc();
+    }
+}

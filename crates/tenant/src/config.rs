@@ -1,0 +1,64 @@
+//! The limits and targets that a server applies to all its tenants.
+
+use std::time::Duration;
+
+/// Limits and targets. [`Config::for_memory`] gives the defaults.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Memory for log and for cached layers together. The cache gets what the log leaves.
+    pub shared_memory_bytes: u64,
+    /// Ingest is held back while the log takes more memory than this.
+    pub log_memory_bytes: u64,
+    /// Ingest is held back while more log than this is not yet durable.
+    pub max_undurable_bytes: u64,
+    /// Log is flushed early enough to be durable by this age, unless the store is failing.
+    pub max_undurable_age: Duration,
+    /// How much log a flush collects, and how large a file grows, unless the tenant says otherwise.
+    pub layer_bytes: u64,
+    /// How many flushes build their layers at once.
+    pub concurrent_flushes: usize,
+    /// Memory for layers that are being uploaded.
+    pub upload_memory_bytes: u64,
+    /// Memory for compactions.
+    pub compaction_memory_bytes: u64,
+    /// How fast compaction reads, in bytes a second.
+    pub compaction_rate: u64,
+    /// How long after the start compaction waits, so that attaching and reading come first.
+    pub compaction_delay: Duration,
+    /// How many tenants that nobody has asked for yet are attached at once.
+    pub concurrent_attaches: usize,
+    /// Seeds the jitter of timers.
+    pub seed: u64,
+}
+
+impl Config {
+    /// The defaults for a process that may use this much memory and this many background threads.
+    pub fn for_memory(memory_bytes: u64, threads: usize, seed: u64) -> Config {
+        let percent = |share: u64| memory_bytes / 100 * share;
+        Config {
+            shared_memory_bytes: percent(60),
+            log_memory_bytes: percent(48),
+            max_undurable_bytes: 3_500_000_000,
+            max_undurable_age: Duration::from_secs(60),
+            layer_bytes: 64 << 20,
+            concurrent_flushes: 4 * threads,
+            upload_memory_bytes: percent(5),
+            compaction_memory_bytes: percent(8),
+            compaction_rate: 60_000_000 * threads as u64,
+            compaction_delay: Duration::from_secs(5),
+            concurrent_attaches: 512,
+            seed,
+        }
+    }
+
+    /// Above this much memory in open layers, the largest are flushed. What remains below the two
+    /// hard limits is for flushes in progress.
+    pub(crate) fn open_bytes_target(&self) -> u64 {
+        self.log_memory_bytes.min(self.max_undurable_bytes) / 4 * 3
+    }
+
+    /// A quarter of the age that is allowed is left for the upload and the commit.
+    pub(crate) fn flush_period(&self) -> Duration {
+        self.max_undurable_age / 4 * 3
+    }
+}

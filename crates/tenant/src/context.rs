@@ -1,0 +1,86 @@
+//! What all the tenants of a server share.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewell_remote::{Deleter, Store};
+use tidewell_residency::{Meter, Residency};
+use tidewell_types::Redo;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::Instant;
+
+use crate::config::Config;
+use crate::metrics::Metrics;
+use crate::pace::{Pacer, Pool};
+
+pub struct Context {
+    pub config: Config,
+    pub store: Store,
+    pub residency: Arc<Residency>,
+    pub redo: Arc<dyn Redo>,
+    pub deleter: Deleter,
+    /// Runs everything but reads and small appends.
+    pub background: Handle,
+    pub started: Instant,
+    pub metrics: Metrics,
+
+    /// Memory in layers that have not been flushed yet, open or frozen.
+    pub layer_memory: Meter,
+    /// Log that has been acknowledged and is not durable.
+    pub undurable: Meter,
+    /// Tells the host that a tenant has opened a layer.
+    pub log_arrived: Notify,
+    /// Appends that wait for room queue here, so that only the first has to watch for it.
+    pub room_queue: tokio::sync::Mutex<()>,
+
+    // No job holds one of these while it waits for another, so none can deadlock.
+    pub flush_turns: Semaphore,
+    pub upload_memory: Pool,
+    pub compaction_memory: Pool,
+    pub compaction_pace: Pacer,
+    pub compaction_paused: watch::Sender<bool>,
+
+    random: Mutex<fastrand::Rng>,
+}
+
+impl Context {
+    pub fn new(
+        config: Config,
+        store: Store,
+        residency: Arc<Residency>,
+        redo: Arc<dyn Redo>,
+        background: Handle,
+    ) -> Context {
+        Context {
+            deleter: Deleter::new(store.clone()),
+            store,
+            residency,
+            redo,
+            background,
+            started: Instant::now(),
+            metrics: Metrics::new(),
+            layer_memory: Meter::default(),
+            undurable: Meter::default(),
+            log_arrived: Notify::new(),
+            room_queue: tokio::sync::Mutex::new(()),
+            flush_turns: Semaphore::new(config.concurrent_flushes),
+            upload_memory: Pool::new(config.upload_memory_bytes),
+            compaction_memory: Pool::new(config.compaction_memory_bytes),
+            compaction_pace: Pacer::new(config.compaction_rate),
+            compaction_paused: watch::Sender::new(false),
+            random: Mutex::new(fastrand::Rng::with_seed(config.seed)),
+            config,
+        }
+    }
+
+    /// Memory that holds log: as it arrived, or as layers that wait for their upload.
+    pub fn log_memory_bytes(&self) -> u64 {
+        self.layer_memory.bytes() + self.residency.staged_bytes()
+    }
+
+    /// A number from 0 up to 1.
+    pub fn jitter(&self) -> f64 {
+        self.random.lock().f64()
+    }
+}

@@ -1,0 +1,150 @@
+//! Makes log durable: freeze the open layer, write it as a stratum, upload that, commit it.
+//!
+//! Each frozen layer goes through these steps by itself, so they overlap and finish in any order.
+//! Only the commit is ordered: it takes the gap-free run of uploaded strata that follows the
+//! durable position, so a slow or failed flush can never be passed over.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tidewell_remote::{Edit, Upload, UploadError, Uploaded};
+use tidewell_residency::{EXTENT_BYTES, Staged};
+use tidewell_types::{Error, Lsn, PageNo};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::attachment::Attachment;
+use crate::condense::condense_layer;
+use crate::context::Context;
+use crate::log::{Log, Ready, Stretch};
+use crate::open::OpenLayer;
+use crate::output::{Output, Uploading, Written};
+
+/// Cutting chains may need the store, and a flush must not.
+const CONDENSE_LIMIT: Duration = Duration::from_secs(1);
+/// An upload holds a few parts at a time.
+const UPLOAD_BUFFER_BYTES: u64 = 5 * EXTENT_BYTES;
+/// How many versions are copied before the output is drained.
+const VERSIONS_A_STEP: usize = 64;
+/// Flushes that are asked for wait while this many are unfinished, and then go together.
+const MAX_UNSAVED: usize = 8;
+
+/// Closes the open layer, if there is one, and starts to flush it.
+pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
+    if let Some(stretch) = log.open.take() {
+        let end = log.ingested.lsn;
+        log.chains = stretch.layer.chains();
+        drop(attachment.spawn(|attachment| flush(attachment, stretch, end)));
+    }
+}
+
+/// Makes the log durable up to `lsn`, which has been ingested.
+pub async fn flush_through(
+    attachment: &Arc<Attachment>,
+    lsn: Lsn,
+    deadline: Instant,
+) -> Result<(), Error> {
+    loop {
+        let durable = attachment.progress().durable.lsn;
+        if durable >= lsn {
+            return Ok(());
+        }
+        if attachment.view.load().unsaved.len() <= MAX_UNSAVED {
+            let mut log = attachment.log.lock();
+            if log.open.as_ref().is_some_and(|open| open.layer.start() < lsn) {
+                freeze(attachment, &mut log);
+            }
+        }
+        let progress = attachment.wait_until(deadline, |now| now.durable.lsn > durable).await?;
+        if progress.durable.lsn == durable {
+            let message = format!("the log is durable up to {durable}, and is still being saved");
+            return Err(Error::unavailable(message));
+        }
+    }
+}
+
+/// A standing job that bounds the age of the open layer.
+///
+/// Each tenant has its own moment in the period. A timer that began with the first write would
+/// make tenants that start together flush together for ever.
+pub async fn flush_by_age(attachment: Arc<Attachment>) -> Result<(), Error> {
+    let context = &attachment.context;
+    let (period, phase) = (context.config.flush_period(), context.jitter());
+    loop {
+        attachment.wake.flush_timer.notified().await;
+        let periods = context.started.elapsed().div_duration_f64(period) + phase;
+        sleep(period.mul_f64(1.0 - periods.fract())).await;
+        freeze(&attachment, &mut attachment.log.lock());
+    }
+}
+
+async fn flush(attachment: Arc<Attachment>, stretch: Stretch, end: Lsn) -> Result<(), Error> {
+    let (Stretch { layer, undurable }, context) = (stretch, &attachment.context);
+    let _ = timeout(CONDENSE_LIMIT, condense_layer(&attachment, &layer)).await;
+    let Written { stratum, waiting, .. } = write(&attachment, &layer, end).await;
+    attachment.view.rcu(|view| view.with_flushed(&stratum));
+    drop(layer);
+    context.metrics.flushes.inc();
+    context.metrics.flushed_bytes.inc_by(stratum.bytes());
+
+    let uploads = waiting.into_iter().map(|(staged, begun)| upload(&attachment, staged, begun));
+    let uploads: Vec<_> = uploads.collect();
+    let uploaded = try_join_all(uploads).await?;
+    attachment.log.lock().ready.insert(stratum.start(), Ready { stratum, uploaded, undurable });
+    commit_ready(&attachment).await
+}
+
+async fn write(attachment: &Attachment, layer: &OpenLayer, end: Lsn) -> Written {
+    let _turn = attachment.context.flush_turns.acquire().await;
+    let mut output = Output::new(attachment, Uploading::Later);
+    output.reach(PageNo(0)).await;
+    for (page, versions) in layer.pages() {
+        output.reach(page).await;
+        for first in (0..versions).step_by(VERSIONS_A_STEP) {
+            let step = first..versions.min(first + VERSIONS_A_STEP);
+            let Ok(()) = layer.visit::<Infallible>(page, step, |version| {
+                output.add(version);
+                Ok(())
+            });
+            output.drain().await;
+        }
+    }
+    output.finish(layer.start(), end).await
+}
+
+/// Without these bytes the durable position can never move again, so failing ends the attachment.
+async fn upload(
+    attachment: &Attachment,
+    staged: Staged,
+    mut upload: Upload,
+) -> Result<Uploaded, Error> {
+    let Context { upload_memory, store, .. } = &*attachment.context;
+    let _memory = upload_memory.borrow(staged.layer().bytes.min(UPLOAD_BUFFER_BYTES)).await;
+    loop {
+        for number in 0..staged.pieces() {
+            let piece = staged.piece(number).await.map_err(|lost| attachment.abandon(&lost))?;
+            upload.push(piece).await;
+        }
+        match upload.finish(staged.layer().clone()).await {
+            Ok(uploaded) => return Ok(uploaded),
+            Err(UploadError::PartsLost(object)) => upload = store.upload(object),
+            Err(error) => return Err(attachment.abandon(&error)),
+        }
+    }
+}
+
+async fn commit_ready(attachment: &Attachment) -> Result<(), Error> {
+    let mut committer = attachment.committer.lock().await;
+    let (ready, marks) = attachment.log.lock().take_ready(committer.index().durable().lsn);
+    if ready.is_empty() {
+        return Ok(());
+    }
+    let (mut edit, mut undurable_until_committed) = (Edit { marks, ..Edit::default() }, Vec::new());
+    for Ready { stratum, uploaded, undurable } in ready {
+        edit.add.push(stratum);
+        edit.uploaded.extend(uploaded);
+        undurable_until_committed.push(undurable);
+    }
+    attachment.commit_with(&mut committer, edit).await
+}

@@ -1,0 +1,327 @@
+//! The tenants that a server has, and the memory that they share.
+//!
+//! A name has at most one slot, and a slot is for one generation. A higher generation ends the
+//! slot before it; a lower one is refused.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures::{StreamExt, stream};
+use parking_lot::{Mutex, RwLock};
+use prometheus_client::registry::Registry;
+use tidewell_remote::{AttachError, Expect, Store, attach};
+use tidewell_residency::Residency;
+use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::attachment::Attachment;
+use crate::config::Config;
+use crate::context::Context;
+use crate::flush::freeze;
+use crate::tenant::Tenant;
+
+/// How often memory is divided anew while there is log in it.
+const BALANCE_PERIOD: Duration = Duration::from_millis(10);
+/// A tenant whose index cannot be read answers `corrupt` for this long, and is then tried again.
+const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(30);
+const CONCURRENT_OWNER_CHECKS: usize = 64;
+
+/// Why a tenant was not attached.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum AttachFailure {
+    /// The index, or this server, already has this generation or a higher one.
+    #[error("generation {0} has the tenant")]
+    Superseded(Generation),
+    /// The tenant has been deleted.
+    #[error("the tenant has been deleted")]
+    Deleted,
+    /// The index cannot be read, or the attach was called off.
+    #[error(transparent)]
+    Failed(Error),
+}
+
+/// An attachment that ended, or never began, without anybody having asked for that.
+#[derive(Clone, Debug)]
+pub struct Loss {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The attachment's generation.
+    pub generation: Generation,
+    /// The highest generation that was seen in the index.
+    pub stored: Generation,
+}
+
+/// What a host holds.
+#[derive(Clone, Copy, Debug)]
+pub struct Usage {
+    /// Tenants that it is serving.
+    pub attached_tenants: u64,
+    /// Log that has been acknowledged and is not durable.
+    pub undurable_bytes: u64,
+    /// Memory that holds log.
+    pub log_memory_bytes: u64,
+    /// Memory that caches layers.
+    pub cache_memory_bytes: u64,
+    /// Disk that is used or reserved.
+    pub disk_bytes: u64,
+}
+
+struct Slot {
+    generation: Generation,
+    outcome: SetOnce<Result<Tenant, AttachFailure>>,
+    /// A request is waiting, so the attach should not.
+    wanted: Notify,
+    ended: CancellationToken,
+}
+
+/// See the module's description.
+pub struct Host {
+    context: Arc<Context>,
+    slots: RwLock<HashMap<TenantName, Arc<Slot>>>,
+    attach_turns: Semaphore,
+    losses: Mutex<HashMap<TenantName, Loss>>,
+    stopped: CancellationToken,
+}
+
+impl Host {
+    /// Starts a host with no tenants. Everything but reads and appends will run on `background`.
+    pub fn start(
+        config: Config,
+        store: Store,
+        residency: Arc<Residency>,
+        redo: Arc<dyn Redo>,
+        background: Handle,
+    ) -> Arc<Host> {
+        let host = Arc::new(Host {
+            attach_turns: Semaphore::new(config.concurrent_attaches),
+            context: Arc::new(Context::new(config, store, residency, redo, background.clone())),
+            slots: RwLock::default(),
+            losses: Mutex::default(),
+            stopped: CancellationToken::new(),
+        });
+        let (context, stopped) = (host.context.clone(), host.stopped.clone());
+        background.spawn(stopped.clone().run_until_cancelled_owned(host.clone().balance_memory()));
+        background.spawn(async move { context.deleter.run(stopped).await });
+        host
+    }
+
+    /// Ends every attachment and every job at once, as a crash would.
+    pub fn stop(&self) {
+        self.stopped.cancel();
+    }
+
+    /// Begins to attach a tenant, unless that has begun already, and resolves when the store has
+    /// settled it. The attach goes on even if that is not waited for.
+    pub fn attach(
+        self: &Arc<Self>,
+        name: TenantName,
+        generation: Generation,
+        expect: Expect,
+    ) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<> {
+        let mut slots = self.slots.write();
+        let slot = match slots.get(&name) {
+            Some(slot) if slot.generation >= generation => slot.clone(),
+            _ => {
+                let (outcome, wanted) = (SetOnce::new(), Notify::new());
+                let ended = self.stopped.child_token();
+                let slot = Arc::new(Slot { generation, outcome, wanted, ended });
+                slots.insert(name.clone(), slot.clone()).inspect(|older| older.ended.cancel());
+                self.context.background.spawn(self.clone().occupy(name, slot.clone(), expect));
+                slot
+            }
+        };
+        async move {
+            if slot.generation > generation {
+                return Err(AttachFailure::Superseded(slot.generation));
+            }
+            match slot.outcome.wait().await {
+                Ok(_) if slot.ended.is_cancelled() => Err(AttachFailure::Superseded(generation)),
+                outcome => outcome.clone(),
+            }
+        }
+    }
+
+    /// Ends the tenant's attachment unless it is above `generation`, and drops its local copies.
+    pub async fn detach(&self, name: &TenantName, generation: Generation) {
+        let slot = self.slots.read().get(name).filter(|it| it.generation <= generation).cloned();
+        if let Some(slot) = slot {
+            slot.ended.cancel();
+            if let Ok(tenant) = slot.outcome.wait().await {
+                tenant.evict().await;
+            }
+        }
+    }
+
+    /// The tenant that a request names. If it is still being attached, that is hurried and waited
+    /// for, up to `wait`.
+    pub async fn find(
+        &self,
+        name: &TenantName,
+        incarnation: Option<Incarnation>,
+        generation: Option<Generation>,
+        wait: Duration,
+    ) -> Result<Tenant, Error> {
+        let not_here = || Error::moved(format!("this server does not have {name}"));
+        let slot = self.slots.read().get(name).cloned().ok_or_else(not_here)?;
+        let outcome = match slot.outcome.get() {
+            Some(outcome) => outcome,
+            None => {
+                slot.wanted.notify_one();
+                let attaching = |_| Error::unavailable(format!("{name} is still being attached"));
+                Box::pin(timeout(wait, slot.outcome.wait())).await.map_err(attaching)?
+            }
+        };
+        let tenant = match outcome {
+            Ok(tenant) => tenant,
+            Err(AttachFailure::Failed(error)) => return Err(error.clone()),
+            Err(_) => return Err(not_here()),
+        };
+        let own = tenant.namespace().incarnation;
+        if generation > Some(slot.generation) || incarnation > Some(own) {
+            tenant.0.suspect_replacement();
+            return Err(Error::moved(format!("{name} has generation {} here", slot.generation)));
+        }
+        if incarnation.is_some_and(|incarnation| incarnation < own) {
+            return Err(Error::no_such_tenant(format!("that {name} has been deleted")));
+        }
+        Ok(tenant.clone())
+    }
+
+    /// Every tenant that is attached, in no order.
+    pub fn tenants(&self) -> Vec<Tenant> {
+        let slots = self.slots.read();
+        slots.values().filter_map(|slot| slot.outcome.get()?.as_ref().ok().cloned()).collect()
+    }
+
+    /// Whether no attach is waiting for the store.
+    pub fn is_settled(&self) -> bool {
+        self.slots.read().values().all(|slot| slot.outcome.initialized())
+    }
+
+    /// The losses since the last call, at most one for each tenant.
+    pub fn take_losses(&self) -> Vec<Loss> {
+        self.losses.lock().drain().map(|(_, loss)| loss).collect()
+    }
+
+    /// Checks that this server still owns the tenants whose log it is taking. Without this, one
+    /// that is cut off from the controller would learn of a new owner only at its next commit.
+    pub async fn check_owners(&self) {
+        let writing = self.tenants().into_iter().filter(|tenant| tenant.undurable_bytes() > 0);
+        let checks: Vec<_> =
+            writing.map(|it| async move { drop(it.0.check_owner().await) }).collect();
+        stream::iter(checks).buffer_unordered(CONCURRENT_OWNER_CHECKS).collect::<()>().await;
+    }
+
+    /// Stops or resumes starting compactions that nobody asked for.
+    pub fn pause_compaction(&self, paused: bool) {
+        self.context.compaction_paused.send_replace(paused);
+    }
+
+    /// What it holds now.
+    pub fn usage(&self) -> Usage {
+        let is_attached = |slot: &&Arc<Slot>| matches!(slot.outcome.get(), Some(Ok(_)));
+        Usage {
+            attached_tenants: self.slots.read().values().filter(is_attached).count() as u64,
+            undurable_bytes: self.context.undurable.bytes(),
+            log_memory_bytes: self.context.log_memory_bytes(),
+            cache_memory_bytes: self.context.residency.cache_bytes(),
+            disk_bytes: self.context.residency.disk_bytes(),
+        }
+    }
+
+    /// Adds its counters to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.context.metrics.register(registry);
+    }
+
+    /// The life of a slot: attach, wait for the end, and report it if nobody asked for it.
+    async fn occupy(self: Arc<Self>, name: TenantName, slot: Arc<Slot>, expect: Expect) {
+        let attach = Box::pin(self.attach_in_turn(&name, &slot, expect));
+        let called_off = || Err(AttachFailure::Failed(Error::moved("the attach was called off")));
+        let outcome = slot.ended.run_until_cancelled(attach).await.unwrap_or_else(called_off);
+        let _ = slot.outcome.set(outcome.clone());
+        let stored = match outcome {
+            Ok(tenant) => {
+                slot.ended.cancelled().await;
+                tenant.0.lost_to.get().copied()
+            }
+            Err(AttachFailure::Superseded(stored)) => Some(stored),
+            Err(AttachFailure::Deleted) => Some(slot.generation),
+            Err(AttachFailure::Failed(_)) => {
+                let waited = slot.ended.run_until_cancelled(sleep(RETRY_CORRUPT_AFTER)).await;
+                waited.map(|()| slot.generation)
+            }
+        };
+        let mut slots = self.slots.write();
+        if slots.get(&name).is_some_and(|current| Arc::ptr_eq(current, &slot)) {
+            slots.remove(&name);
+            if let Some(stored) = stored {
+                let loss = Loss { tenant: name.clone(), generation: slot.generation, stored };
+                self.losses.lock().insert(name, loss);
+            }
+        }
+    }
+
+    async fn attach_in_turn(
+        &self,
+        name: &TenantName,
+        slot: &Slot,
+        expect: Expect,
+    ) -> Result<Tenant, AttachFailure> {
+        let _turn = tokio::select! {
+            biased;
+            turn = self.attach_turns.acquire() => turn.ok(),
+            () = slot.wanted.notified() => None,
+        };
+        match attach(&self.context.store, name, slot.generation, expect).await {
+            Ok(committer) => {
+                let (context, ended) = (self.context.clone(), slot.ended.clone());
+                Ok(Tenant::start(Attachment::new(context, committer, ended)))
+            }
+            Err(AttachError::Superseded { stored }) => Err(AttachFailure::Superseded(stored)),
+            Err(AttachError::Deleted { .. }) => Err(AttachFailure::Deleted),
+            Err(error @ AttachError::Corrupt(_)) => {
+                tracing::error!(tenant = %name, %error, "could not attach");
+                Err(AttachFailure::Failed(Error::corrupt(error)))
+            }
+        }
+    }
+
+    /// Gives the cache the memory that the log leaves, and flushes when the log takes too much.
+    async fn balance_memory(self: Arc<Self>) {
+        let Context { config, residency, .. } = &*self.context;
+        loop {
+            let log_bytes = self.context.log_memory_bytes();
+            residency.set_cache_limit(config.shared_memory_bytes.saturating_sub(log_bytes));
+            if self.context.layer_memory.bytes() > config.open_bytes_target() {
+                self.freeze_largest();
+            }
+            if log_bytes == 0 {
+                // Tables still come and go, and blocks get what they leave.
+                let _ = timeout(100 * BALANCE_PERIOD, self.context.log_arrived.notified()).await;
+            }
+            sleep(BALANCE_PERIOD).await;
+        }
+    }
+
+    /// Largest first, because that frees the most memory for each request to the store.
+    fn freeze_largest(&self) {
+        let open_bytes = |tenant: Tenant| {
+            let bytes = tenant.0.log.lock().open.as_ref()?.layer.memory_bytes();
+            Some((bytes, tenant))
+        };
+        let mut open: Vec<_> = self.tenants().into_iter().filter_map(open_bytes).collect();
+        open.sort_unstable_by_key(|&(bytes, _)| bytes);
+        let mut total: u64 = open.iter().map(|&(bytes, _)| bytes).sum();
+        while total > self.context.config.open_bytes_target() / 32 * 31
+            && let Some((bytes, Tenant(attachment))) = open.pop()
+        {
+            freeze(&attachment, &mut attachment.log.lock());
+            total -= bytes;
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! The tenants of one server: their logs in memory, their reads, and the work that turns log into
+//! layers. Nothing here knows of sockets, or of where a layer's bytes are.
+//!
+//! A [`Host`] holds the attached [`Tenant`]s. An append goes through [`ingest`] into an
+//! [`open`] layer, which [`flush`] makes into a stratum of layers, uploads and commits, and which
+//! [`compact`] later merges and covers with images. A [`read`] looks at one immutable [`view`] of
+//! all that.
+
+mod attachment;
+mod compact;
+mod condense;
+mod config;
+mod context;
+mod flush;
+mod host;
+mod ingest;
+mod log;
+mod metrics;
+mod open;
+mod output;
+mod pace;
+mod read;
+mod retention;
+mod sweep;
+mod tenant;
+mod view;
+
+pub use attachment::Progress;
+pub use config::Config;
+pub use host::{AttachFailure, Host, Loss, Usage};
+pub use tenant::{LayerReport, Tenant};

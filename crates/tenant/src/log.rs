@@ -1,0 +1,64 @@
+//! The end of a tenant's log that is not durable yet. It lives behind one lock.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewell_layer::Stratum;
+use tidewell_remote::Uploaded;
+use tidewell_residency::Charge;
+use tidewell_types::{Lsn, Mark};
+
+use crate::open::{Chains, OpenLayer};
+
+/// An open layer, with the account of the log in it.
+pub struct Stretch {
+    pub layer: Arc<OpenLayer>,
+    /// Its bytes of log, counted as undurable for the server and for the tenant.
+    pub undurable: [Charge; 2],
+}
+
+/// A flushed stretch whose layers are all in the store.
+pub struct Ready {
+    pub stratum: Stratum,
+    pub uploaded: Vec<Uploaded>,
+    pub undurable: [Charge; 2],
+}
+
+#[derive(Default)]
+pub struct Log {
+    pub ingested: Mark,
+    /// The end of every append that is not durable, oldest first.
+    pub marks: VecDeque<Mark>,
+    /// The stretch that appends go to. There is none while the tenant is idle.
+    pub open: Option<Stretch>,
+    /// What the next open layer inherits.
+    pub chains: Chains,
+    /// By the position that each starts from. Uploads finish in any order.
+    pub ready: BTreeMap<Lsn, Ready>,
+}
+
+impl Log {
+    /// Whether `mark` is the end of an append that is not durable.
+    pub fn has_mark(&self, mark: Mark) -> bool {
+        let at = self.marks.partition_point(|other| other.lsn < mark.lsn);
+        self.marks.get(at) == Some(&mark)
+    }
+
+    /// Takes the stretches that continue `durable` without a gap, with the marks in them.
+    pub fn take_ready(&mut self, mut durable: Lsn) -> (Vec<Ready>, Vec<Mark>) {
+        let mut taken = Vec::new();
+        while let Some(ready) = self.ready.remove(&durable) {
+            durable = ready.stratum.end();
+            taken.push(ready);
+        }
+        (taken, self.marks.iter().copied().take_while(|mark| mark.lsn <= durable).collect())
+    }
+
+    /// Forgets the marks up to `durable`. The index remembers the last few.
+    pub fn trim(&mut self, durable: Lsn) {
+        self.marks.drain(..self.marks.partition_point(|mark| mark.lsn <= durable));
+        if self.marks.is_empty() {
+            self.marks = VecDeque::new();
+        }
+    }
+}

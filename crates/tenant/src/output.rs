@@ -1,0 +1,141 @@
+//! Writes a stratum: versions go in, in order, and layers of about the target size come out.
+//!
+//! It holds one extent and one table in memory, however large the stratum.
+
+use std::sync::Arc;
+
+use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, Version};
+use tidewell_remote::{Upload, UploadError, Uploaded};
+use tidewell_residency::{EXTENT_BYTES, Staged, Staging};
+use tidewell_types::{Lsn, PageNo};
+
+use crate::attachment::Attachment;
+
+/// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
+const MAX_RUNS: usize = 1 << 17;
+/// Compressing this much takes a few hundred microseconds; then other tasks get the thread.
+const BYTES_A_TURN: usize = 128 << 10;
+
+/// When the layers are uploaded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Uploading {
+    /// While they are written, so that they need no room on the disk.
+    AsWritten,
+    /// Afterwards, so that the store is not needed yet. They are pinned meanwhile.
+    Later,
+}
+
+/// A finished stratum, and its new layers according to when they are uploaded.
+pub struct Written {
+    pub stratum: Stratum,
+    pub uploaded: Vec<Result<Uploaded, UploadError>>,
+    pub waiting: Vec<(Staged, Upload)>,
+}
+
+struct Current {
+    first_page: PageNo,
+    writer: LayerWriter,
+    staging: Staging,
+    upload: Upload,
+}
+
+pub struct Output<'a> {
+    attachment: &'a Attachment,
+    uploading: Uploading,
+    layer_bytes: u64,
+    current: Option<Current>,
+    bytes_this_turn: usize,
+    tiles: Vec<Tile>,
+    uploaded: Vec<Result<Uploaded, UploadError>>,
+    waiting: Vec<(Staged, Upload)>,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(attachment: &'a Attachment, uploading: Uploading) -> Self {
+        Output {
+            attachment,
+            uploading,
+            layer_bytes: attachment.layer_bytes(),
+            current: None,
+            bytes_this_turn: 0,
+            tiles: Vec::new(),
+            uploaded: Vec::new(),
+            waiting: Vec::new(),
+        }
+    }
+
+    /// Makes sure that a new layer covers `page`, which must be above all that were added.
+    /// This comes before the first version of each page, and before anything else for page 0.
+    pub async fn reach(&mut self, page: PageNo) {
+        let is_full = |Current { writer, first_page, .. }: &Current| {
+            *first_page < page && (writer.bytes() >= self.layer_bytes || writer.runs() >= MAX_RUNS)
+        };
+        if self.current.as_ref().is_some_and(is_full) {
+            self.end_layer().await;
+        }
+        self.current.get_or_insert_with(|| {
+            let Attachment { context, names, namespace, .. } = self.attachment;
+            let (object, pinned) = (names.next(), self.uploading == Uploading::Later);
+            Current {
+                first_page: page,
+                writer: LayerWriter::new(object.name().clone(), object.id()),
+                staging: context.residency.stage(namespace.tenant.clone(), object.id(), pinned),
+                upload: context.store.upload(object),
+            }
+        });
+    }
+
+    /// Adds a version of the page that was reached last. [`Output::drain`] should follow soon.
+    pub fn add(&mut self, version: Version) {
+        let is_base = self.attachment.context.redo.is_base(version.record);
+        self.current.as_mut().expect("its page was reached").writer.add(version, is_base);
+        self.bytes_this_turn += version.record.len();
+    }
+
+    /// Passes on whole extents, and lets other tasks run now and then.
+    pub async fn drain(&mut self) {
+        if self.bytes_this_turn < BYTES_A_TURN {
+            return;
+        }
+        self.bytes_this_turn = 0;
+        let Current { writer, staging, upload, .. } = self.current.as_mut().expect("it has bytes");
+        while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
+            if self.uploading == Uploading::AsWritten {
+                upload.push(extent.clone()).await;
+            }
+            staging.add(extent).await;
+        }
+        tokio::task::yield_now().await;
+    }
+
+    /// Covers the pages from `first_page` on with a layer that exists already.
+    pub async fn share(&mut self, first_page: PageNo, layer: &Arc<Layer>) {
+        self.end_layer().await;
+        self.tiles.push(Tile { first_page, layer: layer.clone() });
+    }
+
+    pub async fn finish(mut self, start: Lsn, end: Lsn) -> Written {
+        self.end_layer().await;
+        let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
+        Written { stratum, uploaded: self.uploaded, waiting: self.waiting }
+    }
+
+    async fn end_layer(&mut self) {
+        let Some(Current { first_page, writer, staging, mut upload }) = self.current.take() else {
+            return;
+        };
+        self.bytes_this_turn = 0;
+        let finished = writer.finish();
+        let rest = finished.rest.clone();
+        let staged = staging.finish(finished).await;
+        let layer = staged.layer().clone();
+        self.tiles.push(Tile { first_page, layer: layer.clone() });
+        match self.uploading {
+            Uploading::AsWritten => {
+                upload.push(rest).await;
+                self.uploaded.push(upload.finish(layer).await);
+            }
+            Uploading::Later => self.waiting.push((staged, upload)),
+        }
+    }
+}

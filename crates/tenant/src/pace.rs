@@ -1,0 +1,55 @@
+//! Two ways to share a resource fairly: first come, first served, by size or by rate.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep_until};
+
+/// A pool of memory that jobs borrow from.
+pub struct Pool {
+    kibibytes: Semaphore,
+    largest_loan: u64,
+}
+
+impl Pool {
+    pub fn new(bytes: u64) -> Pool {
+        let kibibytes = (bytes >> 10).clamp(1, u32::MAX.into());
+        Pool { kibibytes: Semaphore::new(kibibytes as usize), largest_loan: kibibytes.div_ceil(2) }
+    }
+
+    /// No loan counts for more than half, so any job fits and no slow job stops all the others.
+    pub async fn borrow(&self, bytes: u64) -> SemaphorePermit<'_> {
+        let loan = bytes.div_ceil(1024).min(self.largest_loan) as u32;
+        self.kibibytes.acquire_many(loan).await.expect("the pool is never closed")
+    }
+}
+
+/// Spreads work out so that it averages a number of bytes a second.
+pub struct Pacer {
+    bytes_a_second: f64,
+    busy_until: Mutex<Instant>,
+}
+
+impl Pacer {
+    /// Work may run this far ahead, since shorter sleeps cost more than they smooth.
+    const SLACK: Duration = Duration::from_millis(10);
+
+    pub fn new(bytes_a_second: u64) -> Pacer {
+        let bytes_a_second = bytes_a_second.max(1) as f64;
+        Pacer { bytes_a_second, busy_until: Mutex::new(Instant::now()) }
+    }
+
+    pub async fn wait_for(&self, bytes: u64) {
+        let now = Instant::now();
+        let turn = {
+            let mut busy_until = self.busy_until.lock();
+            let turn = now.max(*busy_until);
+            *busy_until = turn + Duration::from_secs_f64(bytes as f64 / self.bytes_a_second);
+            turn
+        };
+        if turn > now + Self::SLACK {
+            sleep_until(turn).await;
+        }
+    }
+}

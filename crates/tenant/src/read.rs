@@ -1,0 +1,219 @@
+//! Builds one page as of one position.
+//!
+//! 1. Walk down through the tables until a base turns up, noting the chain in each layer.
+//! 2. Get the blocks of all those chains at once.
+//! 3. Apply their records, oldest first.
+//!
+//! So a read that finds nothing on this machine waits twice for the store, however many layers it
+//! needs, and a read that finds everything in memory never yields.
+
+use std::cell::RefCell;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use smallvec::SmallVec;
+use tidewell_layer::{Block, Chain, Layer, Version};
+use tidewell_residency::{Error, OpenTable};
+use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
+
+use crate::context::Context;
+use crate::open::{OpenChain, OpenLayer};
+use crate::view::{Source, View};
+
+/// How many tables one read loads at once.
+const CONCURRENT_TABLES: usize = 64;
+
+/// What one layer contributes.
+enum Step<'a> {
+    Open(&'a OpenLayer, OpenChain),
+    File(FileStep<'a>),
+}
+
+struct FileStep<'a> {
+    layer: &'a Arc<Layer>,
+    table: Arc<OpenTable>,
+    chain: Chain,
+    /// The first blocks of the chain, and in the end all of them.
+    blocks: SmallVec<[Block; 2]>,
+}
+
+/// A read that knows which records it needs.
+pub struct Read<'a> {
+    context: &'a Context,
+    page: PageNo,
+    lsn: Lsn,
+    /// Newest first.
+    steps: Vec<Step<'a>>,
+    found_base: bool,
+    waited_on_store: bool,
+}
+
+/// What a read took.
+pub struct Effort {
+    pub layers: usize,
+    pub records: u32,
+    pub waited_on_store: bool,
+}
+
+/// Builds `page` as of `lsn`, which `view` must cover, in `out`.
+pub async fn read_page(
+    context: &Context,
+    view: &View,
+    page: PageNo,
+    lsn: Lsn,
+    out: &mut Page,
+) -> Result<Effort, Error> {
+    let mut read = Read::locate(context, view, page, lsn).await?;
+    read.load_blocks().await?;
+    let records = read.apply(out)?;
+    Ok(Effort { layers: read.steps.len(), records, waited_on_store: read.waited_on_store })
+}
+
+impl<'a> Read<'a> {
+    pub async fn locate(
+        context: &'a Context,
+        view: &'a View,
+        page: PageNo,
+        lsn: Lsn,
+    ) -> Result<Read<'a>, Error> {
+        let steps = Vec::with_capacity(4);
+        let mut read =
+            Read { context, page, lsn, steps, found_base: false, waited_on_store: false };
+        let mut sources = view.sources(page, lsn);
+        while !read.found_base {
+            let Some(source) = sources.next() else { break };
+            if !read.consult(source, None) {
+                Box::pin(read.consult_all([source].into_iter().chain(sources).collect())).await?;
+                break;
+            }
+        }
+        Ok(read)
+    }
+
+    /// At most how many records it would apply.
+    pub fn records(&self) -> u32 {
+        let records = self.steps.iter().map(|step| match step {
+            Step::Open(_, chain) => chain.versions.len() as u32,
+            Step::File(step) => step.chain.records,
+        });
+        records.sum()
+    }
+
+    /// Notes what `source` contributes. False if its table is neither given nor at hand.
+    fn consult(&mut self, source: Source<'a>, table: Option<Arc<OpenTable>>) -> bool {
+        match source {
+            Source::Open(layer) => {
+                if let Some(chain) = layer.chain(self.page, self.lsn) {
+                    self.found_base = chain.has_base;
+                    self.steps.push(Step::Open(layer, chain));
+                }
+            }
+            Source::File(layer) => {
+                let at_hand = || self.context.residency.table_at_hand(layer);
+                let Some(table) = table.or_else(at_hand) else { return false };
+                if let Some(chain) = table.chain(self.page, self.lsn) {
+                    self.found_base = chain.base.is_some();
+                    let blocks = SmallVec::new();
+                    self.steps.push(Step::File(FileStep { layer, table, chain, blocks }));
+                }
+            }
+        }
+        true
+    }
+
+    /// Asks for every table at once, but neither waits for nor fails over one below the base.
+    async fn consult_all(&mut self, sources: Vec<Source<'a>>) -> Result<(), Error> {
+        let residency = &self.context.residency;
+        let load = |source: Source<'a>| async move {
+            match source {
+                Source::Open(_) => Ok((source, None)),
+                Source::File(layer) => residency.table(layer).await.map(|it| (source, Some(it))),
+            }
+        };
+        let loads: Vec<_> = sources.into_iter().map(load).collect();
+        let mut loads = stream::iter(loads).buffered(CONCURRENT_TABLES);
+        while !self.found_base {
+            let Some((source, table)) = loads.next().await.transpose()? else { break };
+            self.waited_on_store |= table.as_ref().is_some_and(|table| table.waited_on_store);
+            self.consult(source, table.map(|table| table.value));
+        }
+        Ok(())
+    }
+
+    async fn load_blocks(&mut self) -> Result<(), Error> {
+        let residency = &self.context.residency;
+        let mut loads = Vec::new();
+        for step in &mut self.steps {
+            let Step::File(FileStep { layer, table, chain, blocks }) = step else { continue };
+            let at_hand = |number| residency.block_at_hand(layer, table, number);
+            blocks.extend(chain.blocks.clone().map_while(at_hand));
+            let missing = chain.blocks.start + blocks.len() as u32..chain.blocks.end;
+            if !missing.is_empty() {
+                loads.push(async move {
+                    let loaded = residency.blocks(layer, table, missing).await?;
+                    blocks.extend(loaded.value);
+                    Ok::<_, Error>(loaded.waited_on_store)
+                });
+            }
+        }
+        if !loads.is_empty() {
+            self.waited_on_store |= try_join_all(loads).await?.contains(&true);
+        }
+        Ok(())
+    }
+
+    /// Returns how many records it applied.
+    fn apply(&self, out: &mut Page) -> Result<u32, Error> {
+        if !self.found_base {
+            *out = [0; PAGE_BYTES];
+        }
+        let mut records = 0;
+        let mut apply = |version: Version| {
+            records += 1;
+            apply_record(&*self.context.redo, version.record, out)
+        };
+        for step in self.steps.iter().rev() {
+            match step {
+                Step::Open(layer, chain) => layer
+                    .visit(self.page, chain.versions.clone(), &mut apply)
+                    .expect("ingest checked these records"),
+                Step::File(step) => step
+                    .visit(self.page, self.lsn, &mut apply)
+                    .map_err(|why| Error::Corrupt(step.layer.object.clone(), why))?,
+            }
+        }
+        Ok(records)
+    }
+}
+
+impl FileStep<'_> {
+    fn visit(
+        &self,
+        page: PageNo,
+        lsn: Lsn,
+        mut visit: impl FnMut(Version) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        thread_local!(static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+        let first = (page, self.chain.base.unwrap_or_default());
+        SCRATCH.with_borrow_mut(|scratch| {
+            for block in &self.blocks {
+                let mut versions = block.versions(scratch)?;
+                while let Some(version) = versions.try_next()? {
+                    if (version.page, version.lsn) > (page, lsn) {
+                        break;
+                    }
+                    if (version.page, version.lsn) >= first {
+                        visit(version)?;
+                    }
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+/// Applies a record that was stored, and so can be refused only if its layer is damaged.
+pub fn apply_record(redo: &dyn Redo, record: &[u8], page: &mut Page) -> Result<(), Malformed> {
+    redo.apply(record, page).map_err(|invalid| Malformed(invalid.0))
+}

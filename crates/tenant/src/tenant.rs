@@ -1,0 +1,232 @@
+//! What can be asked of an attached tenant.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tidewell_layer::{Layer, Namespace, StratumKind};
+use tidewell_remote::{Edit, Index, Swept};
+use tidewell_types::{Digest, Error, Generation, Lsn, Mark, Page, PageNo, TenantSettings};
+use tokio::time::Instant;
+
+use crate::attachment::{Attachment, Progress};
+use crate::read::read_page;
+use crate::view::View;
+use crate::{compact, condense, flush, ingest, retention, sweep};
+
+/// An attached tenant. Once the attachment has ended, every request fails with `moved`.
+///
+/// Dropping any of these futures is safe: work that has begun goes on or leaves no trace.
+#[derive(Clone)]
+pub struct Tenant(pub(crate) Arc<Attachment>);
+
+/// One layer in its place, as [`Tenant::layers`] lists it.
+#[derive(Clone, Debug)]
+pub struct LayerReport {
+    /// The layer. This is a copy, which does not keep the object from being deleted.
+    pub layer: Layer,
+    /// Whether it holds deltas or images.
+    pub kind: StratumKind,
+    /// The pages that it covers.
+    pub pages: std::ops::RangeInclusive<PageNo>,
+    /// The start of its stratum.
+    pub start: Lsn,
+    /// The end of its stratum.
+    pub end: Lsn,
+    /// How much of it is on the disk.
+    pub local_bytes: u64,
+    /// Whether the index names it.
+    pub durable: bool,
+}
+
+impl Tenant {
+    /// Starts the standing jobs, which sleep while the tenant is idle.
+    pub(crate) fn start(attachment: Attachment) -> Tenant {
+        let attachment = Arc::new(attachment);
+        let name = &attachment.namespace.tenant;
+        attachment.context.residency.reconcile(name, attachment.view.load().layers());
+        drop(attachment.spawn(flush::flush_by_age));
+        drop(attachment.spawn(condense::condense_when_woken));
+        drop(attachment.spawn(compact::compact_when_woken));
+        drop(attachment.spawn(retention::expire_while_idle));
+        drop(attachment.spawn(sweep::sweep_now_and_then));
+        Tenant(attachment)
+    }
+
+    /// Its name and incarnation.
+    pub fn namespace(&self) -> &Namespace {
+        &self.0.namespace
+    }
+
+    /// The generation of this attachment.
+    pub fn generation(&self) -> Generation {
+        self.0.generation
+    }
+
+    /// Its three marks.
+    pub fn progress(&self) -> Progress {
+        self.0.progress()
+    }
+
+    /// Its last committed index. Holding it keeps its layers from being deleted.
+    pub fn index(&self) -> Arc<Index> {
+        self.0.view.load().index.clone()
+    }
+
+    /// The size of its log that is not durable.
+    pub fn undurable_bytes(&self) -> u64 {
+        self.0.undurable.bytes()
+    }
+
+    /// Builds each page as of `lsn` in the buffer that comes with it, and sets the flag beside that
+    /// if it had to wait for the store. It waits up to `wait` for `lsn` to be ingested.
+    pub async fn read(
+        &self,
+        lsn: Lsn,
+        pages: &mut [(PageNo, &mut Page, bool)],
+        wait: Duration,
+    ) -> Result<(), Error> {
+        let attachment = &*self.0;
+        if !attachment.has_ingested(lsn) {
+            Box::pin(self.wait_for_log(lsn, wait)).await?;
+        }
+        attachment.check_live()?;
+        let view = attachment.view.load_full();
+        let horizon = view.index.horizon();
+        if lsn < horizon {
+            return Err(Error::below_horizon(format!("{lsn} is below the horizon, {horizon}")));
+        }
+        let read = match pages {
+            [only] => self.read_one(&view, lsn, only).await,
+            _ => {
+                let reads = pages.iter_mut().map(|page| self.read_one(&view, lsn, page));
+                try_join_all(reads).await.map(drop)
+            }
+        };
+        match read {
+            Ok(()) => Ok(()),
+            Err(error) => Err(Box::pin(attachment.explain(&view, error)).await),
+        }
+    }
+
+    async fn read_one(
+        &self,
+        view: &View,
+        lsn: Lsn,
+        (page, out, waited_on_store): &mut (PageNo, &mut Page, bool),
+    ) -> Result<(), tidewell_residency::Error> {
+        let effort = read_page(&self.0.context, view, *page, lsn, out).await?;
+        self.0.context.metrics.note_read(effort.layers, effort.records);
+        *waited_on_store = effort.waited_on_store;
+        Ok(())
+    }
+
+    async fn wait_for_log(&self, lsn: Lsn, wait: Duration) -> Result<(), Error> {
+        let deadline = Instant::now() + wait;
+        let ingested = self.0.wait_until(deadline, |now| now.ingested.lsn >= lsn).await?.ingested;
+        if ingested.lsn < lsn {
+            let message = format!("the log has been ingested up to {}, not {lsn}", ingested.lsn);
+            return Err(Error::not_yet_ingested(message));
+        }
+        Ok(())
+    }
+
+    /// Appends encoded entries to a log that ends at `after`, with `digest` if that is given.
+    /// If there is no room, it waits up to `wait` for some.
+    pub async fn append(
+        &self,
+        after: Lsn,
+        digest: Option<Digest>,
+        entries: &[u8],
+        wait: Duration,
+    ) -> Result<Progress, Error> {
+        ingest::append(&self.0, after, digest, entries, wait).await
+    }
+
+    /// Makes the history that ends at `through` durable, or else all that has been ingested.
+    pub async fn flush(&self, through: Option<Mark>, wait: Duration) -> Result<Progress, Error> {
+        self.0.check_live()?;
+        let through = match through {
+            None => self.progress().ingested,
+            Some(mark) if self.holds(mark) => mark,
+            Some(mark) => {
+                let message = format!("no recent append to this log ended at {mark}");
+                return Err(Error::conflict(message));
+            }
+        };
+        flush::flush_through(&self.0, through.lsn, Instant::now() + wait).await?;
+        Ok(self.progress())
+    }
+
+    /// A commit shows a mark in the view before it takes it out of the log, hence this order.
+    fn holds(&self, mark: Mark) -> bool {
+        let is_undurable = self.0.log.lock().has_mark(mark);
+        is_undurable || mark == Mark::default() || self.index().recent_marks().contains(&mark)
+    }
+
+    /// Waits until the durable position is above `durable_above`, or at most `wait`.
+    pub async fn watch(&self, durable_above: Lsn, wait: Duration) -> Result<Progress, Error> {
+        if wait.is_zero() {
+            return self.0.check_live().map(|()| self.progress());
+        }
+        self.0.wait_until(Instant::now() + wait, |now| now.durable.lsn > durable_above).await
+    }
+
+    /// Raises the horizon to `lsn`, first waiting up to `wait` for it to become durable.
+    pub async fn raise_horizon(&self, lsn: Lsn, wait: Duration) -> Result<(), Error> {
+        let Progress { ingested, horizon, .. } = self.watch(Lsn(0), Duration::ZERO).await?;
+        if lsn > ingested.lsn {
+            return Err(Error::invalid(format!("the log ends at {}, before {lsn}", ingested.lsn)));
+        }
+        if lsn <= horizon {
+            return Ok(());
+        }
+        flush::flush_through(&self.0, lsn, Instant::now() + wait).await?;
+        self.commit(Edit { horizon: Some(lsn), ..Edit::default() }).await
+    }
+
+    /// Replaces its settings.
+    pub async fn configure(&self, settings: TenantSettings) -> Result<(), Error> {
+        self.commit(Edit { settings: Some(settings), ..Edit::default() }).await
+    }
+
+    /// Flushes, waiting up to `wait` for that, then makes images at the tip and collects.
+    pub async fn compact(&self, wait: Duration) -> Result<(), Error> {
+        let tip = self.flush(None, wait).await?.durable.lsn;
+        self.0.spawn(|attachment| compact::compact_thoroughly(attachment, tip)).await
+    }
+
+    /// Removes from the store what crashes and old generations have left of it.
+    pub async fn sweep(&self) -> Result<Swept, Error> {
+        self.0.spawn(|attachment| async move { sweep::sweep(&attachment).await }).await
+    }
+
+    /// Drops every copy of its uploaded layers from memory and from the disk.
+    pub async fn evict(&self) {
+        let (residency, view) = (&self.0.context.residency, self.0.view.load_full());
+        let evictions: Vec<_> = view.layers().map(|layer| residency.evict(layer)).collect();
+        drop(view);
+        join_all(evictions).await;
+    }
+
+    /// Its layers, oldest first.
+    pub fn layers(&self) -> Vec<LayerReport> {
+        let view = self.0.view.load_full();
+        let reports = view.strata().flat_map(|stratum| {
+            stratum.spans().map(|(pages, layer)| LayerReport {
+                layer: Layer::clone(layer),
+                kind: stratum.kind(),
+                pages,
+                start: stratum.start(),
+                end: stratum.end(),
+                local_bytes: self.0.context.residency.local_bytes(layer),
+                durable: stratum.end() <= view.index.durable().lsn,
+            })
+        });
+        reports.collect()
+    }
+
+    async fn commit(&self, edit: Edit) -> Result<(), Error> {
+        self.0.spawn(|attachment| async move { attachment.commit(edit).await }).await
+    }
+}

@@ -1,0 +1,113 @@
+//! One immutable picture of a tenant's history, which is all that a read looks at.
+//!
+//! Holding a view holds its layers, so none of them is deleted under a reader. The horizon comes
+//! from the same index as the layers, so the two always agree.
+
+use std::sync::Arc;
+
+use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
+use tidewell_remote::Index;
+use tidewell_types::{Lsn, PageNo};
+
+use crate::open::OpenLayer;
+
+/// A stretch of the log that the index does not name yet.
+#[derive(Clone)]
+pub enum Unsaved {
+    InMemory(Arc<OpenLayer>),
+    Flushed(Stratum),
+}
+
+impl Unsaved {
+    fn start(&self) -> Lsn {
+        match self {
+            Unsaved::InMemory(layer) => layer.start(),
+            Unsaved::Flushed(stratum) => stratum.start(),
+        }
+    }
+}
+
+/// Something that may hold versions of a page.
+#[derive(Clone, Copy)]
+pub enum Source<'a> {
+    Open(&'a OpenLayer),
+    File(&'a Arc<Layer>),
+}
+
+#[derive(Clone)]
+pub struct View {
+    /// Everything up to the durable position.
+    pub index: Arc<Index>,
+    /// Everything above it, oldest first and without gaps.
+    pub unsaved: Vec<Unsaved>,
+}
+
+impl View {
+    /// Where `page` as of `lsn` may have versions: newest first, down to the first image.
+    pub fn sources(&self, page: PageNo, lsn: Lsn) -> impl Iterator<Item = Source<'_>> + Send {
+        fn file(stratum: &Stratum, page: PageNo) -> Option<Source<'_>> {
+            let layer = stratum.layer_for(page);
+            layer.mask.may_hold(page).then_some(Source::File(layer))
+        }
+        let unsaved = self.unsaved.iter().rev().filter(move |unsaved| unsaved.start() < lsn);
+        let unsaved = unsaved.filter_map(move |unsaved| match unsaved {
+            Unsaved::InMemory(layer) => Some(Source::Open(layer)),
+            Unsaved::Flushed(stratum) => file(stratum, page),
+        });
+        let mut saved = Some(self.index.map().downward_from(lsn));
+        let saved = std::iter::from_fn(move || {
+            let stratum = saved.as_mut()?.next()?;
+            if stratum.kind() == StratumKind::Image {
+                saved = None;
+            }
+            Some(file(stratum, page))
+        });
+        unsaved.chain(saved.flatten())
+    }
+
+    pub fn open_layers(&self) -> impl Iterator<Item = &Arc<OpenLayer>> {
+        self.unsaved.iter().filter_map(|unsaved| match unsaved {
+            Unsaved::InMemory(layer) => Some(layer),
+            Unsaved::Flushed(_) => None,
+        })
+    }
+
+    /// Every stratum, saved or not, oldest first.
+    pub fn strata(&self) -> impl Iterator<Item = &Stratum> {
+        let flushed = self.unsaved.iter().filter_map(|unsaved| match unsaved {
+            Unsaved::InMemory(_) => None,
+            Unsaved::Flushed(stratum) => Some(stratum),
+        });
+        self.index.map().iter().chain(flushed)
+    }
+
+    /// The layers of every stratum. One that strata share comes once for each.
+    pub fn layers(&self) -> impl Iterator<Item = &Layer> {
+        self.strata().flat_map(Stratum::tiles).map(|tile| &*tile.layer)
+    }
+
+    /// Whether the index names `object`.
+    pub fn has_saved(&self, object: &ObjectName) -> bool {
+        self.index.map().iter().flat_map(Stratum::tiles).any(|tile| tile.layer.object == *object)
+    }
+
+    pub fn with_open(&self, layer: Arc<OpenLayer>) -> View {
+        let mut view = self.clone();
+        view.unsaved.push(Unsaved::InMemory(layer));
+        view
+    }
+
+    /// With `stratum` in the place of the open layer that it was made from.
+    pub fn with_flushed(&self, stratum: &Stratum) -> View {
+        let mut view = self.clone();
+        for unsaved in view.unsaved.iter_mut().filter(|it| it.start() == stratum.start()) {
+            *unsaved = Unsaved::Flushed(stratum.clone());
+        }
+        view
+    }
+
+    pub fn with_index(&self, index: &Arc<Index>) -> View {
+        let unsaved = self.unsaved.iter().filter(|it| it.start() >= index.durable().lsn);
+        View { index: index.clone(), unsaved: unsaved.cloned().collect() }
+    }
+}
