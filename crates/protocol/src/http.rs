@@ -165,6 +165,16 @@ pub struct PageQuery {
     pub wait_ms: Option<u32>,
 }
 
+/// The optional body of `POST /v1/tenants/T/flush`: both fields, or neither.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Flush {
+    /// The position that an append was acknowledged with.
+    pub lsn: Option<Lsn>,
+    /// The digest that it was acknowledged with.
+    pub digest: Option<Digest>,
+}
+
 /// The body of `POST /v1/tenants/T/horizon`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

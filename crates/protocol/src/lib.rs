@@ -2,4 +2,6 @@
 
 pub mod control;
 pub mod http;
+#[cfg(feature = "serving")]
+pub mod serving;
 pub mod wire;

@@ -42,6 +42,8 @@ enum Command {
     Get(operator::get::Args),
     /// Runs a workload on a cluster of its own, times it, and checks every answer
     Bench(bench::Args),
+    /// Runs a page server
+    Server(tidewell_server::Config),
     /// Runs a controller
     Controller(tidewell_controller::Config),
     /// Runs an S3-compatible object store with faults
@@ -73,6 +75,7 @@ fn run() -> Result<()> {
         Command::Append(args) => block_on(operator::append::run(args)),
         Command::Get(args) => block_on(operator::get::run(args)),
         Command::Bench(args) => bench::run(args),
+        Command::Server(config) => roles::server(config),
         Command::Controller(config) => block_on(roles::controller(config)),
         Command::Emulator(config) => block_on(roles::emulator(config)),
     }

@@ -6,6 +6,10 @@ use tidewell_emulator::Emulator;
 use crate::output::announce_ready;
 use crate::signals::shutdown_token;
 
+pub fn server(config: tidewell_server::Config) -> Result<()> {
+    Ok(tidewell_server::run(config, announce_ready, shutdown_token()?)?)
+}
+
 pub async fn controller(config: tidewell_controller::Config) -> Result<()> {
     Ok(tidewell_controller::run(config, announce_ready, shutdown_token()?).await?)
 }

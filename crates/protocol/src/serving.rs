@@ -1,0 +1,69 @@
+//! What the controller's and the servers' HTTP handlers share, so that both refuse alike.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+
+use axum::Json;
+use axum::body::{Body, to_bytes};
+use axum::extract::{FromRequestParts, Path};
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Response};
+use serde::de::DeserializeOwned;
+use tidewell_types::{Error, TenantName};
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::http::ErrorBody;
+
+/// Enough for any body that is not a list or log.
+pub const SMALL_BODY_BYTES: usize = 64 << 10;
+/// After a fault every client connects at once.
+const BACKLOG: u32 = 4096;
+
+/// Listens on `address`, and tells which port that came to.
+pub fn listen(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    let address = socket.local_addr()?;
+    Ok((socket.listen(BACKLOG)?, address))
+}
+
+/// An error as an HTTP response.
+#[derive(Debug)]
+pub struct Refusal(pub Box<ErrorBody>);
+
+impl From<Error> for Refusal {
+    fn from(error: Error) -> Refusal {
+        Refusal(Box::new(error.into()))
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.code.http_status());
+        (status.unwrap_or(StatusCode::INTERNAL_SERVER_ERROR), Json(self.0)).into_response()
+    }
+}
+
+/// The tenant that a path names as `{tenant}`.
+pub struct Named(pub TenantName);
+
+impl<S: Send + Sync> FromRequestParts<S> for Named {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Named, Refusal> {
+        let path = Path::<HashMap<String, String>>::from_request_parts(parts, state).await;
+        let path = path.map_err(Error::invalid)?;
+        Ok(Named(path.get("tenant").map_or("", String::as_str).parse()?))
+    }
+}
+
+/// Reads a JSON body, whatever its content type, since `curl -d` names another. None counts as `{}`.
+pub async fn parse_body<T: DeserializeOwned>(body: Body, most_bytes: usize) -> Result<T, Error> {
+    let bytes = to_bytes(body, most_bytes).await;
+    let bytes = bytes.map_err(|why| Error::invalid(format!("the body cannot be read: {why}")))?;
+    let json = if bytes.trim_ascii().is_empty() { b"{}" } else { &bytes[..] };
+    serde_json::from_slice(json).map_err(|why| Error::invalid(format!("the body is wrong: {why}")))
+}

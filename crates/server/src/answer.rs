@@ -1,0 +1,68 @@
+//! Turns one request of the binary protocol into its response.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
+use tidewell_tenant::{Progress, Tenant};
+use tidewell_types::{Error, ErrorCode, Lsn, PageNo};
+
+use crate::server::Server;
+
+pub async fn answer(
+    server: Arc<Server>,
+    Target { tenant, incarnation, generation }: Target,
+    wait: Duration,
+    operation: Operation,
+) -> Response {
+    let tenant = match server.find(&tenant, Some(incarnation), Some(generation), wait).await {
+        Ok(tenant) => tenant,
+        Err(error) => return refusal(error),
+    };
+    let progress = match operation {
+        Operation::Read { lsn, pages } => {
+            return read(&tenant, lsn, &pages, wait).await.map_or_else(refusal, Response::Pages);
+        }
+        Operation::Append { previous, entries } => {
+            tenant.append(previous.lsn, Some(previous.digest), &entries, wait).await
+        }
+        Operation::Flush { through } => Box::pin(tenant.flush(Some(through), wait)).await,
+        Operation::Watch { durable_above } => {
+            // A writer that has not heard of this attachment may have log to send again.
+            let wait = if generation < tenant.generation() { Duration::ZERO } else { wait };
+            Box::pin(tenant.watch(durable_above, wait)).await
+        }
+    };
+    match progress {
+        Ok(progress) => Response::Marks(marks(&tenant, progress)),
+        Err(error) if error.code == ErrorCode::Conflict => {
+            Response::Refused { error, marks: Some(marks(&tenant, tenant.progress())) }
+        }
+        Err(error) => refusal(error),
+    }
+}
+
+pub fn refusal(error: Error) -> Response {
+    Response::Refused { error, marks: None }
+}
+
+/// Builds the pages in the very buffer that is sent.
+async fn read(tenant: &Tenant, lsn: Lsn, pages: &[PageNo], wait: Duration) -> Result<Pages, Error> {
+    let mut slots = vec![0; pages.len() * Pages::SLOT_BYTES];
+    let (mut flags, mut reads) = (Vec::with_capacity(pages.len()), Vec::with_capacity(pages.len()));
+    for (&page, [flag, out @ ..]) in
+        pages.iter().zip(slots.as_chunks_mut::<{ Pages::SLOT_BYTES }>().0)
+    {
+        flags.push(flag);
+        reads.push((page, out, false));
+    }
+    tenant.read(lsn, &mut reads, wait).await?;
+    for (flag, (_, _, waited_on_store)) in flags.into_iter().zip(reads) {
+        *flag = if waited_on_store { Pages::WAITED_ON_STORE } else { 0 };
+    }
+    Ok(Pages::new(tenant.generation(), slots.into()).expect("they are whole slots"))
+}
+
+fn marks(tenant: &Tenant, Progress { ingested, durable, horizon }: Progress) -> Marks {
+    Marks { generation: tenant.generation(), ingested, durable, horizon }
+}

@@ -1,0 +1,98 @@
+//! A server's settings, and how its budgets are divided.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use tidewell_types::ServerId;
+
+const MB: u64 = 1_000_000;
+
+/// A server's settings.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Config {
+    /// Its number, which no other server of the cluster has
+    #[arg(long)]
+    pub id: ServerId,
+    /// The directory of its cache, which may be erased whenever it is not running
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// The controller's base URL
+    #[arg(long, default_value = "http://127.0.0.1:7400")]
+    pub controller: String,
+    /// The bucket, as s3://BUCKET[/PREFIX]; the AWS_* variables say how to reach it
+    #[arg(long)]
+    pub store: String,
+    /// The address to listen on for the binary protocol
+    #[arg(long, default_value = "127.0.0.1:0")]
+    pub listen: SocketAddr,
+    /// The address to listen on for HTTP
+    #[arg(long, default_value = "127.0.0.1:0")]
+    pub http_listen: SocketAddr,
+    /// The HOST:PORT at which clients reach --listen [default: the same]
+    #[arg(long)]
+    pub advertise: Option<String>,
+    /// The base URL at which others reach --http-listen [default: the same]
+    #[arg(long)]
+    pub advertise_url: Option<String>,
+    /// The memory that it may use, in MB
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(16..))]
+    pub memory_mb: u32,
+    /// The disk that it may use, in MB
+    #[arg(long, default_value_t = 10_000)]
+    pub disk_mb: u32,
+    /// What its link to the store carries each way, in MB a second
+    #[arg(long, default_value_t = 1250, value_parser = clap::value_parser!(u32).range(1..))]
+    pub link_mb_s: u32,
+    /// The age by which log is durable, unless the store is failing
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_undurable_seconds: u32,
+    /// The most log that is not yet durable, in MB; beyond it, ingest is held back
+    #[arg(long, default_value_t = 3500, value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_undurable_mb: u32,
+    /// Into how many requests the download of a layer for a crowd of readers is divided
+    #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..))]
+    pub download_parts: u16,
+}
+
+impl Config {
+    fn memory_bytes(&self) -> u64 {
+        u64::from(self.memory_mb) * MB
+    }
+
+    /// Memory for requests that wait, and for their answers.
+    pub(crate) fn waiting_bytes(&self) -> u64 {
+        (self.memory_bytes() / 16).max(128 * MB)
+    }
+
+    pub(crate) fn link_bytes_per_second(&self) -> u64 {
+        u64::from(self.link_mb_s) * MB
+    }
+
+    pub(crate) fn tenants(&self, threads: usize, seed: u64) -> tidewell_tenant::Config {
+        tidewell_tenant::Config {
+            max_undurable_age: Duration::from_secs(self.max_undurable_seconds.into()),
+            max_undurable_bytes: u64::from(self.max_undurable_mb) * MB,
+            ..tidewell_tenant::Config::for_memory(self.memory_bytes(), threads, seed)
+        }
+    }
+
+    pub(crate) fn residency(
+        &self,
+        tenants: &tidewell_tenant::Config,
+        open_files: u64,
+    ) -> tidewell_residency::Config {
+        let disk_bytes = u64::from(self.disk_mb) * MB;
+        tidewell_residency::Config {
+            directory: self.dir.join("layers"),
+            // Directories and the file system's own records take a little.
+            disk_bytes: disk_bytes.saturating_sub(disk_bytes / 100 + MB / 4),
+            cache_bytes: tenants.shared_memory_bytes,
+            buffer_bytes: self.memory_bytes() / 16,
+            // The store gets a quarter too, and clients the rest.
+            open_files: (open_files / 4) as usize,
+            download_parts: self.download_parts.into(),
+            seed: tenants.seed,
+        }
+    }
+}

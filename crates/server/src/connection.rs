@@ -1,0 +1,177 @@
+//! One connection of the binary protocol.
+//!
+//! Each request is tried at once, on the thread that read it, and most are answered there with no
+//! wake-up. One that has to wait becomes a task, so it holds up no other.
+//!
+//! Everything is bounded. A client that does not take its answers is not read from, and one with
+//! too many requests waiting is told `overloaded`.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures::FutureExt;
+use tidewell_protocol::wire::{
+    CONNECTION_ID, Frame, GREETING, Operation, Pages, Request, Response,
+};
+use tidewell_residency::Meter;
+use tidewell_types::Error;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::answer::{answer, refusal};
+use crate::outbox::Outbox;
+use crate::server::Server;
+
+const GREETING_LIMIT: Duration = Duration::from_secs(10);
+const FAREWELL_LIMIT: Duration = Duration::from_secs(2);
+/// Answers are sent when this much is ready, and no request is read while more is unsent.
+const UNSENT_BYTES: usize = 128 << 10;
+const RECEIVE_BYTES: usize = 16 << 10;
+/// A larger append would keep reads from their thread for too long.
+const INLINE_APPEND_BYTES: usize = 8 << 10;
+/// What a waiting request takes beside its pages or entries.
+const TASK_BYTES: usize = 2 << 10;
+
+pub async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => drop(tokio::spawn(serve(server.clone(), stream))),
+            Err(error) => {
+                tracing::warn!(%error, "could not accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn serve(server: Arc<Server>, mut stream: TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    stream.write_all(&GREETING).await?;
+    let mut greeting = [0; GREETING.len()];
+    timeout(GREETING_LIMIT, stream.read_exact(&mut greeting)).await??;
+    let mut connection = Connection {
+        server,
+        stream,
+        received: BytesMut::new(),
+        outbox: Outbox::default(),
+        tasks: JoinSet::new(),
+        waiting: Meter::default(),
+    };
+    let fatal = match greeting {
+        GREETING => connection.converse().await?,
+        _ => Some(Error::invalid("this port speaks version 1 of Tidewell's binary protocol")),
+    };
+    if let Some(error) = fatal {
+        timeout(FAREWELL_LIMIT, connection.refuse(error)).await??;
+    }
+    Ok(())
+}
+
+struct Connection {
+    server: Arc<Server>,
+    stream: TcpStream,
+    received: BytesMut,
+    outbox: Outbox,
+    tasks: JoinSet<(u64, Response)>,
+    /// This connection's share of [`Server::waiting`].
+    waiting: Meter,
+}
+
+impl Connection {
+    /// Returns when the client has finished, or with the reason why it cannot be understood.
+    async fn converse(&mut self) -> io::Result<Option<Error>> {
+        let mut client_finished = false;
+        loop {
+            while self.outbox.bytes() < UNSENT_BYTES {
+                if let Some(finished) = self.tasks.try_join_next() {
+                    let (id, response) = finished?;
+                    self.outbox.push(id, response);
+                    continue;
+                }
+                match Frame::split_from(&mut self.received) {
+                    Ok(Some(frame)) => self.begin(&frame),
+                    Ok(None) => break,
+                    Err(why) => return Ok(Some(Error::invalid(why))),
+                }
+            }
+            let has_more = self.outbox.bytes() >= UNSENT_BYTES;
+            self.outbox.send(&self.stream)?;
+            if has_more {
+                self.stream.writable().await?;
+                tokio::task::coop::consume_budget().await;
+                continue;
+            }
+
+            // Part of a frame means that the rest is coming, and it may be a large append.
+            self.received.reserve(self.received.len().max(RECEIVE_BYTES / 2));
+            let (mut reader, writer) = self.stream.split();
+            tokio::select! {
+                biased;
+                Some(finished) = self.tasks.join_next() => {
+                    let (id, response) = finished?;
+                    self.outbox.push(id, response);
+                }
+                read = reader.read_buf(&mut self.received), if !client_finished => {
+                    client_finished = read? == 0;
+                }
+                writable = writer.writable(), if self.outbox.bytes() > 0 => writable?,
+                else => return Ok(None),
+            }
+        }
+    }
+
+    fn begin(&mut self, frame: &Frame) {
+        let id = frame.id;
+        let (target, wait_ms, operation) = match Request::decode(frame) {
+            Ok(Request::Tenant { target, wait_ms, operation }) => (target, wait_ms, operation),
+            Ok(Request::Ping) => return self.outbox.push(id, Response::Pong),
+            Err(why) => {
+                let error = Error::invalid(format!("the request is malformed: {why}"));
+                return self.outbox.push(id, refusal(error));
+            }
+        };
+        let (bytes, is_heavy) = match &operation {
+            Operation::Read { pages, .. } => (pages.len() * Pages::SLOT_BYTES, false),
+            Operation::Append { entries, .. } => {
+                (entries.len(), entries.len() > INLINE_APPEND_BYTES)
+            }
+            Operation::Flush { .. } | Operation::Watch { .. } => (0, false),
+        };
+        let wait = Duration::from_millis(wait_ms.into());
+        let mut answer = Box::pin(answer(self.server.clone(), target, wait, operation));
+        if !is_heavy && let Some(response) = answer.as_mut().now_or_never() {
+            return self.outbox.push(id, response);
+        }
+
+        let limit = self.server.config.waiting_bytes();
+        if self.server.waiting.bytes() > limit || self.waiting.bytes() > limit / 2 {
+            let error = Error::overloaded("too many requests are waiting");
+            return self.outbox.push(id, refusal(error));
+        }
+        let meters = [&self.server.waiting, &self.waiting];
+        let charges = meters.map(|meter| meter.charge((bytes + TASK_BYTES) as u64));
+        let task = async move {
+            let _charges = charges;
+            (id, answer.await)
+        };
+        let runtime = if is_heavy { &self.server.background } else { &Handle::current() };
+        self.tasks.spawn_on(task, runtime);
+    }
+
+    /// Says why the connection is closing.
+    async fn refuse(mut self, error: Error) -> io::Result<()> {
+        self.outbox.push(CONNECTION_ID, refusal(error));
+        while self.outbox.bytes() > 0 {
+            self.stream.writable().await?;
+            self.outbox.send(&self.stream)?;
+        }
+        // Closing with input unread would reset the connection, and the client might miss this.
+        self.stream.shutdown().await?;
+        tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+    }
+}

@@ -1,0 +1,53 @@
+//! What the controller asks of a server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use tidewell_protocol::control::{Attach, Delete, Detach, Outcome};
+use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
+use tidewell_remote::{AttachError, delete_tenant, purge};
+use tidewell_tenant::AttachFailure;
+use tidewell_types::Error;
+
+use crate::membership;
+use crate::server::Server;
+
+/// The store must have proved that it honours conditions before any index is written.
+const START_LIMIT: Duration = Duration::from_secs(5);
+
+type Shared = State<Arc<Server>>;
+
+pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
+    let request: Attach = parse_body(body, SMALL_BODY_BYTES).await?;
+    server.wait_until_registered(START_LIMIT).await?;
+    Ok(Json(match membership::attach(&server, request).await {
+        Ok(tenant) => Outcome::Attached { incarnation: tenant.namespace().incarnation },
+        Err(AttachFailure::Superseded(stored)) => Outcome::Superseded { stored },
+        Err(AttachFailure::Deleted) => Outcome::Deleted,
+        Err(AttachFailure::Failed(error)) => return Err(error.into()),
+    }))
+}
+
+pub async fn detach(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
+    let Detach { tenant, generation } = parse_body(body, SMALL_BODY_BYTES).await?;
+    server.host.detach(&tenant, generation).await;
+    Ok(Json(()))
+}
+
+pub async fn delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
+    let request: Delete = parse_body(body, SMALL_BODY_BYTES).await?;
+    server.wait_until_registered(START_LIMIT).await?;
+    let tombstone = match delete_tenant(&server.store, &request.tenant, request.generation).await {
+        Ok(tombstone) => tombstone,
+        Err(AttachError::Superseded { stored }) => return Ok(Json(Outcome::Superseded { stored })),
+        Err(error) => return Err(Error::unavailable(error).into()),
+    };
+    server.host.detach(&request.tenant, request.generation).await;
+    if request.purge {
+        purge(&server.store, &tombstone).await;
+    }
+    Ok(Json(Outcome::Deleted))
+}

@@ -1,0 +1,105 @@
+//! A server's HTTP paths. Every refusal is a JSON error, and `moved` redirects to the controller.
+
+mod control;
+mod tenants;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::header::{CONTENT_TYPE, LOCATION};
+use axum::http::{HeaderValue, Method, StatusCode, Uri};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH};
+use tidewell_protocol::http::{Compaction, ServerStatus};
+use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
+use tidewell_types::Error;
+
+use crate::server::Server;
+
+/// If the controller still points here, a client goes round a few times a second and not thousands.
+const REDIRECT_PAUSE: Duration = Duration::from_millis(100);
+
+type Shared = State<Arc<Server>>;
+
+pub fn router(server: Arc<Server>) -> Router {
+    Router::new()
+        .route("/v1/tenants/{tenant}", get(tenants::show))
+        .route("/v1/tenants/{tenant}/pages/{page}", get(tenants::read))
+        .route("/v1/tenants/{tenant}/layers", get(tenants::layers))
+        .route("/v1/tenants/{tenant}/lsn-at", get(tenants::lsn_at))
+        .route("/v1/tenants/{tenant}/log", post(tenants::append))
+        .route("/v1/tenants/{tenant}/flush", post(tenants::flush))
+        .route("/v1/tenants/{tenant}/compact", post(tenants::compact))
+        .route("/v1/tenants/{tenant}/evict", post(tenants::evict))
+        .route("/v1/tenants/{tenant}/horizon", post(tenants::raise_horizon))
+        .route("/v1/tenants/{tenant}/settings", post(tenants::configure))
+        .route("/v1/tenants/{tenant}/sweep", post(tenants::sweep))
+        .layer(from_fn_with_state(server.clone(), redirect_moved))
+        .route(ATTACH_PATH, post(control::attach))
+        .route(DETACH_PATH, post(control::detach))
+        .route(DELETE_PATH, post(control::delete))
+        .route("/v1/status", get(status))
+        .route("/v1/compaction", put(set_compaction))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(ready))
+        .route("/metrics", get(metrics))
+        .fallback(unknown)
+        .method_not_allowed_fallback(unknown)
+        .with_state(server)
+}
+
+async fn redirect_moved(State(server): Shared, request: Request, next: Next) -> Response {
+    let uri = request.uri().clone();
+    let mut response = next.run(request).await;
+    if response.status() == StatusCode::TEMPORARY_REDIRECT {
+        // The controller will name the owner's generation anew.
+        let is_kept = |pair: &&str| {
+            !(pair.is_empty()
+                || pair.starts_with("generation=")
+                || pair.starts_with("incarnation="))
+        };
+        let query: Vec<_> = uri.query().unwrap_or_default().split('&').filter(is_kept).collect();
+        let controller = server.config.controller.trim_end_matches('/');
+        let location = format!("{controller}{}?{}", uri.path(), query.join("&"));
+        if let Ok(location) = HeaderValue::from_str(location.trim_end_matches('?')) {
+            response.headers_mut().insert(LOCATION, location);
+        }
+        tokio::time::sleep(REDIRECT_PAUSE).await;
+    }
+    response
+}
+
+async fn status(State(server): Shared) -> Json<ServerStatus> {
+    Json(server.status())
+}
+
+async fn set_compaction(State(server): Shared, body: Body) -> Result<Json<Compaction>, Refusal> {
+    let compaction: Compaction = parse_body(body, SMALL_BODY_BYTES).await?;
+    server.host.pause_compaction(compaction.paused);
+    Ok(Json(compaction))
+}
+
+async fn ready(State(server): Shared) -> Result<&'static str, Refusal> {
+    server.wait_until_registered(Duration::ZERO).await?;
+    if !server.host.is_settled() {
+        return Err(Error::unavailable("tenants are still being attached").into());
+    }
+    Ok("ok\n")
+}
+
+async fn metrics(State(server): Shared) -> Result<Response, Refusal> {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &server.metrics)
+        .map_err(Error::unavailable)?;
+    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    Ok(([(CONTENT_TYPE, kind)], text).into_response())
+}
+
+async fn unknown(method: Method, uri: Uri) -> Refusal {
+    Error::invalid(format!("a server has no {method} {}", uri.path())).into()
+}

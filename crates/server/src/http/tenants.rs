@@ -1,0 +1,205 @@
+//! What users ask of a tenant over HTTP.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{FromRequestParts, Path, Query};
+use axum::http::Uri;
+use axum::http::request::Parts;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tidewell_layer::StratumKind;
+use tidewell_protocol::http::{
+    AppendLog, DEFAULT_WAIT_MS, Flush, LayerInfo, LsnAt, LsnAtQuery, PageQuery, RaiseHorizon,
+    TargetQuery, TenantState,
+};
+use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
+use tidewell_protocol::wire::MAX_APPEND_BYTES;
+use tidewell_tenant::{LayerReport, Progress, Tenant};
+use tidewell_types::{Entry, Error, ErrorCode, Mark, PAGE_BYTES, PageNo, TenantName};
+use tokio::time::timeout;
+
+use crate::server::Server;
+
+/// How long anything but a read may wait for room or for the store, unless the request says.
+const DEFAULT_WRITE_WAIT_MS: u32 = 20_000;
+/// Base64 and JSON make log about half as large again.
+const LOG_BODY_BYTES: usize = MAX_APPEND_BYTES / 2 * 3;
+
+type Answer = Result<Json<TenantState>, Refusal>;
+
+/// The tenant that a request names. It is looked for only after the body has been read, since a
+/// client that is refused while it still sends may not see the answer.
+pub struct Asked {
+    server: Arc<Server>,
+    name: TenantName,
+    target: TargetQuery,
+    wait_ms: Option<u32>,
+}
+
+impl FromRequestParts<Arc<Server>> for Asked {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Arc<Server>) -> Result<Self, Refusal> {
+        #[derive(Deserialize)]
+        struct Wait {
+            wait_ms: Option<u32>,
+        }
+        let Named(name) = Named::from_request_parts(parts, server).await?;
+        let (target, Wait { wait_ms }) = (query(&parts.uri)?, query(&parts.uri)?);
+        Ok(Asked { server: server.clone(), name, target, wait_ms })
+    }
+}
+
+impl Asked {
+    fn wait(&self, default_ms: u32) -> Duration {
+        Duration::from_millis(self.wait_ms.unwrap_or(default_ms).into())
+    }
+
+    async fn find(&self) -> Result<Tenant, Error> {
+        let TargetQuery { incarnation, generation } = self.target;
+        self.server.find(&self.name, incarnation, generation, self.wait(DEFAULT_WAIT_MS)).await
+    }
+
+    /// Does `work` with the tenant and the time that it may wait, and answers with its state.
+    async fn run<Work>(self, work: impl FnOnce(Tenant, Duration) -> Work) -> Answer
+    where
+        Work: Future<Output = Result<Option<Progress>, Error>>,
+    {
+        let tenant = self.find().await?;
+        match work(tenant.clone(), self.wait(DEFAULT_WRITE_WAIT_MS)).await {
+            Ok(progress) => Ok(Json(self.state(&tenant, progress))),
+            Err(error) => {
+                let mut refusal = Refusal::from(error);
+                if refusal.0.code == ErrorCode::Conflict {
+                    refusal.0.state = Some(self.state(&tenant, None));
+                }
+                Err(refusal)
+            }
+        }
+    }
+
+    fn state(&self, tenant: &Tenant, progress: Option<Progress>) -> TenantState {
+        let Progress { ingested, durable, horizon } = progress.unwrap_or_else(|| tenant.progress());
+        let index = tenant.index();
+        TenantState {
+            tenant: self.name.clone(),
+            server: self.server.config.id,
+            incarnation: tenant.namespace().incarnation,
+            generation: tenant.generation(),
+            ingested_lsn: ingested.lsn,
+            digest: ingested.digest,
+            durable_lsn: durable.lsn,
+            durable_digest: durable.digest,
+            horizon_lsn: horizon,
+            undurable_bytes: tenant.undurable_bytes(),
+            layers: index.map().layer_count() as u64,
+            layer_bytes: index.map().bytes(),
+            settings: index.settings(),
+        }
+    }
+}
+
+fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Error> {
+    Query::try_from_uri(uri).map(|Query(query)| query).map_err(Error::invalid)
+}
+
+/// Waits for a commit, which goes on afterwards if the store is slow.
+async fn commit(
+    wait: Duration,
+    commit: impl Future<Output = Result<(), Error>>,
+) -> Result<Option<Progress>, Error> {
+    let slow = |_| Error::unavailable("the store has not confirmed the change yet");
+    timeout(wait, commit).await.map_err(slow)?.map(|()| None)
+}
+
+pub async fn show(asked: Asked) -> Answer {
+    asked.run(async |_, _| Ok(None)).await
+}
+
+pub async fn read(
+    asked: Asked,
+    Path((_, page)): Path<(String, String)>,
+    uri: Uri,
+) -> Result<Vec<u8>, Refusal> {
+    let page: PageNo = page.parse().map_err(|_| Error::invalid("a page number is a u64"))?;
+    let PageQuery { lsn, .. } = query(&uri)?;
+    let mut contents = Box::new([0; PAGE_BYTES]);
+    let wait = asked.wait(DEFAULT_WAIT_MS);
+    asked.find().await?.read(lsn, &mut [(page, &mut contents, false)], wait).await?;
+    Ok(contents.to_vec())
+}
+
+pub async fn append(asked: Asked, body: Body) -> Answer {
+    let AppendLog { prev_lsn, prev_digest, entries } = parse_body(body, LOG_BODY_BYTES).await?;
+    let mut encoded = Vec::new();
+    for entry in entries {
+        Entry::try_from(entry)?.encode(&mut encoded)?;
+    }
+    asked
+        .run(async |tenant, wait| {
+            tenant.append(prev_lsn, prev_digest, &encoded, wait).await.map(Some)
+        })
+        .await
+}
+
+pub async fn flush(asked: Asked, body: Body) -> Answer {
+    let through = match parse_body(body, SMALL_BODY_BYTES).await? {
+        Flush { lsn: Some(lsn), digest: Some(digest) } => Some(Mark { lsn, digest }),
+        Flush { lsn: None, digest: None } => None,
+        _ => return Err(Error::invalid("a flush names both lsn and digest, or neither").into()),
+    };
+    asked.run(async |tenant, wait| tenant.flush(through, wait).await.map(Some)).await
+}
+
+pub async fn compact(asked: Asked) -> Answer {
+    asked.run(async |tenant, wait| tenant.compact(wait).await.map(|()| None)).await
+}
+
+pub async fn evict(asked: Asked) -> Answer {
+    let evict = async |tenant: Tenant, _| {
+        tenant.evict().await;
+        Ok(None)
+    };
+    asked.run(evict).await
+}
+
+pub async fn sweep(asked: Asked) -> Answer {
+    asked.run(async |tenant, _| tenant.sweep().await.map(|_| None)).await
+}
+
+pub async fn raise_horizon(asked: Asked, body: Body) -> Answer {
+    let RaiseHorizon { lsn } = parse_body(body, SMALL_BODY_BYTES).await?;
+    asked.run(async |tenant, wait| commit(wait, tenant.raise_horizon(lsn, wait)).await).await
+}
+
+pub async fn configure(asked: Asked, body: Body) -> Answer {
+    let settings = parse_body(body, SMALL_BODY_BYTES).await?;
+    asked.run(async |tenant, wait| commit(wait, tenant.configure(settings)).await).await
+}
+
+pub async fn lsn_at(asked: Asked, uri: Uri) -> Result<Json<LsnAt>, Refusal> {
+    let LsnAtQuery { unix_seconds } = query(&uri)?;
+    let index = asked.find().await?.index();
+    match index.lsn_at(unix_seconds).filter(|&lsn| lsn >= index.horizon()) {
+        Some(lsn) => Ok(Json(LsnAt { lsn })),
+        None => Err(Error::below_horizon("that time is before the history that is kept").into()),
+    }
+}
+
+pub async fn layers(asked: Asked) -> Result<Json<Vec<LayerInfo>>, Refusal> {
+    let info = |LayerReport { layer, kind, pages, start, end, local_bytes, durable }| LayerInfo {
+        object: layer.object.to_string(),
+        kind: if kind == StratumKind::Image { "image" } else { "delta" }.into(),
+        first_page: *pages.start(),
+        last_page: *pages.end(),
+        start_lsn: start,
+        end_lsn: end,
+        bytes: layer.bytes,
+        local_bytes,
+        durable,
+    };
+    Ok(Json(asked.find().await?.layers().into_iter().map(info).collect()))
+}

@@ -1,0 +1,112 @@
+//! Registers with the controller, and keeps in touch with it.
+//!
+//! Nothing that a client asks depends on this once it has registered. While the controller is out
+//! of reach, the server asks the indexes whether it still owns the tenants that it ingests for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewell_protocol::control::{
+    Assignments, Attach, HEARTBEAT_PATH, Heartbeat, HeartbeatReply, Intent, Lost, REGISTER_PATH,
+    Register,
+};
+use tidewell_remote::Expect;
+use tidewell_tenant::{AttachFailure, Loss, Tenant};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+
+use crate::server::Server;
+
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+const HEARTBEAT_LIMIT: Duration = Duration::from_secs(2);
+const REGISTER_RETRY: Duration = Duration::from_millis(200);
+const REGISTER_LIMIT: Duration = Duration::from_secs(10);
+/// This bounds how long a replaced owner goes on taking log that will never be saved.
+const OWNER_CHECK_PERIOD: Duration = Duration::from_secs(5);
+
+pub struct Membership {
+    pub server: Arc<Server>,
+    pub http: reqwest::Client,
+    pub identity: Register,
+}
+
+/// Begins an attach that the controller has asked for.
+pub fn attach(
+    server: &Server,
+    Attach { tenant, generation, intent }: Attach,
+) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<> {
+    let expect = match intent {
+        Intent::Create(settings) => Expect::Create(settings),
+        Intent::Existing(incarnation) => Expect::Existing(incarnation),
+    };
+    server.host.attach(tenant, generation, expect)
+}
+
+impl Membership {
+    pub async fn keep_in_touch(self) {
+        let mut known = false;
+        let mut lost = BTreeMap::new();
+        let mut last_sure = Instant::now();
+        let mut owner_check: Option<JoinHandle<()>> = None;
+        let mut complained = false;
+        loop {
+            for Loss { tenant, generation, stored } in self.server.host.take_losses() {
+                lost.insert(tenant.clone(), Lost { tenant, generation, stored });
+            }
+            let contact = match known {
+                true => self.beat(lost.values().cloned().collect()).await,
+                false => self.register().await.map(|()| true),
+            };
+            match contact {
+                Ok(true) if known => {
+                    lost.clear();
+                    (last_sure, complained) = (Instant::now(), false);
+                }
+                Ok(now_known) => known = now_known,
+                Err(error) if !complained => {
+                    tracing::warn!(%error, "the controller is out of reach");
+                    complained = true;
+                }
+                Err(_) => {}
+            }
+            if last_sure.elapsed() >= OWNER_CHECK_PERIOD
+                && owner_check.as_ref().is_none_or(JoinHandle::is_finished)
+            {
+                let host = self.server.host.clone();
+                owner_check = Some(tokio::spawn(async move { host.check_owners().await }));
+                last_sure = Instant::now();
+            }
+            sleep(if known { HEARTBEAT_PERIOD } else { REGISTER_RETRY }).await;
+        }
+    }
+
+    async fn register(&self) -> reqwest::Result<()> {
+        let Assignments { tenants } =
+            self.post(REGISTER_PATH, &self.identity, REGISTER_LIMIT).await?;
+        tracing::info!(tenants = tenants.len(), "registered with the controller");
+        tenants.into_iter().for_each(|assignment| drop(attach(&self.server, assignment)));
+        let _ = self.server.registered.set(());
+        Ok(())
+    }
+
+    /// Returns whether the controller knows this run of the server.
+    async fn beat(&self, lost: Vec<Lost>) -> reqwest::Result<bool> {
+        let Register { server, boot, .. } = self.identity;
+        let heartbeat = Heartbeat { server, boot, status: self.server.status(), lost };
+        let reply: HeartbeatReply = self.post(HEARTBEAT_PATH, &heartbeat, HEARTBEAT_LIMIT).await?;
+        Ok(reply.registered)
+    }
+
+    async fn post<Reply: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        limit: Duration,
+    ) -> reqwest::Result<Reply> {
+        let url = format!("{}{path}", self.server.config.controller.trim_end_matches('/'));
+        self.http.post(url).json(body).timeout(limit).send().await?.error_for_status()?.json().await
+    }
+}

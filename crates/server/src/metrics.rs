@@ -1,0 +1,35 @@
+//! Gauges that are read from the host when somebody asks.
+
+use std::fmt;
+use std::sync::Arc;
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::gauge::ConstGauge;
+use tidewell_tenant::Host;
+
+pub struct Gauges(pub Arc<Host>);
+
+impl fmt::Debug for Gauges {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.usage().fmt(f)
+    }
+}
+
+impl Collector for Gauges {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let usage = self.0.usage();
+        for (name, help, value) in [
+            ("attached_tenants", "Tenants being served.", usage.attached_tenants),
+            ("undurable_bytes", "Log acknowledged and not yet durable.", usage.undurable_bytes),
+            ("log_memory_bytes", "Memory that holds log.", usage.log_memory_bytes),
+            ("cache_memory_bytes", "Memory that caches layers.", usage.cache_memory_bytes),
+            ("disk_bytes", "Disk that is used or reserved.", usage.disk_bytes),
+        ] {
+            let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            ConstGauge::new(value as i64).encode(gauge)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,175 @@
+//! Starts a server and stops it.
+
+use std::fs::{self, File, TryLockError};
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::serve::ListenerExt;
+use futures::future::join_all;
+use prometheus_client::registry::Registry;
+use rustix::process::{Resource, getrlimit};
+use tidewell_protocol::control::Register;
+use tidewell_remote::{OpenError, ProbeError, Store, StoreOptions};
+use tidewell_residency::{Meter, Residency};
+use tidewell_tenant::Host;
+use tidewell_types::SyntheticRedo;
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::SetOnce;
+use tokio_util::sync::CancellationToken;
+
+use crate::config::Config;
+use crate::connection::accept_connections;
+use crate::http::router;
+use crate::membership::Membership;
+use crate::metrics::Gauges;
+use crate::server::Server;
+
+const BACKGROUND_NICENESS: i32 = 5;
+/// A stopping server tries for this long to save its log, which spares the writers a resend.
+const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
+
+/// Why a server could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// Its directory is taken.
+    #[error("another process is using {0}; stop it, or give this server another --dir")]
+    DirectoryInUse(PathBuf),
+    /// Its directory cannot be used.
+    #[error("cannot use {0}: {1}")]
+    Directory(PathBuf, io::Error),
+    /// One of its addresses cannot be had.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// Its threads cannot be made.
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
+    /// It cannot call the controller.
+    #[error("cannot make an HTTP client: {0}")]
+    Http(reqwest::Error),
+    /// The bucket is named or configured wrongly.
+    #[error(transparent)]
+    Store(#[from] OpenError),
+    /// The store cannot be trusted with an index.
+    #[error(transparent)]
+    Unfit(#[from] ProbeError),
+}
+
+/// Runs a server until `shutdown`. `on_ready` gets its base URL once it listens.
+pub fn run(
+    config: Config,
+    on_ready: impl FnOnce(&str),
+    shutdown: CancellationToken,
+) -> Result<(), StartError> {
+    let _lock = lock_directory(&config.dir)?;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let foreground = runtime("foreground", cores, 0)?;
+    let background = runtime("background", cores.div_ceil(2).max(2), BACKGROUND_NICENESS)?;
+    let served = background.block_on(serve(config, &foreground, &background, on_ready, shutdown));
+    // A request that the store never answers must not keep the process alive.
+    foreground.shutdown_background();
+    background.shutdown_timeout(Duration::from_secs(1));
+    served
+}
+
+async fn serve(
+    config: Config,
+    foreground: &Runtime,
+    background: &Runtime,
+    on_ready: impl FnOnce(&str),
+    shutdown: CancellationToken,
+) -> Result<(), StartError> {
+    let (binary, address) = listen(config.listen, foreground)?;
+    let (http, http_address) = listen(config.http_listen, background)?;
+    let identity = Register {
+        server: config.id,
+        boot: RandomState::new().hash_one(std::process::id()),
+        address: config.advertise.clone().unwrap_or_else(|| address.to_string()),
+        url: config.advertise_url.clone().unwrap_or_else(|| format!("http://{http_address}")),
+    };
+    let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
+    let mut options = StoreOptions::new(identity.boot).with_open_files(open_files);
+    options.link_bytes_per_second = config.link_bytes_per_second();
+    let store = Store::open(&config.store, options)?;
+    // The store is tried out while the directory is listed.
+    let proof = tokio::spawn({
+        let store = store.clone();
+        async move { store.prove_conditions().await }
+    });
+    let server = assemble(config, store, background, open_files, identity.boot)?;
+
+    foreground.spawn(accept_connections(server.clone(), binary));
+    let http = http.tap_io(|stream| _ = stream.set_nodelay(true));
+    tokio::spawn(axum::serve(http, router(server.clone())).into_future());
+    on_ready(&identity.url);
+
+    let http = reqwest::Client::builder().no_proxy().build().map_err(StartError::Http)?;
+    let membership = Membership { server: server.clone(), http, identity };
+    let serving = async {
+        proof.await.map_err(|why| StartError::Threads(why.into()))??;
+        membership.keep_in_touch().await;
+        Ok(())
+    };
+    let served = shutdown.run_until_cancelled(serving).await.unwrap_or(Ok(()));
+
+    let tenants = server.host.tenants();
+    join_all(tenants.iter().map(|tenant| tenant.flush(None, LAST_FLUSH_LIMIT))).await;
+    server.host.stop();
+    served
+}
+
+fn assemble(
+    config: Config,
+    store: Store,
+    background: &Runtime,
+    open_files: u64,
+    seed: u64,
+) -> Result<Arc<Server>, StartError> {
+    let tenants = config.tenants(background.metrics().num_workers(), seed);
+    let background = background.handle().clone();
+    let cache = config.residency(&tenants, open_files);
+    let residency = Residency::open(&cache, store.clone(), background.clone())
+        .map_err(|why| StartError::Directory(cache.directory, why))?;
+    let mut metrics = Registry::with_prefix("tidewell");
+    store.register_metrics(&mut metrics);
+    residency.register_metrics(&mut metrics);
+    let redo = Arc::new(SyntheticRedo);
+    let host = Host::start(tenants, store.clone(), residency, redo, background.clone());
+    host.register_metrics(&mut metrics);
+    metrics.register_collector(Box::new(Gauges(host.clone())));
+    let (waiting, registered) = (Meter::default(), SetOnce::new());
+    Ok(Arc::new(Server { config, host, store, background, metrics, waiting, registered }))
+}
+
+fn lock_directory(directory: &Path) -> Result<File, StartError> {
+    let unusable = |why| StartError::Directory(directory.to_owned(), why);
+    fs::create_dir_all(directory).map_err(unusable)?;
+    let lock = File::options().append(true).create(true).open(directory.join("lock"));
+    let lock = lock.map_err(unusable)?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => Err(StartError::DirectoryInUse(directory.to_owned())),
+        Err(TryLockError::Error(why)) => Err(unusable(why)),
+    }
+}
+
+fn runtime(name: &str, threads: usize, niceness: i32) -> Result<Runtime, StartError> {
+    let lower_priority = move || {
+        // On Linux a priority belongs to one thread. Threads start threads, so it is not relative.
+        if niceness > 0 {
+            let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), niceness);
+        }
+    };
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).thread_name(name).on_thread_start(lower_priority);
+    builder.enable_all().build().map_err(StartError::Threads)
+}
+
+fn listen(address: SocketAddr, runtime: &Runtime) -> Result<(TcpListener, SocketAddr), StartError> {
+    let _inside = runtime.enter();
+    tidewell_protocol::serving::listen(address).map_err(|why| StartError::Listen(address, why))
+}

@@ -1,0 +1,61 @@
+//! What every connection and every HTTP handler shares.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use prometheus_client::registry::Registry;
+use tidewell_protocol::http::ServerStatus;
+use tidewell_remote::Store;
+use tidewell_residency::Meter;
+use tidewell_tenant::{Host, Tenant};
+use tidewell_types::{Error, Generation, Incarnation, TenantName};
+use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
+use tokio::time::timeout;
+
+use crate::config::Config;
+
+pub struct Server {
+    pub config: Config,
+    pub host: Arc<Host>,
+    pub store: Store,
+    pub background: Handle,
+    pub metrics: Registry,
+    /// Memory held by requests that wait.
+    pub waiting: Meter,
+    /// Set once the store has proved itself and the controller has said which tenants are here.
+    pub registered: SetOnce<()>,
+}
+
+impl Server {
+    /// The tenant that a request names. A server that is starting cannot tell yet, so it waits.
+    pub async fn find(
+        &self,
+        name: &TenantName,
+        incarnation: Option<Incarnation>,
+        generation: Option<Generation>,
+        wait: Duration,
+    ) -> Result<Tenant, Error> {
+        if !self.registered.initialized() {
+            Box::pin(self.wait_until_registered(wait)).await?;
+        }
+        self.host.find(name, incarnation, generation, wait).await
+    }
+
+    pub async fn wait_until_registered(&self, wait: Duration) -> Result<(), Error> {
+        let starting = |_| Error::unavailable("the server is waiting for the store or controller");
+        timeout(wait, self.registered.wait()).await.map(drop).map_err(starting)
+    }
+
+    pub fn status(&self) -> ServerStatus {
+        let usage = self.host.usage();
+        ServerStatus {
+            attached_tenants: usage.attached_tenants,
+            undurable_bytes: usage.undurable_bytes,
+            log_memory_bytes: usage.log_memory_bytes,
+            cache_memory_bytes: usage.cache_memory_bytes,
+            disk_bytes: usage.disk_bytes,
+            disk_budget_bytes: u64::from(self.config.disk_mb) * 1_000_000,
+        }
+    }
+}
