@@ -271,7 +271,9 @@ impl Cluster {
             Logs::Files => fs::read_to_string(self.log_of(node)).unwrap_or_default(),
             Logs::Inherit => String::new(),
         };
-        let last_line = log.lines().rfind(|line| !line.trim().is_empty());
+        // A complaint about the arguments is followed by a few lines of usage.
+        let complaint = log.lines().rev().take(10).find(|line| line.starts_with("error: "));
+        let last_line = complaint.or(log.lines().rfind(|line| !line.trim().is_empty()));
         let last_words = last_line.map_or(how.clone(), |line| format!("{how}, after \"{line}\""));
         LaunchError::Ended { node, last_words }
     }
