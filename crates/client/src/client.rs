@@ -39,8 +39,8 @@ pub struct Client {
 impl Client {
     /// A client of the cluster whose controller has this base URL. Nothing is sent yet.
     pub fn new(controller_url: &str, options: ClientOptions) -> Result<Self, Error> {
-        parse_url(controller_url)?;
-        let router = Router::new(controller_url.to_owned(), Http::new()?, Pools::new(&options));
+        let http = Http::new(&parse_url(controller_url)?)?;
+        let router = Router::new(controller_url.to_owned(), http, Pools::new(&options));
         Ok(Client { context: Context::new(router, &options) })
     }
 

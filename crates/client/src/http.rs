@@ -46,11 +46,14 @@ pub(crate) fn parse_url(text: &str) -> Result<Url, Error> {
 pub(crate) struct Http(reqwest::Client);
 
 impl Http {
-    pub fn new() -> Result<Self, Error> {
+    /// Loads the machine's CA certificates, which it may lack, only if `controller` needs them.
+    pub fn new(controller: &Url) -> Result<Self, Error> {
         let builder = reqwest::Client::builder()
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .no_proxy();
+        let builder =
+            if controller.scheme() == "http" { builder.tls_certs_only([]) } else { builder };
         builder.build().map(Http).map_err(|why| Error::invalid(format!("HTTP cannot start: {why}")))
     }
 

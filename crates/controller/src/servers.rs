@@ -24,7 +24,8 @@ pub(crate) struct Servers {
 
 impl Servers {
     pub(crate) fn new() -> Result<Servers, reqwest::Error> {
-        let builder = reqwest::Client::builder().no_proxy().redirect(Policy::none());
+        let builder =
+            reqwest::Client::builder().no_proxy().tls_certs_only([]).redirect(Policy::none());
         Ok(Servers { http: builder.connect_timeout(CONNECT_LIMIT).timeout(CALL_LIMIT).build()? })
     }
 

@@ -40,7 +40,8 @@ pub struct Control {
 impl Control {
     /// For the emulator whose base URL is `url`. Sends nothing yet.
     pub fn new(url: &str) -> Result<Self> {
-        let http = reqwest::Client::builder().no_proxy().timeout(TIMEOUT).build()?;
+        let http =
+            reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT).build()?;
         Ok(Self { http, base: format!("{}/_emulator", url.trim_end_matches('/')) })
     }
 

@@ -62,7 +62,11 @@ impl Cluster {
             let process = Mutex::new(None);
             slots.insert(node, Slot { process, launch: launch.clone(), http, wire });
         }
-        let http = reqwest::Client::builder().no_proxy().build().map_err(LaunchError::Http)?;
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .tls_certs_only([])
+            .build()
+            .map_err(LaunchError::Http)?;
         let cluster = Cluster { options, slots, http };
 
         let (servers, others) = cluster.servers_and_others();

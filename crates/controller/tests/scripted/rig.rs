@@ -63,8 +63,10 @@ pub struct Reply {
 
 impl Rig {
     pub async fn new(timing: Timing) -> Rig {
-        let http =
-            reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .tls_certs_only([])
+            .redirect(reqwest::redirect::Policy::none());
         let (dir, address) = (TempDir::new().unwrap(), ([127, 0, 0, 1], 0).into());
         let (http, gate) = (http.build().unwrap(), Gate::default());
         let mut rig = Rig { dir, address, timing, gate, http, running: None };
