@@ -198,7 +198,11 @@ fn present(
 
 /// A process that is down or frozen leaves no metrics.
 async fn keep_metrics(cluster: &Cluster, dir: &Path) -> Result<(), Error> {
-    let http = reqwest::Client::builder().no_proxy().timeout(Duration::from_secs(2)).build();
+    let http = reqwest::Client::builder()
+        .no_proxy()
+        .tls_certs_only([])
+        .timeout(Duration::from_secs(2))
+        .build();
     let http = http.map_err(|why| Error::System(std::io::Error::other(why)))?;
     for node in cluster.nodes().collect::<Vec<Node>>() {
         let url = format!("{}/metrics", cluster.url_of(node));

@@ -107,7 +107,11 @@ async fn serve(
     tokio::spawn(axum::serve(http, router(server.clone())).into_future());
     on_ready(&identity.url);
 
-    let http = reqwest::Client::builder().no_proxy().build().map_err(StartError::Http)?;
+    let http = reqwest::Client::builder()
+        .no_proxy()
+        .tls_certs_only([])
+        .build()
+        .map_err(StartError::Http)?;
     let membership = Membership { server: server.clone(), http, identity };
     let serving = async {
         proof.await.map_err(|why| StartError::Threads(why.into()))??;

@@ -1,6 +1,7 @@
 //! Turns a failure into one line that says what to do.
 
 use tidewell_local::LaunchError;
+use tidewell_remote::{Failure, IndexError, ReadError};
 use tidewell_types::{Error, ErrorCode};
 
 pub fn one_line(error: &anyhow::Error) -> String {
@@ -21,6 +22,10 @@ pub fn one_line(error: &anyhow::Error) -> String {
 fn advice(error: &anyhow::Error) -> Option<&'static str> {
     if let Some(LaunchError::Port { .. }) = error.downcast_ref() {
         return Some("stop what is using it, or choose another with --port");
+    }
+    let unreachable = matches!(error.downcast_ref(), Some(IndexError::Unavailable(_)));
+    if unreachable || error.is::<ReadError>() || error.is::<Failure>() {
+        return Some("check the names and the AWS_* variables");
     }
     Some(match error.downcast_ref::<Error>()?.code {
         ErrorCode::Unavailable | ErrorCode::Moved => {

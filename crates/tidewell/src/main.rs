@@ -5,9 +5,11 @@
 mod advice;
 mod bench;
 mod demo;
+mod inspect;
 mod operator;
 mod output;
 mod roles;
+mod scrub;
 mod settings;
 mod signals;
 mod up;
@@ -42,6 +44,10 @@ enum Command {
     Get(operator::get::Args),
     /// Runs a workload on a cluster of its own, times it, and checks every answer
     Bench(bench::Args),
+    /// Looks inside a layer or an index, in a bucket or a file
+    Inspect(inspect::Args),
+    /// Audits a bucket: missing or damaged objects, and orphans
+    Scrub(scrub::Args),
     /// Runs a page server
     Server(tidewell_server::Config),
     /// Runs a controller
@@ -75,6 +81,8 @@ fn run() -> Result<()> {
         Command::Append(args) => block_on(operator::append::run(args)),
         Command::Get(args) => block_on(operator::get::run(args)),
         Command::Bench(args) => bench::run(args),
+        Command::Inspect(args) => block_on(inspect::run(args)),
+        Command::Scrub(args) => block_on(scrub::run(args)),
         Command::Server(config) => roles::server(config),
         Command::Controller(config) => block_on(roles::controller(config)),
         Command::Emulator(config) => block_on(roles::emulator(config)),

@@ -53,6 +53,11 @@ pub async fn run(Args { dir, servers, port, store, memory_mb, disk_mb }: Args) -
         let pid = cluster.pid(node).unwrap_or_default();
         eprintln!("{:<10}  {:<22}  pid {pid}", node.to_string(), cluster.url_of(node));
     }
+    let variables = cluster.store_env("operator").into_iter();
+    let variables: String = variables.map(|(name, value)| format!(" {name}={value}")).collect();
+    if !variables.is_empty() {
+        eprintln!("to reach the store, {}: export{variables}", cluster.store_url());
+    }
     warn_of_stranded_tenants(&cluster, servers).await?;
     announce_ready(&cluster.url());
 

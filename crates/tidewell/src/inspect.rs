@@ -1,0 +1,66 @@
+//! `tidewell inspect`: looks inside a layer or an index. It needs no cluster.
+
+mod index;
+mod layer;
+
+use std::time::Duration;
+use std::{env, fs};
+
+use anyhow::{Context, Result, bail};
+use futures::StreamExt;
+use tidewell_remote::{Bucket, S3Bucket, keys, summarize_chunk, summarize_root};
+use tokio::time::timeout;
+
+use crate::output::{Format, doing};
+
+/// How long the store may say nothing.
+const SILENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A file or, with --store, a key such as indexes/TENANT or one from `tidewell tenant layers`
+    object: String,
+    /// The bucket, configured by the AWS_* variables
+    #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
+    store: Option<String>,
+    /// List every version in a layer
+    #[arg(long)]
+    versions: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub async fn run(Args { object, store, versions, format }: Args) -> Result<()> {
+    let bytes = match (&store, object.strip_prefix(keys::INDEXES)) {
+        (Some(store), Some(tenant)) => {
+            return index::print_whole(store, &tenant.parse()?, format).await;
+        }
+        (Some(store), None) => (doing("downloading", download(store, &object)).await)
+            .with_context(|| format!("cannot read {object} from {store}"))?,
+        (None, _) => fs::read(&object)
+            .with_context(|| format!("cannot read the file {object} (for a key, give --store)"))?,
+    };
+    let as_layer = match layer::Summary::of(&bytes, versions) {
+        Ok(summary) => return format.print(&summary, summary.describe()),
+        Err(why) => why,
+    };
+    match (summarize_root(&bytes), summarize_chunk(&bytes)) {
+        (Ok(root), _) => format.print(&root, index::describe_root(&root)),
+        (_, Ok(layers)) => format.print(&layers, index::describe_objects(&layers)),
+        (Err(as_index), _) => {
+            bail!("{object} is neither a whole layer ({as_layer}) nor an index ({as_index})")
+        }
+    }
+}
+
+async fn download(store: &str, key: &str) -> Result<Vec<u8>> {
+    let variables = env::vars_os()
+        .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
+    let bucket = S3Bucket::open(store, variables, 1)?;
+    let mut pieces = timeout(SILENCE, bucket.get(key, None)).await??.pieces;
+    let mut bytes = Vec::new();
+    while let Some(piece) = timeout(SILENCE, pieces.next()).await? {
+        bytes.extend_from_slice(&piece?);
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,69 @@
+//! `tidewell scrub`: audits a bucket. It only reads, and needs no cluster.
+
+use anyhow::{Context, Result, ensure};
+use indicatif::{ProgressBar, ProgressFinish};
+use tidewell_remote::{ScrubOptions, ScrubReport, Store, StoreOptions, scrub};
+use tidewell_types::TenantName;
+
+use crate::output::{Format, fields, size, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The bucket, configured by the AWS_* variables
+    #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
+    store: String,
+    /// Download every layer, and check every checksum
+    #[arg(long)]
+    deep: bool,
+    /// Audit this tenant alone
+    #[arg(long)]
+    tenant: Option<TenantName>,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub async fn run(Args { store, deep, tenant, format }: Args) -> Result<()> {
+    let bucket = Store::open(&store, StoreOptions::new(fastrand::u64(..)))?;
+    let bar = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
+    let progress = move |done, total| {
+        bar.set_length(total as u64);
+        bar.set_position(done as u64);
+    };
+    let report = scrub(&bucket, &ScrubOptions { deep, tenant }, progress).await;
+    let report = report.with_context(|| format!("cannot list {store}"))?;
+
+    // Whether anyone reads the report to its end must not change the verdict.
+    let printed = format.print(&report, describe(&report));
+    let (damaged, unchecked) = (report.damaged.len(), report.unchecked.len());
+    ensure!(damaged == 0, "objects missing or damaged: {damaged}; restore them from a backup");
+    ensure!(unchecked == 0, "objects left unchecked: {unchecked}; check the store and scrub again");
+    printed
+}
+
+fn describe(report: &ScrubReport) -> String {
+    let orphan_bytes = report.orphans.iter().map(|orphan| orphan.bytes).sum();
+    let totals = fields([
+        ("tenants", format!("{} (and {} deleted)", report.tenants, report.tombstones)),
+        ("layers", format!("{} ({})", report.layers, size(report.layer_bytes))),
+        ("damaged", report.damaged.len().to_string()),
+        ("unchecked", report.unchecked.len().to_string()),
+        ("orphans", format!("{} ({})", report.orphans.len(), size(orphan_bytes))),
+        ("unfinished uploads", report.unfinished_uploads.len().to_string()),
+    ]);
+
+    let mut rows = Vec::new();
+    let mut add =
+        |what: &str, key: &str, note: &str| rows.push([what, key, note].map(String::from));
+    report.damaged.iter().for_each(|finding| add("damaged", &finding.key, &finding.why));
+    report.unchecked.iter().for_each(|finding| add("unchecked", &finding.key, &finding.why));
+    for orphan in &report.orphans {
+        let note =
+            if orphan.garbage { "a sweep deletes it" } else { "its owner may yet commit it" };
+        add("orphan", &orphan.key, note);
+    }
+    report.unfinished_uploads.iter().for_each(|upload| add("unfinished", &upload.key, &upload.id));
+    if rows.is_empty() {
+        return totals;
+    }
+    format!("{}\n\n{totals}", table(["FINDING", "OBJECT", "NOTE"], rows))
+}
