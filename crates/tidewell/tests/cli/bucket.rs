@@ -1,0 +1,62 @@
+//! `tidewell scrub` and `tidewell inspect`, with nothing running but the store.
+
+use std::fs;
+
+use serde_json::json;
+use tidewell_emulator::Control;
+use tidewell_local::Node;
+
+use crate::shell::Site;
+
+const STORE: &str = "--store s3://tidewell";
+
+/// A store that holds tenant `a`, and the key of its one layer.
+async fn store_alone() -> (Site, Control, String) {
+    let site = Site::new(1).await;
+    site.shell.text("tenant create a").await;
+    site.shell.text("append a --page 7 --offset 3 --patch hello --lsn 10").await;
+    let layer = site.shell.json("tenant layers a").await[0]["object"].as_str().unwrap().to_owned();
+    site.cluster.kill(Node::Server(0)).await;
+    site.cluster.kill(Node::Controller).await;
+    let store = Control::new(&site.cluster.url_of(Node::Emulator)).unwrap();
+    (site, store, layer)
+}
+
+#[tokio::test]
+async fn a_scrub_passes_orphans_and_fails_on_damage() {
+    let (Site { shell, .. }, store, layer) = &store_alone().await;
+    store.put("objects/a/1/0-77", "stray").await.unwrap();
+    let report = shell.json(&format!("scrub --deep {STORE}")).await;
+    assert_eq!((&report["layers"], &report["orphans"][0]["bytes"]), (&json!(1), &json!(5)));
+
+    let mut bytes = store.get(layer).await.unwrap().unwrap().to_vec();
+    bytes[12] ^= 1;
+    store.put(layer, bytes).await.unwrap();
+    shell.text(&format!("scrub {STORE}")).await;
+    assert!(shell.fails(&format!("scrub --deep {STORE}"), "damaged: 1").await.contains(layer));
+    shell.fails(&format!("inspect {layer} {STORE}"), "neither a whole layer").await;
+
+    store.delete(layer).await.unwrap();
+    assert!(shell.fails(&format!("scrub {STORE}"), "damaged: 1").await.contains(layer));
+}
+
+#[tokio::test]
+async fn a_layer_and_an_index_are_inspected_in_a_bucket_and_as_files() {
+    let (Site { shell, dir, .. }, store, layer) = &store_alone().await;
+    let file = dir.path().join("copy");
+    let inspect_both = async |key: &str| {
+        fs::write(&file, store.get(key).await.unwrap().unwrap()).unwrap();
+        let in_bucket = shell.json(&format!("inspect --versions {key} {STORE}")).await;
+        [in_bucket, shell.json(&format!("inspect --versions {}", file.display())).await]
+    };
+    for answer in inspect_both(layer).await {
+        let expected = json!([{"page": 7, "lsn": 10, "change": "patch 5 bytes at 3"}]);
+        assert_eq!(answer["versions"], expected);
+    }
+    for answer in inspect_both("indexes/a").await {
+        assert_eq!(answer["durable"]["lsn"], 10);
+        assert!(answer["layers"].to_string().contains(layer));
+    }
+    shell.fails(&format!("inspect indexes/b {STORE}"), "has no index").await;
+    shell.fails("inspect indexes/a", "give --store").await;
+}

@@ -1,0 +1,104 @@
+//! The commands that talk to a running cluster.
+
+use serde_json::json;
+use tidewell_emulator::Control;
+use tidewell_local::Node;
+
+use crate::shell::{Site, eventually};
+
+#[tokio::test]
+async fn what_is_appended_is_read_back_at_each_position() {
+    let Site { shell, .. } = &Site::new(1).await;
+    shell.text("tenant create a").await;
+    assert!(shell.run("append a --page 7 --image -", &[b'.'; 8192]).await.status.success());
+    shell.text("append a --page 7 --offset 1 --patch ac").await;
+    shell.text("append a --page 7 --offset 2 --shift b --lsn 10").await;
+    assert_eq!(shell.json("append a --page 7 --add 1").await["durable_lsn"], 11);
+    let entries = br#"{"lsn": 20, "changes": [{"page": 7, "kind": "add", "offset": 0, "value": 1}]}
+        {"lsn": 30, "changes": [{"page": 7, "kind": "patch", "offset": 4, "data": "IQ=="}]}"#;
+    assert!(shell.run("append a --file -", entries).await.status.success());
+
+    for (lsn, start) in [(1, "....."), (2, ".ac.."), (10, ".abc."), (19, "/abc."), (30, "0abc!")] {
+        let page = shell.text(&format!("get a 7 --lsn {lsn}")).await;
+        assert_eq!(page, format!("{start:.<8192}"));
+    }
+    assert_eq!(shell.json("get a 7").await["lsn"], 30);
+    let dump = shell.text("get a 7 --hex").await;
+    assert!(dump.starts_with("0000  30 61 62 63 21 2e") && dump.ends_with("*\n2000\n"), "{dump}");
+}
+
+#[tokio::test]
+async fn a_tenant_lives_its_whole_life_by_commands() {
+    let Site { shell, cluster, .. } = &Site::new(2).await;
+    let created = shell.json("tenant create a --server 1 --keep 7d").await;
+    assert_eq!(created["settings"]["retention"], json!({"seconds": 7 * 24 * 3600}));
+    shell.text("append a --page 7 --patch old --lsn 10").await;
+    shell.text("append a --page 7 --patch new --lsn 20").await;
+    assert_eq!(shell.json("tenant flush a").await["durable_lsn"], 20);
+    assert_eq!(shell.text("tenant lsn-at a 2100-01-01T00:00:00Z").await, "20\n");
+    assert!(shell.text("tenant retention a --keep-positions 99").await.contains("99 positions"));
+
+    assert_eq!(shell.json("tenant horizon a 20").await["horizon_lsn"], 20);
+    shell.fails("get a 7 --lsn 10", "below_horizon").await;
+    for action in ["compact", "sweep", "evict"] {
+        shell.text(&format!("tenant {action} a")).await;
+    }
+    let layers = shell.json("tenant layers a").await;
+    assert!(layers.as_array().unwrap().iter().all(|layer| layer["local_bytes"] == 0));
+    assert!(shell.text("tenant layers a").await.lines().any(|line| line.starts_with("image")));
+
+    assert_eq!(shell.json("tenant migrate a --server 0").await["generation"], 2);
+    assert_eq!(shell.json("tenant list").await[0]["server"], 0);
+    assert_eq!(shell.json("node list").await[0]["tenants"], 1);
+    assert_eq!(shell.json("status").await["tenants"], 1);
+    assert!(shell.bytes("get a 7").await.starts_with(b"new\0"));
+
+    shell.text("tenant delete a").await;
+    let store = Control::new(&cluster.url_of(Node::Emulator)).unwrap();
+    eventually("it is purged", async || store.list("objects/a/").await.unwrap().is_empty()).await;
+    shell.fails("tenant show a", "tidewell tenant list").await;
+    assert_eq!(shell.json("tenant create a").await["ingested_lsn"], 0);
+}
+
+#[tokio::test]
+async fn a_tenant_can_be_moved_and_deleted_while_its_owner_is_dead_or_frozen() {
+    let Site { shell, cluster, .. } = &Site::new(3).await;
+    shell.text("tenant create doomed --server 0").await;
+    shell.text("tenant create a --server 0").await;
+    shell.text("append a --page 7 --patch hello").await;
+    cluster.kill(Node::Server(0)).await;
+    shell.text("tenant migrate a --server 1").await;
+    cluster.pause(Node::Server(1)).await.unwrap();
+    shell.text("tenant migrate a --server 2").await;
+    assert!(shell.bytes("get a 7").await.starts_with(b"hello\0"));
+
+    shell.text("tenant delete doomed").await;
+    let index =
+        shell.text(&format!("inspect indexes/doomed --store {}", cluster.store_url())).await;
+    assert!(index.contains("was deleted"), "{index}");
+}
+
+#[tokio::test]
+async fn a_controller_that_lost_its_records_takes_a_tenant_over_with_its_data() {
+    let Site { shell, cluster, .. } = &Site::new(2).await;
+    shell.text("tenant create a --server 0").await;
+    shell.text("tenant migrate a --server 1").await;
+    shell.text("append a --page 7 --patch hello").await;
+    cluster.wipe(Node::Controller).await.unwrap();
+    cluster.start(Node::Controller).await.unwrap();
+    assert_eq!(shell.json("tenant create a").await["generation"], 3);
+    assert!(shell.bytes("get a 7").await.starts_with(b"hello\0"));
+}
+
+#[tokio::test]
+async fn a_failure_is_one_line_that_says_what_to_do() {
+    let Site { shell, cluster, .. } = &Site::new(1).await;
+    shell.text("tenant create a").await;
+    shell.fails("get b 0", "tidewell tenant create").await;
+    shell.fails("tenant migrate a --server 5", "there is no server 5").await;
+    shell.fails("append a --page 0 --offset 8190 --add 1", "nothing was changed").await;
+    shell.fails("tenant lsn-at a teatime", "10m ago").await;
+    assert_eq!(shell.json("tenant show a").await["ingested_lsn"], 0);
+    cluster.kill(Node::Controller).await;
+    shell.fails("tenant flush a --timeout 100ms", "tidewell up").await;
+}

@@ -1,0 +1,67 @@
+//! Each role by itself.
+
+use std::fs;
+
+use tempfile::TempDir;
+use tidewell_local::Node;
+
+use crate::shell::{Shell, Site, lines, next_line};
+
+#[tokio::test]
+async fn a_flag_wins_over_the_environment_and_that_over_the_file() {
+    let dir = TempDir::new().unwrap();
+    let file = dir.path().join("controller.toml");
+    let settings = "listen = '127.0.0.1:0'\nadvertise_url = 'http://file'\nhold_ms = 7";
+    fs::write(&file, format!("dir = {:?}\n{settings}", dir.path())).unwrap();
+    let with_variable = Shell(vec![("TIDEWELL_ADVERTISE_URL".into(), "http://variable".into())]);
+    for (shell, flag, expected) in [
+        (&Shell::default(), "", "http://file"),
+        (&with_variable, "", "http://variable"),
+        (&with_variable, " --advertise-url http://flag", "http://flag"),
+    ] {
+        let mut role = shell.spawn(&format!("controller --config {}{flag}", file.display()));
+        assert_eq!(next_line(&mut lines(role.stdout.take()), "ready ").await, expected);
+        role.kill().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_file_is_refused_by_every_role() {
+    let dir = TempDir::new().unwrap();
+    let file = dir.path().join("role.toml");
+    for role in ["server", "controller", "emulator"] {
+        for (text, words) in [
+            ("lsten = 1", "there is no setting lsten"),
+            ("listen = 1", "listen cannot be"),
+            ("listen = [1]", "listen must be"),
+            ("listen =", "TOML"),
+        ] {
+            fs::write(&file, text).unwrap();
+            Shell::default().fails(&format!("{role} --config {}", file.display()), words).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_second_controller_on_one_directory_is_refused() {
+    let site = Site::new(0).await;
+    let dir = site.cluster.dir_of(Node::Controller);
+    let line = format!("controller --listen 127.0.0.1:0 --dir {}", dir.display());
+    site.shell.fails(&line, "another controller is using").await;
+}
+
+#[tokio::test]
+async fn every_role_answers_probes_and_stops_cleanly_when_asked() {
+    let Site { cluster, .. } = &Site::new(1).await;
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    for node in cluster.nodes() {
+        for path in ["healthz", "readyz", "metrics"] {
+            let reply = http.get(format!("{}/{path}", cluster.url_of(node))).send().await.unwrap();
+            assert_eq!(reply.status(), 200, "{node} {path}");
+        }
+    }
+    cluster.shut_down().await;
+    for node in cluster.nodes() {
+        assert_eq!(cluster.ended(node).await, "exit status 0", "{node}");
+    }
+}

@@ -1,0 +1,106 @@
+//! `tidewell up`.
+
+use std::path::Path;
+
+use rustix::process::Signal;
+use tempfile::TempDir;
+use tidewell_local::Node;
+use tokio::io::{BufReader, Lines};
+use tokio::process::{Child, ChildStderr};
+
+use crate::shell::{Shell, Site, eventually, has_ended, lines, next_line, signal, status};
+
+struct Up {
+    process: Child,
+    log: Lines<BufReader<ChildStderr>>,
+    children: Vec<u32>,
+    shell: Shell,
+}
+
+impl Up {
+    async fn start(shell: &Shell, dir: &Path, more: &str, nodes: &[&str]) -> Up {
+        let flags = "--port 0 --memory-mb 256 --disk-mb 500";
+        let mut process = shell.spawn(&format!("up --dir {} {flags} {more}", dir.display()));
+        let (mut log, mut children) = (lines(process.stderr.take()), Vec::new());
+        for node in nodes {
+            let line = next_line(&mut log, node).await;
+            children.push(line.rsplit(' ').next().unwrap().parse().unwrap());
+        }
+        let url = next_line(&mut lines(process.stdout.take()), "ready ").await;
+        assert!(url.starts_with("http://127.0.0.1:"));
+        Up { process, log, children, shell: Shell::at(&url) }
+    }
+
+    async fn with_two_servers(dir: &TempDir) -> Up {
+        let nodes = ["emulator", "controller", "server-0", "server-1"];
+        Up::start(&Shell::default(), dir.path(), "--servers 2", &nodes).await
+    }
+}
+
+#[tokio::test]
+async fn it_stops_its_children_when_interrupted_and_resumes_on_the_same_directory() {
+    let dir = TempDir::new().unwrap();
+    let mut up = Up::with_two_servers(&dir).await;
+    up.shell.text("tenant create a --server 1").await;
+    up.shell.text("append a --page 7 --patch hello").await;
+    for part in ["store", "controller", "server-0", "server-1"] {
+        assert!(dir.path().join(part).is_dir(), "{part}");
+    }
+    signal(up.process.id().unwrap(), Signal::INT);
+    assert!(up.process.wait().await.unwrap().success());
+    assert!(up.children.iter().all(|&pid| has_ended(pid)));
+
+    let up = Up::with_two_servers(&dir).await;
+    assert!(up.shell.bytes("get a 7").await.starts_with(b"hello\0"));
+    assert_eq!(up.shell.json("tenant show a").await["server"], 1);
+}
+
+#[tokio::test]
+async fn its_children_end_even_if_it_is_killed_while_one_is_stopped() {
+    let dir = TempDir::new().unwrap();
+    let mut up = Up::with_two_servers(&dir).await;
+    let frozen = up.children[2];
+    signal(frozen, Signal::STOP);
+    eventually("it stops", async || status(frozen, "State").unwrap().starts_with('T')).await;
+    up.process.kill().await.unwrap();
+    eventually("they end", async || up.children.iter().all(|&pid| has_ended(pid))).await;
+}
+
+#[tokio::test]
+async fn a_child_that_dies_is_reported_and_started_again() {
+    let dir = TempDir::new().unwrap();
+    let mut up = Up::with_two_servers(&dir).await;
+    up.shell.text("tenant create a --server 0").await;
+    up.shell.text("append a --page 7 --patch hello").await;
+    for (node, pid) in ["emulator", "controller", "server-0"].into_iter().zip(up.children) {
+        signal(pid, Signal::KILL);
+        next_line(&mut up.log, &format!("{node} ended with signal 9")).await;
+        next_line(&mut up.log, &format!("{node} is back")).await;
+    }
+    assert!(up.shell.bytes("get a 7 --timeout 2m").await.starts_with(b"hello\0"));
+}
+
+#[tokio::test]
+async fn with_a_bucket_it_starts_no_emulator() {
+    let (site, dir) = (Site::new(0).await, TempDir::new().unwrap());
+    let store = format!("--store {}/some/prefix", site.cluster.store_url());
+    let more = format!("--servers 1 {store}");
+    let up = Up::start(&site.shell, dir.path(), &more, &["controller", "server-0"]).await;
+    up.shell.text("tenant create a").await;
+    assert_eq!(site.shell.json(&format!("scrub {store}")).await["tenants"], 1);
+    assert!(!dir.path().join("store").exists());
+}
+
+#[tokio::test]
+async fn a_port_or_a_directory_that_is_in_use_is_refused() {
+    let site = Site::new(0).await;
+    let url = site.cluster.url_of(Node::Controller);
+    for (port, words) in [(url.rsplit(':').next().unwrap(), "--port"), ("0", "ended before")] {
+        let line = format!("up --dir {} --port {port}", site.dir.path().display());
+        let output = site.shell.run(&line, b"").await;
+        let complaint = String::from_utf8(output.stderr).unwrap();
+        assert!(output.stdout.is_empty() && !output.status.success());
+        assert!(complaint.lines().last().unwrap().contains(words), "{complaint}");
+    }
+    site.shell.text("status").await;
+}
