@@ -1,0 +1,158 @@
+//! Each test breaks one promise from outside the server, and expects the tool to name it.
+
+use std::path::Path;
+
+use tidewell_emulator::Control;
+use tidewell_protocol::wire::{Operation, Pages, Request, Response};
+use tidewell_types::{ErrorCode, Lsn};
+
+use crate::harness::{Bench, Finished};
+use crate::proxy::{Message, interpose};
+
+/// One page, so that every entry changes what is read. It is cold, so that setup reads nothing.
+fn workload(timeout_ms: u32, group_keys: &str) -> String {
+    format!(
+        "cluster = {{ cores = 1, disk_mb = 200, memory_mb = 400, timeout_ms = {timeout_ms} }}
+        phase = [{{ name = 'p', seconds = 1, reads = {{ a = 100 }}, ingest = {{ a = 0.02 }} }}]
+        [[group]]
+        name = 'a'
+        pages = 1
+        history_mb = 0.1
+        warm = false
+        {group_keys}"
+    )
+}
+
+fn run_with(workload: &str, tamper: impl FnMut(Message) + Send + 'static) -> Finished {
+    let mut bench = Bench::new(workload);
+    interpose(&mut bench, tamper);
+    bench.run()
+}
+
+/// The position of a read. The tool opens its connections with reads at 0, which are left out.
+fn position_read<'a>(message: &'a mut Message) -> Option<&'a mut Lsn> {
+    match message {
+        Message::Request(Request::Tenant { operation: Operation::Read { lsn, .. }, .. }) => {
+            Some(lsn).filter(|lsn| lsn.0 > 0)
+        }
+        _ => None,
+    }
+}
+
+#[test]
+fn a_proxy_that_changes_nothing_is_not_blamed() {
+    let finished = run_with(&workload(60_000, ""), |_| {});
+    assert_eq!(finished.failures(), [""; 0]);
+    assert_eq!(finished.figure("run.reads_ok"), finished.figure("run.reads_due"));
+}
+
+#[test]
+fn one_flipped_byte_is_caught() {
+    let mut answers = 0;
+    let finished = run_with(&workload(60_000, ""), move |message| {
+        if let Message::Response(Response::Pages(pages)) = message {
+            answers += 1;
+            if answers == 20 {
+                let mut slot = [&[0], &pages.iter().next().unwrap().0[..]].concat();
+                slot[Pages::SLOT_BYTES - 1] ^= 1;
+                *pages = Pages::new(pages.generation, slot.into()).unwrap();
+            }
+        }
+    });
+    assert_eq!(finished.failures(), ["run.wrong"]);
+    assert_eq!(finished.figure("phase.p.group.a.wrong"), 1.0);
+}
+
+#[test]
+fn one_answer_from_the_position_before_is_caught() {
+    let mut is_first = true;
+    let finished = run_with(&workload(60_000, ""), move |mut message| {
+        if let Some(lsn) = position_read(&mut message) {
+            lsn.0 -= u64::from(std::mem::take(&mut is_first));
+        }
+    });
+    assert_eq!(finished.failures(), ["run.wrong"]);
+    assert_eq!(finished.figure("run.wrong"), 1.0);
+}
+
+#[test]
+fn one_durable_report_that_comes_too_early_is_caught() {
+    // A store that is down can save nothing, so the report is false whenever the server flushes.
+    let outage = "[store]\ndown = true";
+    let (mut has_read, mut has_lied) = (false, false);
+    let finished = run_with(&workload(3000, outage), move |mut message| {
+        has_read |= position_read(&mut message).is_some();
+        if let Message::Response(Response::Marks(marks)) = message
+            && has_read
+            && !has_lied
+            && marks.durable != marks.ingested
+        {
+            (marks.durable, has_lied) = (marks.ingested, true);
+        }
+    });
+    assert_eq!(finished.failures(), ["run.false_durable", "audit.failed"]);
+    assert_eq!(finished.figure("run.false_durable"), 1.0);
+}
+
+/// Deletes the layers that the tenant's index names, and puts them back if asked.
+async fn delete_live_objects(store_url: &Path, put_back: bool) {
+    let store = Control::new(std::fs::read_to_string(store_url).unwrap().trim()).unwrap();
+    let index = store.get(&store.list("indexes/").await.unwrap()[0].key).await.unwrap().unwrap();
+    for layer in tidewell_remote::summarize_root(&index).unwrap().layers {
+        let Some(body) = store.get(&layer.key).await.unwrap() else { continue };
+        store.delete(&layer.key).await.unwrap();
+        if put_back {
+            store.put(&layer.key, body).await.unwrap();
+        }
+    }
+}
+
+fn run_with_deletion(timeout_ms: u32, put_back: bool) -> Finished {
+    let mut bench = Bench::new(&workload(timeout_ms, ""));
+    let mut store_url = Some(bench.path("store-url"));
+    interpose(&mut bench, move |mut message| {
+        if let Some(url) = store_url.take_if(|_| position_read(&mut message).is_some()) {
+            tokio::runtime::Runtime::new().unwrap().block_on(delete_live_objects(&url, put_back));
+        }
+    });
+    bench.run()
+}
+
+#[test]
+fn a_deleted_live_object_is_caught_in_the_store_and_by_the_audit() {
+    assert_eq!(run_with_deletion(3000, false).failures(), ["run.dangling", "audit.failed"]);
+}
+
+#[test]
+fn a_live_object_that_was_missing_for_a_moment_is_caught() {
+    assert!(run_with_deletion(60_000, true).failures().contains(&"run.dangling".into()));
+}
+
+#[test]
+fn an_answer_below_the_horizon_is_wrong_even_with_the_right_bytes() {
+    // Nothing is given up, so only position 0 has expired, and its page is zeros.
+    let expired = workload(60_000, "retain_mb = 100\nlsn = 'expired'");
+    let finished = run_with(&expired, |message| {
+        if let Message::Response(response) = message
+            && let Response::Refused { error, .. } = response
+            && error.code == ErrorCode::BelowHorizon
+        {
+            let zeros = vec![0; Pages::SLOT_BYTES].into();
+            *response = Response::Pages(Pages::new(tidewell_types::Generation(1), zeros).unwrap());
+        }
+    });
+    assert_eq!(finished.failures(), ["run.wrong"]);
+    assert_eq!(finished.figure("run.wrong"), finished.figure("run.reads_due"));
+}
+
+#[test]
+fn a_refusal_that_did_not_wait_for_the_log_is_a_failed_read() {
+    let finished = run_with(&workload(1000, "lsn = 'future'"), |message| {
+        if let Message::Request(Request::Tenant { wait_ms, operation, .. }) = message
+            && let Operation::Read { .. } = operation
+        {
+            *wait_ms = 0;
+        }
+    });
+    assert!(finished.figure("run.reads_failed") > 0.0);
+}

@@ -1,0 +1,6 @@
+//! `tidewell bench` on real processes: it passes an honest cluster, and catches one that is not.
+
+mod catches;
+mod harness;
+mod proxy;
+mod runs;

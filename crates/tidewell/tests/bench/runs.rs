@@ -1,0 +1,115 @@
+//! Honest clusters, bad input, and interruptions.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::harness::{Bench, TIDEWELL};
+
+const SMALL: &str = "
+    cluster = { cores = 1, disk_mb = 200, memory_mb = 400, timeout_ms = 60000 }
+    group = [{ name = 'a', tenants = 5, pages = 4 }]
+";
+const ONE_SECOND: &str = "phase = [{ name = 'p', seconds = 1, reads = { a = 1000 } }]\n";
+
+#[test]
+fn the_smoke_workload_passes() {
+    let mut bench = Bench::new(include_str!("../../../../bench/workloads/smoke.toml"));
+    bench.command.args(["--html", "page.html", "--diagnostics", "kept"]);
+    let finished = bench.run();
+    assert_eq!(finished.failures(), [""; 0]);
+    assert_eq!(
+        finished.figure("group.ahead.reads_refused"),
+        finished.figure("group.ahead.reads_due")
+    );
+    assert!(finished.figure("audit.reads") >= 10_040.0);
+    for measured in ["mem_peak_mb", "disk_peak_mb", "cpu_cores", "store_gets", "remote_frac"] {
+        assert!(finished.figure(&format!("run.{measured}")) > 0.0, "{measured}");
+    }
+    assert!(fs::read_to_string(bench.path("page.html")).unwrap().contains(">lose_disk</text>"));
+    for kept in ["seconds.csv", "server-1.log", "server-1.metrics"] {
+        assert!(bench.path("kept").join(kept).exists(), "{kept}");
+    }
+}
+
+#[test]
+fn every_event_and_every_kind_of_read_passes() {
+    let finished = Bench::new(include_str!("everything.toml")).run();
+    assert_eq!(finished.failures(), [""; 0]);
+    assert!(finished.report.get("event.too_late.served_s").is_none());
+    assert_eq!(
+        finished.figure("group.gone.reads_refused"),
+        finished.figure("group.gone.reads_due")
+    );
+}
+
+#[test]
+fn options_and_missed_thresholds_show_in_the_report() {
+    let thresholds = "max = { 'run.reads_ok' = 1, 'run.no_such_key' = 1, 'run.retries' = 1e6 }";
+    let mut bench = Bench::new(&format!("{SMALL}{ONE_SECOND}{thresholds}"));
+    bench.command.args(["--seed", "7", "--scale", "0.5", "--connections", "3"]);
+    let finished = bench.run();
+    assert_eq!(finished.failures(), ["run.no_such_key", "run.reads_ok"]);
+    let figures = ["run.seed", "run.scale", "run.connections"].map(|key| finished.figure(key));
+    assert_eq!(figures, [7.0, 0.5, 3.0]);
+    assert!((400.0..600.0).contains(&finished.figure("run.reads_due")));
+}
+
+#[test]
+fn there_is_at_most_one_connection_for_each_tenant() {
+    let mut bench = Bench::new(&format!("{SMALL}{ONE_SECOND}"));
+    bench.command.args(["--connections", "100"]);
+    assert_eq!(bench.run().figure("run.connections"), 5.0);
+}
+
+#[test]
+fn what_cannot_be_run_is_refused_before_anything_starts() {
+    let endless = "phase = [{ name = 'p', seconds = 1e6, reads = { a = 1e9 } }]";
+    for (workload, reason) in [
+        (format!("{SMALL}{ONE_SECOND}sead = 1"), "unknown field `sead`"),
+        (format!("{SMALL}{endless}"), "MB of room in memory"),
+        (include_str!("../../../../bench/workloads/failover.toml").into(), "no automatic failover"),
+    ] {
+        let finished = Bench::new(&workload).run();
+        assert!(!finished.succeeded && finished.report.is_null());
+        assert!(finished.said.contains(reason), "{reason}");
+    }
+}
+
+#[test]
+fn an_interrupted_run_leaves_no_process_and_no_file() {
+    for signal in [Signal::INT, Signal::KILL] {
+        let phase = "phase = [{ name = 'long', seconds = 600, ingest = { a = 0.01 } }]";
+        let mut bench = Bench::new(&format!("{SMALL}{phase}"));
+        let mut tool = bench.command.stderr(Stdio::piped()).spawn().unwrap();
+        let mut progress = BufReader::new(tool.stderr.take().unwrap()).lines();
+        assert!(progress.any(|line| line.unwrap().ends_with("phase long")));
+        assert!(bench.leftovers().len() >= 5);
+
+        kill_process(Pid::from_child(&tool), signal).unwrap();
+        assert!(!tool.wait().unwrap().success());
+        // After a kill the clean-up is done by others, and nothing tells when they have finished.
+        let patience = Instant::now() + Duration::from_secs(60);
+        while signal == Signal::KILL && !bench.leftovers().is_empty() && Instant::now() < patience {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        assert!(bench.leftovers().is_empty(), "{signal:?} left {:?}", bench.leftovers());
+    }
+}
+
+#[test]
+fn the_limits_of_the_machine_are_measured() {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut limits = Command::new(TIDEWELL);
+    limits.args(["bench", "limits", "--file-mb", "8", "--seconds", "0.05", "--data-dir", "."]);
+    assert!(limits.args(["--json", "limits.json"]).current_dir(&dir).status().unwrap().success());
+    let json = fs::read(dir.path().join("limits.json")).unwrap();
+    let figures: serde_json::Value = serde_json::from_slice(&json).unwrap();
+    for key in ["loopback.answers_s", "disk.random_reads_s", "disk.sequential_write_mb_s"] {
+        assert!(figures[key].as_f64().unwrap() > 0.0, "{key}");
+    }
+    assert_eq!(fs::read_dir(&dir).unwrap().count(), 1);
+}
