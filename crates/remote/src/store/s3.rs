@@ -67,10 +67,11 @@ impl S3Bucket {
         let endpoint = (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
             .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
         if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
-            builder = builder.with_allow_http(true).with_config(
-                AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates),
-                "true",
-            );
+            // Loading certificates is slow, and with fixed keys no other service is asked for any.
+            let fixed_keys = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
+            let no_certificates = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
+            builder =
+                builder.with_allow_http(true).with_config(no_certificates, fixed_keys.to_string());
         }
         let connector = Connector::default();
         let s3 = builder
