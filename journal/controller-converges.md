@@ -33,6 +33,8 @@ servers that answer at once, so that these are the controller's costs alone. One
 | From start to ready after `SIGKILL`, with 40,000 tenants | 94 ms | |
 
 Without shared commits, 40,000 creates would take four minutes at that rate. Memory peaked at 163 MB.
+With ten real servers and the emulator without delay (a development build, load average above 60),
+the same 40,000 creates took 8.5 s.
 
 ## Three cases that shaped it
 
@@ -48,4 +50,6 @@ tenant. After it, the one record would forget the purge. The create waits for bo
 **Redirect loops.** A server that has lost a tenant redirects to the controller, which believes for up
 to a heartbeat that the server still has it. A request cannot be known as a returning one by its
 `generation`, since users send that too. So the redirect adds `routed=GENERATION`, and a request that
-comes back with it waits for a newer generation.
+comes back with it waits for a newer generation. At first a server dropped `incarnation` and
+`generation` when it redirected, which let a request for a deleted tenant reach the next one of that
+name. Now the query survives every hop, and the controller only ever raises its generation.

@@ -57,16 +57,10 @@ async fn redirect_moved(State(server): Shared, request: Request, next: Next) -> 
     let uri = request.uri().clone();
     let mut response = next.run(request).await;
     if response.status() == StatusCode::TEMPORARY_REDIRECT {
-        // The controller will name the owner's generation anew.
-        let is_kept = |pair: &&str| {
-            !(pair.is_empty()
-                || pair.starts_with("generation=")
-                || pair.starts_with("incarnation="))
-        };
-        let query: Vec<_> = uri.query().unwrap_or_default().split('&').filter(is_kept).collect();
+        // The query stays whole: without its incarnation it could reach a later tenant of the name.
         let controller = server.config.controller.trim_end_matches('/');
-        let location = format!("{controller}{}?{}", uri.path(), query.join("&"));
-        if let Ok(location) = HeaderValue::from_str(location.trim_end_matches('?')) {
+        let path = uri.path_and_query().map_or("", |path| path.as_str());
+        if let Ok(location) = HeaderValue::from_str(&format!("{controller}{path}")) {
             response.headers_mut().insert(LOCATION, location);
         }
         tokio::time::sleep(REDIRECT_PAUSE).await;

@@ -65,3 +65,17 @@ async fn every_role_answers_probes_and_stops_cleanly_when_asked() {
         assert_eq!(cluster.ended(node).await, "exit status 0", "{node}");
     }
 }
+
+#[tokio::test]
+async fn redirects_never_carry_a_request_to_a_later_tenant_or_an_earlier_generation() {
+    let Site { cluster, shell, .. } = &Site::new(2).await;
+    for line in ["create a --server 0", "delete a", "create a --server 1"] {
+        shell.text(&format!("tenant {line}")).await;
+    }
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let former_owner = cluster.url_of(Node::Server(0));
+    for (query, status) in [("incarnation=3", 200), ("incarnation=1", 404), ("generation=9", 503)] {
+        let reply = http.get(format!("{former_owner}/v1/tenants/a?{query}")).send().await.unwrap();
+        assert_eq!(reply.status(), status, "{query}");
+    }
+}
