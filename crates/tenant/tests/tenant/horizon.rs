@@ -1,0 +1,151 @@
+//! The horizon: reads at it are exact, reads below it are refused, and it never falls.
+
+use std::sync::atomic::Ordering;
+
+use tidewell_layer::StratumKind;
+use tidewell_remote::testing::Logged;
+use tidewell_types::{ErrorCode, Lsn, PageNo, Retention, TenantSettings};
+use tokio::time::sleep;
+
+use crate::checked::{Checked, WAIT, refusal};
+use crate::server::{HOUR, MINUTE, Server, Setup, settle, simulate, simulate_for};
+
+async fn retaining(server: &Server, retention: Retention) -> Checked {
+    let checked = Checked::create(server, "a").await;
+    checked.tenant.configure(TenantSettings { retention, layer_bytes: None }).await.unwrap();
+    checked
+}
+
+#[test]
+fn reads_at_a_moving_horizon_are_exact_and_just_below_it_refused_across_restarts() {
+    simulate(async {
+        let mut server = Server::new(Setup::roomy().layers_of(12 << 10));
+        let mut checked = Checked::create(&server, "a").await;
+        for round in 0..8 {
+            checked.fill([round % 4]).await;
+            checked.touch(0..4).await;
+            checked.flush().await;
+        }
+        for horizon in (1..=checked.tip().0).map(Lsn) {
+            checked.tenant.raise_horizon(horizon, WAIT).await.unwrap();
+            match horizon.0 % 7 {
+                0 => checked.compact().await,
+                3 => settle().await,
+                5 => {
+                    server.wipe();
+                    checked.reattach(&server).await;
+                }
+                _ => {}
+            }
+            checked.tenant.raise_horizon(Lsn(0), WAIT).await.unwrap();
+            assert_eq!(checked.tenant.progress().horizon, horizon);
+            checked.check_at(horizon).await;
+            let below = checked.try_check(PageNo(0), Lsn(horizon.0 - 1)).await;
+            assert_eq!(refusal(below), ErrorCode::BelowHorizon);
+        }
+        checked.compact().await;
+        assert!(checked.tenant.layers().iter().all(|layer| layer.kind == StratumKind::Image));
+        server.assert_bucket_is_tidy().await;
+    });
+}
+
+#[test]
+fn a_horizon_that_is_not_committed_is_not_reported_and_collects_nothing() {
+    simulate(async {
+        let mut server = Server::new(Setup::roomy());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.touch(0..4).await;
+        checked.compact().await;
+        let commits = server.bucket.hold(Logged::is_index_put);
+        let (tenant, tip) = (checked.tenant.clone(), checked.tip());
+        let raise = tokio::spawn(async move { tenant.raise_horizon(tip, WAIT).await });
+        sleep(MINUTE).await;
+        assert!(!raise.is_finished());
+        assert_eq!(checked.tenant.progress().horizon, Lsn(0));
+
+        server.wipe();
+        checked.reattach(&server).await;
+        commits.release();
+        assert_eq!(checked.tenant.progress().horizon, Lsn(0));
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn a_horizon_above_the_durable_position_flushes_and_one_above_the_log_is_invalid() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.touch(0..4).await;
+        let beyond = checked.tenant.raise_horizon(Lsn(checked.tip().0 + 1), WAIT).await;
+        assert_eq!(refusal(beyond), ErrorCode::Invalid);
+        checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
+        assert_eq!(checked.tenant.progress().durable, checked.end());
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn retention_by_position_trails_the_durable_one_and_keeps_the_bucket_from_growing() {
+    simulate(async {
+        let server = Server::new(Setup::roomy().layers_of(64 << 10));
+        let mut checked = retaining(&server, Retention::Positions(100)).await;
+        for _ in 0..100 {
+            checked.fill(0..4).await;
+            checked.flush().await;
+            assert_eq!(checked.tenant.progress().horizon.0, checked.tip().0.saturating_sub(100));
+        }
+        settle().await;
+        checked.check_history().await;
+        // About 50 of the 400 pages that were written are retained.
+        let objects = server.bucket.keys().into_iter().filter_map(|key| server.bucket.object(&key));
+        assert!(objects.map(|object| object.len()).sum::<usize>() < 120 * 8192);
+    });
+}
+
+#[test]
+fn retention_by_time_keeps_its_period_and_expires_the_rest_even_when_the_tenant_is_idle() {
+    simulate_for(6 * HOUR, async {
+        let server = Server::new(Setup::roomy());
+        let mut checked = retaining(&server, Retention::Seconds(HOUR.as_secs())).await;
+        let mut tips = Vec::new();
+        for step in 0..15 {
+            checked.touch(0..4).await;
+            checked.flush().await;
+            tips.push(checked.tip());
+            sleep(8 * MINUTE).await;
+            // An hour ago, halfway between two writes, this was the tip.
+            let an_hour_ago = usize::checked_sub(step, 7).map_or(Lsn(0), |step| tips[step]);
+            assert_eq!(checked.tenant.progress().horizon, an_hour_ago);
+        }
+        checked.check_history().await;
+        sleep(HOUR).await;
+        assert_eq!(checked.tenant.progress().horizon, checked.tip());
+        assert_eq!(checked.tenant.layers().len(), 1);
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn a_clock_that_jumps_a_year_erases_nothing() {
+    const YEAR: i64 = 365 * 24 * 60 * 60;
+    for (local_jump, store_jump) in [(YEAR, 0), (-YEAR, 0), (0, YEAR)] {
+        simulate(async {
+            let server = Server::new(Setup::roomy());
+            let mut checked = retaining(&server, Retention::Seconds(HOUR.as_secs())).await;
+            for sign in [0, 1, 0, -1] {
+                let now = server.bucket.seconds();
+                server.bucket.set_clock(now.strict_add_signed(sign * store_jump));
+                server.clock_skew.fetch_add(sign * (local_jump - store_jump), Ordering::SeqCst);
+                sleep(5 * MINUTE).await;
+                checked.touch(0..4).await;
+                checked.compact().await;
+                sleep(5 * MINUTE).await;
+                assert_eq!(checked.tenant.progress().horizon, Lsn(0));
+            }
+            checked.check_history().await;
+            sleep(HOUR).await;
+            assert_eq!(checked.tenant.progress().horizon, checked.tip());
+        });
+    }
+}

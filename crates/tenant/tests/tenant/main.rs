@@ -1,0 +1,11 @@
+//! Tenants on a real disk and a bucket in memory, checked against a plain model.
+//! `docs/testing.md` says which test guards against what.
+
+mod checked;
+mod crash;
+mod durability;
+mod horizon;
+mod model;
+mod random;
+mod reads;
+mod server;

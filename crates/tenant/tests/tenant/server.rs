@@ -1,0 +1,241 @@
+//! A host with the real residency on a temporary directory, which can crash and start again.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
+
+use prometheus_client::registry::Registry;
+use tempfile::TempDir;
+use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
+use tidewell_remote::{Store, StoreOptions};
+use tidewell_residency::{self as residency, Residency};
+use tidewell_tenant::{Config, Host};
+use tidewell_types::SyntheticRedo;
+use tokio::runtime::{Builder, Handle};
+use tokio::time::{sleep, timeout};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const MINUTE: Duration = Duration::from_secs(60);
+pub const HOUR: Duration = Duration::from_secs(60 * 60);
+const SMALL_DISK_BYTES: u64 = 8 << 20;
+
+/// Runs a test on a clock that moves only when every task is waiting. A hang fails it.
+pub fn simulate<T>(test: impl Future<Output = T>) -> T {
+    simulate_for(3 * HOUR, test)
+}
+
+pub fn simulate_for<T>(limit: Duration, test: impl Future<Output = T>) -> T {
+    let runtime = Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    runtime.block_on(async { timeout(limit, test).await.expect("the test hung") })
+}
+
+/// Under [`simulate`], lets all work that nothing holds up finish.
+pub async fn settle() {
+    sleep(10 * SECOND).await;
+}
+
+pub fn is_layer_write(request: &Logged) -> bool {
+    request.is_write() && request.kind != Kind::Delete && is_layer(request)
+}
+
+pub fn is_layer_read(request: &Logged) -> bool {
+    request.kind == Kind::Get && is_layer(request)
+}
+
+fn is_layer(request: &Logged) -> bool {
+    request.key.starts_with("objects/") && !request.key.ends_with(".chunk")
+}
+
+/// How a server is configured.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub config: Config,
+    pub disk_bytes: u64,
+    pub buffer_bytes: u64,
+    pub open_files: usize,
+    /// Whether the store takes one request at a time.
+    pub one_at_a_time: bool,
+    pub part_bytes: usize,
+    pub faults: Faults,
+    /// Whether compactions start without being asked for.
+    pub compacts: bool,
+}
+
+impl Setup {
+    /// No limit that a small test would meet.
+    pub fn roomy() -> Setup {
+        Setup {
+            config: Config {
+                compaction_delay: Duration::ZERO,
+                ..Config::for_memory(4 << 30, 2, 1)
+            },
+            disk_bytes: SMALL_DISK_BYTES,
+            buffer_bytes: 64 << 20,
+            open_files: 16,
+            one_at_a_time: false,
+            part_bytes: 8 << 20,
+            faults: Faults::default(),
+            compacts: true,
+        }
+    }
+
+    /// Compacts only when it is asked to, so that a test knows which layers there are.
+    pub fn manual() -> Setup {
+        Setup { compacts: false, ..Setup::roomy() }
+    }
+
+    pub fn every_limit_at_one() -> Setup {
+        let config = Config {
+            shared_memory_bytes: 1,
+            log_memory_bytes: 1,
+            max_undurable_bytes: 1,
+            layer_bytes: 1,
+            concurrent_flushes: 1,
+            upload_memory_bytes: 1,
+            compaction_memory_bytes: 1,
+            concurrent_attaches: 1,
+            ..Setup::roomy().config
+        };
+        let (disk_bytes, buffer_bytes, open_files) = (1, 1, 1);
+        Setup {
+            config,
+            disk_bytes,
+            buffer_bytes,
+            open_files,
+            one_at_a_time: true,
+            ..Setup::roomy()
+        }
+    }
+
+    pub fn with(mut self, change: impl FnOnce(&mut Config)) -> Setup {
+        change(&mut self.config);
+        self
+    }
+
+    pub fn layers_of(self, bytes: u64) -> Setup {
+        self.with(|config| config.layer_bytes = bytes)
+    }
+
+    pub fn without_cache(self) -> Setup {
+        self.with(|config| config.shared_memory_bytes = 0)
+    }
+
+    pub fn without_disk(self) -> Setup {
+        Setup { disk_bytes: 0, ..self }
+    }
+
+    /// A small disk is in memory if the system offers that, or syncs would take most of the time.
+    fn directory(&self) -> Arc<TempDir> {
+        let in_memory = (self.disk_bytes <= SMALL_DISK_BYTES).then(|| TempDir::new_in("/dev/shm"));
+        Arc::new(in_memory.and_then(Result::ok).unwrap_or_else(|| TempDir::new().unwrap()))
+    }
+}
+
+pub struct Server {
+    pub host: Arc<Host>,
+    /// This run's own view of the bucket.
+    pub bucket: Arc<TestBucket>,
+    pub store: Store,
+    /// How many seconds its wall clock is ahead of the store's.
+    pub clock_skew: Arc<AtomicI64>,
+    setup: Setup,
+    directory: Arc<TempDir>,
+}
+
+impl Server {
+    /// A server with a bucket of its own.
+    pub fn new(setup: Setup) -> Server {
+        let bucket = TestBucket::new(setup.config.seed);
+        bucket.audit_every_write();
+        Server::start(&bucket, setup.clone(), setup.directory())
+    }
+
+    /// Another server on the same bucket.
+    pub fn neighbour(&self) -> Server {
+        Server::start(&self.bucket, self.setup.clone(), self.setup.directory())
+    }
+
+    fn start(bucket: &TestBucket, setup: Setup, directory: Arc<TempDir>) -> Server {
+        let (bucket, clock_skew) = (bucket.client(), Arc::new(AtomicI64::new(0)));
+        bucket.set_faults(setup.faults);
+        let (options, skew) = (bucket.options(), clock_skew.clone());
+        let clock = options.wall_clock.clone();
+        let options = StoreOptions {
+            wall_clock: Arc::new(move || clock().strict_add_signed(skew.load(Ordering::SeqCst))),
+            part_bytes: setup.part_bytes,
+            ..if setup.one_at_a_time { options.one_at_a_time() } else { options }
+        };
+        let store = Store::new(bucket.clone(), options);
+        let cache = residency::Config {
+            directory: directory.path().to_owned(),
+            disk_bytes: setup.disk_bytes,
+            cache_bytes: setup.config.shared_memory_bytes.min(16 << 20),
+            buffer_bytes: setup.buffer_bytes,
+            open_files: setup.open_files,
+            download_parts: 1,
+            seed: setup.config.seed,
+        };
+        let residency = Residency::open(&cache, store.clone(), Handle::current()).unwrap();
+        let (config, redo) = (setup.config.clone(), Arc::new(SyntheticRedo));
+        let host = Host::start(config, store.clone(), residency, redo, Handle::current());
+        host.pause_compaction(!setup.compacts);
+        Server { host, bucket, store, clock_skew, setup, directory }
+    }
+
+    /// Crashes, and starts again on the same disk. Requests that are in flight may land later.
+    pub async fn restart(&mut self) {
+        self.restart_on(&self.bucket.clone()).await;
+    }
+
+    pub async fn restart_on(&mut self, bucket: &TestBucket) {
+        self.crash();
+        // The clock cannot move while a thread of the old run is still writing to the disk.
+        sleep(Duration::from_millis(5)).await;
+        *self = Server::start(bucket, self.setup.clone(), self.directory.clone());
+    }
+
+    /// Crashes, and starts again on an empty disk.
+    pub fn wipe(&mut self) {
+        *self = self.neighbour();
+    }
+
+    fn crash(&self) {
+        self.bucket.crash_after(0);
+        self.host.stop();
+    }
+
+    pub fn local_files(&self) -> Vec<PathBuf> {
+        let list = |path: PathBuf| path.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        list(self.directory.path().to_owned()).flat_map(list).collect()
+    }
+
+    /// The value of the line of the host's metrics that starts with `name`.
+    pub fn metric(&self, name: &str) -> u64 {
+        let (mut registry, mut text) = (Registry::default(), String::new());
+        self.host.register_metrics(&mut registry);
+        prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+        let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        value.unwrap_or_else(|| panic!("{name} is not in {text}")).parse().unwrap()
+    }
+
+    /// Ends the faults and sweeps, and asserts that the bucket equals what the indexes reach and
+    /// that no index has ever named a missing object.
+    pub async fn assert_bucket_is_tidy(&self) {
+        self.bucket.set_faults(Faults::default());
+        self.host.pause_compaction(true);
+        sleep(MINUTE).await;
+        self.bucket.land_late_writes();
+        for tenant in self.host.tenants() {
+            tenant.sweep().await.unwrap();
+        }
+        assert_eq!(self.bucket.dangling(), [""; 0], "an index named a missing object");
+        assert_eq!(self.bucket.orphans(), [""; 0], "objects have leaked");
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.crash();
+    }
+}
