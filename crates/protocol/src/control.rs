@@ -3,6 +3,8 @@
 //! None of it is needed for safety, which rests on the remote index alone. Any of these messages
 //! may be lost, repeated or late: each names a generation, and a stale one changes nothing.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tidewell_types::{Generation, Incarnation, ServerId, TenantName, TenantSettings};
 
@@ -18,6 +20,13 @@ pub const ATTACH_PATH: &str = "/v1/internal/attach";
 pub const DETACH_PATH: &str = "/v1/internal/detach";
 /// On any server: takes [`Delete`], answers [`Outcome`] or a retryable error.
 pub const DELETE_PATH: &str = "/v1/internal/delete";
+/// On a tenant's owner: takes [`PublishHeat`], answers `null` or an error.
+pub const PUBLISH_HEAT_PATH: &str = "/v1/internal/publish-heat";
+/// On any server: takes [`Warm`], answers `null` within [`WARM_LIMIT`], or an error.
+pub const WARM_PATH: &str = "/v1/internal/warm";
+
+/// A server answers a [`Warm`] by this time, with as much as it has got by then.
+pub const WARM_LIMIT: Duration = Duration::from_secs(20);
 
 /// Sent by a server that has started, until it is answered.
 ///
@@ -115,6 +124,23 @@ pub struct Delete {
     pub generation: Generation,
     /// Whether to answer only once the objects are gone too, not as soon as the tombstone is in.
     pub purge: bool,
+}
+
+/// Tells a tenant's owner to publish now which of its data is hot. Nothing depends on its success.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PublishHeat {
+    /// The tenant.
+    pub tenant: TenantName,
+}
+
+/// Tells a server to bring a tenant's hot data onto its disk, without attaching the tenant.
+/// Nothing depends on its success.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Warm {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// Which tenant of that name.
+    pub incarnation: Incarnation,
 }
 
 /// How the index settled an [`Attach`] or a [`Delete`].
