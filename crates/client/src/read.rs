@@ -1,11 +1,14 @@
 //! Reads of pages at a position.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use bytes::Bytes;
 use futures::StreamExt;
 use tidewell_protocol::wire::{MAX_READ_PAGES, Operation, Pages, Response};
 use tidewell_types::{Error, Generation, Lsn, PageNo};
 use tokio::time::Instant;
 
+use crate::routes::Owner;
 use crate::tenant::{Tenant, misfit};
 
 /// How many requests of one long batch are in flight at a time.
@@ -14,8 +17,11 @@ const PARTS_IN_FLIGHT: usize = 4;
 /// What a writer hands to its readers: a position, and the generation that acknowledged it.
 ///
 /// An owner that has been replaced may not know it yet, and may hold a different log above its
-/// durable position. The generation keeps a read away from it. A bare [`Lsn`] converts into a
-/// position that asks for no generation, which is enough at or below the durable position.
+/// durable position. The generation keeps a read away from it.
+///
+/// A bare [`Lsn`] converts into a position with generation 0, which is just as safe but slower. If
+/// the server that answers has not made it durable, and this client did not write it, the client
+/// asks the controller whether that server is still the owner, and waits while it cannot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position {
     /// The position in the log.
@@ -139,6 +145,20 @@ impl Tenant {
         Ok(whole)
     }
 
+    /// Fails if the log that `owner` holds at `lsn` may have been replaced by another owner's.
+    async fn confirm(
+        &self,
+        lsn: Lsn,
+        owner: &Owner,
+        generation: Generation,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        if lsn.0 > self.whereabouts.written.load(SeqCst) {
+            self.whereabouts.see(self.look_up(deadline).await?.route.generation);
+        }
+        self.accept(owner, generation)
+    }
+
     async fn read_part(
         &self,
         at: Position,
@@ -152,7 +172,12 @@ impl Tenant {
             }
             let read = Operation::Read { lsn: at.lsn, pages: pages.to_vec() };
             match self.send(&owner, read, wait, deadline).await? {
-                Response::Pages(answer) if answer.iter().len() == pages.len() => Ok(answer),
+                Response::Pages(answer) if answer.iter().len() == pages.len() => {
+                    if at.generation == Generation(0) && !answer.is_durable() {
+                        Box::pin(self.confirm(at.lsn, &owner, answer.generation, deadline)).await?;
+                    }
+                    Ok(answer)
+                }
                 _ => Err(misfit(&owner)),
             }
         });

@@ -52,6 +52,8 @@ pub(crate) struct Whereabouts {
     pub name: TenantName,
     owner: ArcSwapOption<Owner>,
     generation: AtomicU64,
+    /// The end of the last append of this client's own that was acknowledged.
+    pub written: AtomicU64,
     /// Whether some request is pausing until the tenant answers again.
     missed: AtomicBool,
     /// Rung when the owner changes, the generation rises, or a missed tenant answers.
@@ -67,6 +69,7 @@ impl Whereabouts {
             name,
             owner: ArcSwapOption::empty(),
             generation: AtomicU64::new(0),
+            written: AtomicU64::new(0),
             missed: AtomicBool::new(false),
             news: Notify::new(),
             doubted_at: Mutex::new(None),

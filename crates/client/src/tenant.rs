@@ -4,6 +4,7 @@
 //! one is thrown away as if the server had said `moved`. A handle binds to an incarnation when it
 //! first hears of one at first hand, and never follows the name to a later tenant.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -123,7 +124,7 @@ impl Tenant {
         Ok(owner)
     }
 
-    async fn look_up(&self, deadline: Instant) -> Result<Arc<Owner>, Error> {
+    pub(crate) async fn look_up(&self, deadline: Instant) -> Result<Arc<Owner>, Error> {
         let Context { router, backoff, .. } = &self.context;
         let attempt = || router.look_up(&self.whereabouts);
         let owner = backoff.retry(&router.controller, deadline, attempt).await?;
@@ -172,11 +173,17 @@ impl Tenant {
             generation: self.whereabouts.generation().max(owner.route.generation),
         };
         let wait_ms = u32::try_from(wait.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
+        let is_append = matches!(operation, Operation::Append { .. });
         let request = Request::Tenant { target, wait_ms, operation };
         let response = owner.pool(lane).connection()?.call(&request, deadline).await?;
         match response {
             Response::Pages(ref pages) => self.accept(owner, pages.generation)?,
-            Response::Marks(marks) => self.accept(owner, marks.generation)?,
+            Response::Marks(marks) => {
+                self.accept(owner, marks.generation)?;
+                if is_append {
+                    self.whereabouts.written.store(marks.ingested.lsn.0, SeqCst);
+                }
+            }
             Response::Refused { error, marks: Some(marks) } => {
                 self.accept(owner, marks.generation)?;
                 return Err(Setback::Refused(error, Some(marks)));

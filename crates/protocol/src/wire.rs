@@ -147,6 +147,8 @@ impl Pages {
     pub const SLOT_BYTES: usize = 1 + PAGE_BYTES;
     /// The flag of a page whose read had to wait for the object store.
     pub const WAITED_ON_STORE: u8 = 1;
+    /// The flag of a page at a position that the answering server has not made durable.
+    pub const NOT_DURABLE: u8 = 2;
 
     /// Wraps a whole number of slots.
     pub fn new(generation: Generation, slots: Bytes) -> Result<Self, Malformed> {
@@ -154,6 +156,11 @@ impl Pages {
             return Err(Malformed("an answer ends in the middle of a page"));
         }
         Ok(Pages { generation, slots })
+    }
+
+    /// Whether every later owner will answer the same, even if this one has been replaced.
+    pub fn is_durable(&self) -> bool {
+        self.slots.first().is_none_or(|flags| flags & Self::NOT_DURABLE == 0)
     }
 
     /// Each page, and whether its read had to wait for the object store.

@@ -57,8 +57,9 @@ async fn read(tenant: &Tenant, lsn: Lsn, pages: &[PageNo], wait: Duration) -> Re
         reads.push((page, out, false));
     }
     tenant.read(lsn, &mut reads, wait).await?;
+    let durability = if tenant.is_durable(lsn) { 0 } else { Pages::NOT_DURABLE };
     for (flag, (_, _, waited_on_store)) in flags.into_iter().zip(reads) {
-        *flag = if waited_on_store { Pages::WAITED_ON_STORE } else { 0 };
+        *flag = durability | if waited_on_store { Pages::WAITED_ON_STORE } else { 0 };
     }
     Ok(Pages::new(tenant.generation(), slots.into()).expect("they are whole slots"))
 }

@@ -68,6 +68,11 @@ impl Tenant {
         self.0.progress()
     }
 
+    /// Whether its log is durable up to `lsn`.
+    pub fn is_durable(&self, lsn: Lsn) -> bool {
+        lsn <= self.0.view.load().index.durable().lsn
+    }
+
     /// Its last committed index. Holding it keeps its layers from being deleted.
     pub fn index(&self) -> Arc<Index> {
         self.0.view.load().index.clone()
