@@ -15,6 +15,9 @@
 //! - An extent that is leaving cannot be fetched, so a late unlink never hits a newer file.
 //! - A *pinned* extent is the only copy. It leaves only if it is found damaged.
 
+#[cfg(test)]
+mod tests;
+
 use std::fmt;
 use std::sync::Arc;
 
