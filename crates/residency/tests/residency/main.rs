@@ -1,0 +1,9 @@
+//! The cache over a real directory and a bucket in memory.
+//!
+//! The clock is paused, and moves only when no task can run and the disk is idle. So a sleep is a
+//! barrier, and takes no time.
+
+mod damage;
+mod rig;
+mod space;
+mod stampede;

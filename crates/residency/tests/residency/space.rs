@@ -1,0 +1,126 @@
+//! The disk's budget is never passed, and nothing waits for room that may never come.
+
+use std::fs;
+
+use futures::future::join_all;
+use tidewell_layer::checksum;
+use tidewell_residency::Staged;
+use tokio::task::yield_now;
+use tokio::time::{sleep, timeout};
+
+use crate::rig::{LARGE, LATENCY, Rig, SMALL, settle};
+
+async fn assert_uploadable(staged: &Staged) {
+    let pieces = join_all((0..staged.pieces()).map(|number| staged.piece(number))).await;
+    let pieces: Vec<_> = pieces.into_iter().map(Result::unwrap).collect();
+    assert_eq!(checksum(&pieces.concat()), staged.layer().checksum);
+}
+
+#[tokio::test]
+async fn the_disk_budget_is_never_passed_by_flushes_downloads_and_evictions_at_once() {
+    const BUDGET: u64 = 12 << 20;
+    let rig = Rig::with(|config| (config.disk_bytes, config.cache_bytes) = (BUDGET, 1 << 20));
+    let pages = |number: u8| if number.is_multiple_of(16) { LARGE } else { SMALL };
+    let worker = async |worker: u8| {
+        let mut layers = Vec::new();
+        for number in 8 * worker..8 * worker + 8 {
+            let staged = rig.stage(number, pages(number), number % 3 == 0).await;
+            let layer = rig.remote(number, pages(number));
+            rig.crowd(&layer, pages(number), 40).all_served().await;
+            drop(staged);
+            if number % 4 == 0 {
+                drop(rig.cache.evict(&layer));
+            }
+            rig.crowd(&layer, pages(number), 100).all_served().await;
+            layers.push(layer);
+        }
+        layers
+    };
+    let mut most = 0;
+    let watch = async {
+        loop {
+            most = most.max(rig.file_bytes());
+            assert!(rig.file_bytes() <= rig.cache.disk_bytes() && rig.cache.disk_bytes() <= BUDGET);
+            yield_now().await;
+        }
+    };
+    let layers =
+        tokio::select! { layers = join_all((0..6).map(worker)) => layers, never = watch => never };
+    assert!(most > BUDGET / 2 && rig.counter("evictions") > 0, "the disk was never pressed");
+    tokio::time::pause();
+    rig.assert_accounted_for(&layers.iter().flatten().collect::<Vec<_>>()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_with_a_smaller_budget_keeps_to_it() {
+    let mut rig = Rig::new();
+    let layers = join_all((0..10).map(|number| rig.local(number, SMALL))).await;
+    rig.config.disk_bytes = 3 << 20;
+    rig.restart().await;
+    assert!((2 << 20..=3 << 20).contains(&rig.file_bytes()));
+    rig.assert_accounted_for(&layers.iter().collect::<Vec<_>>()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_full_of_unsaved_layers_holds_up_no_download_eviction_or_upload() {
+    let rig = Rig::with(|config| (config.disk_bytes, config.buffer_bytes) = (9 << 20, 0));
+    let unsaved = rig.stage(1, LARGE, true).await;
+    let (pinned, files) = (unsaved.layer().clone(), rig.files());
+    assert!(rig.cache.staged_bytes() > 0, "what found no room must count against the log");
+    let wanted = rig.remote(2, LARGE);
+    let work = async {
+        let crowd = rig.crowd(&wanted, LARGE, 500);
+        sleep(LATENCY / 2).await;
+        tokio::join!(rig.cache.evict(&wanted), rig.cache.evict(&pinned));
+        crowd.all_served().await;
+        rig.crowd(&pinned, LARGE, 500).all_served().await;
+        assert_uploadable(&unsaved).await;
+    };
+    timeout(1000 * LATENCY, work).await.unwrap();
+    assert!(files.iter().all(|file| file.exists()));
+    drop(unsaved);
+    rig.assert_accounted_for(&[&pinned, &wanted]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn eviction_waits_neither_for_a_download_nor_for_a_deletion_of_the_same_layer() {
+    let rig = Rig::new();
+    let (arriving, deleted) = (rig.remote(1, LARGE), rig.local(2, LARGE).await);
+    let hold = rig.bucket.hold(|_| true);
+    let crowd = rig.crowd(&arriving, LARGE, 200);
+    hold.caught(2).await;
+    let deletion = rig.cache.evict(&deleted);
+    let evictions = [&arriving, &deleted, &deleted].map(|layer| rig.cache.evict(layer));
+    timeout(10 * LATENCY, join_all(evictions)).await.unwrap();
+    timeout(10 * LATENCY, deletion).await.unwrap();
+    hold.release();
+    crowd.all_served().await;
+    rig.assert_accounted_for(&[&arriving]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_refuses_writes_stops_no_read_or_upload_and_is_used_again_once_it_works() {
+    let rig = Rig::with(|config| (config.cache_bytes, config.buffer_bytes) = (0, 0));
+    let directories = rig.directories();
+    for directory in &directories {
+        fs::remove_dir(directory).and_then(|()| fs::write(directory, "in the way")).unwrap();
+    }
+    let (unsaved, remote) = (rig.stage(1, SMALL, true).await, rig.remote(2, LARGE));
+    rig.crowd(unsaved.layer(), SMALL, 50).all_served().await;
+    rig.crowd(&remote, LARGE, 500).all_served().await;
+    assert_uploadable(&unsaved).await;
+    assert_eq!(rig.cache.staged_bytes(), unsaved.layer().bytes);
+    drop(unsaved);
+    settle().await;
+    assert!(rig.counter("failed_disk_writes") > 0);
+    assert_eq!(rig.cache.disk_bytes(), 0);
+
+    for directory in &directories {
+        fs::remove_file(directory).and_then(|()| fs::create_dir(directory)).unwrap();
+    }
+    let next = rig.remote(3, SMALL);
+    rig.crowd(&next, SMALL, 50).all_served().await;
+    settle().await;
+    assert_eq!(rig.cache.local_bytes(&next), next.bytes);
+    rig.assert_accounted_for(&[&next]).await;
+}
