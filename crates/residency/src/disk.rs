@@ -92,7 +92,14 @@ impl Disk {
     }
 
     fn fill(&self, path: &Path, data: &[u8]) -> io::Result<()> {
-        let descriptor = self.options().write(true).create(true).truncate(true).open(path)?;
+        let create = || self.options().write(true).create(true).truncate(true).open(path);
+        let descriptor = create().or_else(|error| match path.parent() {
+            // Somebody has erased the cache, perhaps to free the disk.
+            Some(directory) if error.kind() == io::ErrorKind::NotFound => {
+                fs::create_dir_all(directory).and_then(|()| create())
+            }
+            _ => Err(error),
+        })?;
         let (mut buffer, aligned) = aligned_buffer(data.len().min(TRANSFER_BYTES));
         let buffer = &mut buffer[aligned];
         for (number, transfer) in data.chunks(TRANSFER_BYTES).enumerate() {

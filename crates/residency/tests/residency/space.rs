@@ -8,7 +8,7 @@ use tidewell_residency::Staged;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{LARGE, LATENCY, Rig, SMALL, settle};
+use crate::rig::{LARGE, LATENCY, Rig, SMALL, TINY, settle};
 
 async fn assert_uploadable(staged: &Staged) {
     let pieces = join_all((0..staged.pieces()).map(|number| staged.piece(number))).await;
@@ -123,4 +123,17 @@ async fn a_disk_that_refuses_writes_stops_no_read_or_upload_and_is_used_again_on
     settle().await;
     assert_eq!(rig.cache.local_bytes(&next), next.bytes);
     rig.assert_accounted_for(&[&next]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cache_that_is_erased_while_it_runs_fills_again() {
+    let rig = Rig::with(|config| config.cache_bytes = 0);
+    let layer = rig.local(1, TINY).await;
+    fs::remove_dir_all(&rig.config.directory).unwrap();
+    for _ in 0..3 {
+        rig.read(&layer, 0).await.unwrap();
+        settle().await;
+    }
+    assert!(!rig.read(&layer, 0).await.unwrap());
+    rig.assert_accounted_for(&[&layer]).await;
 }
