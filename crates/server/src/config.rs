@@ -53,6 +53,9 @@ pub struct Config {
     /// Into how many requests the download of a layer for a crowd of readers is divided
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..))]
     pub download_parts: u16,
+    /// How long a small request to the store may take before it is sent again, in milliseconds
+    #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub store_timeout_ms: u32,
 }
 
 impl Config {

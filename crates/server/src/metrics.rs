@@ -7,9 +7,11 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
+use tidewell_residency::Meter;
 use tidewell_tenant::Host;
 
-pub struct Gauges(pub Arc<Host>);
+/// The host, and the memory of requests that wait.
+pub struct Gauges(pub Arc<Host>, pub Meter);
 
 impl fmt::Debug for Gauges {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -26,6 +28,7 @@ impl Collector for Gauges {
             ("log_memory_bytes", "Memory that holds log.", usage.log_memory_bytes),
             ("cache_memory_bytes", "Memory that caches layers.", usage.cache_memory_bytes),
             ("disk_bytes", "Disk that is used or reserved.", usage.disk_bytes),
+            ("waiting_bytes", "Memory for requests that wait, and their answers.", self.1.bytes()),
         ] {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;

@@ -94,6 +94,7 @@ async fn serve(
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
     let mut options = StoreOptions::new(identity.boot).with_open_files(open_files);
     options.link_bytes_per_second = config.link_bytes_per_second();
+    options.timeout = Duration::from_millis(config.store_timeout_ms.into());
     let store = Store::open(&config.store, options)?;
     // The store is tried out while the directory is listed.
     let proof = tokio::spawn({
@@ -144,8 +145,8 @@ fn assemble(
     let redo = Arc::new(SyntheticRedo);
     let host = Host::start(tenants, store.clone(), residency, redo, background.clone());
     host.register_metrics(&mut metrics);
-    metrics.register_collector(Box::new(Gauges(host.clone())));
     let (waiting, registered) = (Meter::default(), SetOnce::new());
+    metrics.register_collector(Box::new(Gauges(host.clone(), waiting.clone())));
     Ok(Arc::new(Server { config, host, store, background, metrics, waiting, registered }))
 }
 
