@@ -1,0 +1,10 @@
+//! Stampedes, restarts, hung stores and unruly clients, against real processes.
+//!
+//! Two sizes come from the environment, and their defaults keep the suite light:
+//! `TIDEWELL_TEST_LAYER_MB` (24) and `TIDEWELL_TEST_FILES` (3,000).
+
+mod restart;
+mod rig;
+mod stampede;
+mod trouble;
+mod wire;

@@ -1,0 +1,93 @@
+//! A store that hangs or is damaged, and a disk that refuses writes.
+
+use std::fs;
+
+use tidewell_emulator::{Hold, Method};
+use tidewell_types::{ErrorCode, Lsn, PageNo};
+
+use crate::rig::{Pattern, Rig, SERVER, eventually};
+
+async fn assert_stops_when_asked(rig: &Rig) {
+    rig.cluster.stop(SERVER).await;
+    assert_eq!(rig.cluster.ended(SERVER).await, "exit status 0");
+}
+
+#[tokio::test]
+async fn a_hung_store_request_blocks_neither_shutdown_nor_attach() {
+    let (rig, pattern) = (Rig::launch().await, Pattern::sparse(1));
+    let (stuck, other) = (rig.create("stuck", None).await, rig.create("other", None).await);
+    pattern.save(&other, 0..10).await;
+    pattern.save(&stuck, 0..10).await;
+    stuck.evict().await.unwrap();
+    pattern.write(&stuck, 10..20).await;
+
+    let download = rig.store.hold(Hold::before(Method::Get, "objects/stuck/")).await.unwrap();
+    let upload = rig.store.hold(Hold::before(Method::Put, "objects/stuck/")).await.unwrap();
+    let meanwhile = async {
+        rig.store.wait_until_held(download, 1).await.unwrap();
+        rig.store.wait_until_held(upload, 1).await.unwrap();
+        pattern.save(&rig.create("new", None).await, 0..10).await;
+        assert_stops_when_asked(&rig).await;
+    };
+    tokio::select! {
+        () = meanwhile => {}
+        _ = pattern.check(&stuck, 0..10) => panic!("the read was not held"),
+        _ = stuck.flush() => panic!("the flush was not held"),
+    }
+
+    let attach = rig.store.hold(Hold::before(Method::Get, "indexes/stuck")).await.unwrap();
+    rig.start().await;
+    rig.store.wait_until_held(attach, 1).await.unwrap();
+    pattern.check(&other, 0..10).await;
+    assert_stops_when_asked(&rig).await;
+
+    for hold in [download, upload, attach] {
+        rig.store.release(hold).await.unwrap();
+    }
+    rig.start().await;
+    pattern.check(&stuck, 0..10).await;
+}
+
+#[tokio::test]
+async fn a_client_hears_corrupt_only_for_the_page_whose_block_is_damaged_in_the_store() {
+    let rig = Rig::launch().await;
+    let tenant = rig.create("shop", None).await;
+    Pattern::DENSE.save(&tenant, 0..300).await;
+    let key = tenant.layers().await.unwrap().remove(0).object;
+    let mut object = rig.store.get(&key).await.unwrap().unwrap().to_vec();
+    object[5 * 8192 + 4000] ^= 1;
+    rig.store.put(&key, object).await.unwrap();
+    tenant.evict().await.unwrap();
+
+    let failed = tenant.read_page(Lsn(300), PageNo(5)).await.unwrap_err();
+    assert_eq!(failed.error.code, ErrorCode::Corrupt);
+    Pattern::DENSE.check(&tenant, 0..5).await;
+    Pattern::DENSE.check(&tenant, 6..300).await;
+}
+
+#[tokio::test]
+async fn log_becomes_durable_on_a_disk_that_refuses_writes_and_is_cached_again_once_it_works() {
+    let rig = Rig::launch().await;
+    let directories = rig.directories();
+    for directory in &directories {
+        fs::remove_dir(directory).and_then(|()| fs::write(directory, "in the way")).unwrap();
+    }
+    let tenant = rig.create("shop", None).await;
+    Pattern::DENSE.save(&tenant, 0..100).await;
+    assert!(Pattern::DENSE.check(&tenant, 0..100).await);
+    assert!(rig.metric("failed_disk_writes_total").await > 0);
+
+    for directory in &directories {
+        fs::remove_file(directory).and_then(|()| fs::create_dir(directory)).unwrap();
+    }
+    let is_cached = async || {
+        tenant.evict().await.unwrap();
+        Pattern::DENSE.check(&tenant, 0..100).await;
+        eventually("the write ended", async || {
+            rig.metric("disk_bytes").await == 0 || tenant.layers().await.unwrap()[0].local_bytes > 0
+        })
+        .await;
+        !rig.files().is_empty()
+    };
+    eventually("the disk was used again", is_cached).await;
+}
