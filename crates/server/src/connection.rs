@@ -148,8 +148,9 @@ impl Connection {
             return self.outbox.push(id, response);
         }
 
-        let limit = self.server.config.waiting_bytes();
-        if self.server.waiting.bytes() > limit || self.waiting.bytes() > limit / 2 {
+        // A connection may hold as much as is still free, so floods always leave room for others.
+        let free = self.server.config.waiting_bytes().saturating_sub(self.server.waiting.bytes());
+        if self.waiting.bytes() > free {
             let error = Error::overloaded("too many requests are waiting");
             return self.outbox.push(id, refusal(error));
         }

@@ -1,0 +1,86 @@
+//! A client that floods, never reads or vanishes takes a bounded share, and others are served.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use tidewell_client::Tenant;
+use tidewell_emulator::{Hold, Method};
+use tidewell_protocol::wire::{Pages, Response};
+use tidewell_types::ErrorCode;
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
+
+use crate::rig::{Pattern, Rig, SERVER, read_request};
+use crate::wire::Wire;
+
+/// What a server of the default size lets waiting requests and their answers take.
+const BUDGET_BYTES: usize = 128_000_000;
+const ANSWER_BYTES: usize = 256 * Pages::SLOT_BYTES;
+
+/// Asks for more than the whole budget at `lsn`, which is not ingested. Says how much may wait.
+async fn flood(wire: &mut Wire, tenant: &Tenant, lsn: u64) -> usize {
+    let route = tenant.route().await.unwrap();
+    wire.send((1..=100).map(|id| (id, read_request(&route, lsn, 0..256)))).await;
+    wire.barrier().await;
+    let refused = wire.early.drain(..).inspect(|(_, response)| {
+        let Response::Refused { error, .. } = response else { panic!("it did not wait") };
+        assert_eq!(error.code, ErrorCode::Overloaded);
+    });
+    (100 - refused.count()) * ANSWER_BYTES
+}
+
+/// Makes reads wait for the store, ten at once on one connection, and expects none to be refused.
+async fn assert_cold_reads_are_served(rig: &Rig, wire: &mut Wire, tenant: &Tenant) {
+    let route = tenant.route().await.unwrap();
+    tenant.evict().await.unwrap();
+    let hold = rig.store.hold(Hold::before(Method::Get, "objects/")).await.unwrap();
+    wire.send((0..10).map(|page| (page + 1, read_request(&route, 10, [page])))).await;
+    wire.barrier().await;
+    rig.store.release(hold).await.unwrap();
+    for _ in 0..10 {
+        let (id, response) = wire.next().await;
+        let Response::Pages(pages) = response else { panic!("{response:?}") };
+        assert!(pages.iter().all(|(page, _)| page == Pattern::DENSE.page(id - 1)));
+    }
+}
+
+fn resident_bytes(rig: &Rig) -> usize {
+    let path = format!("/proc/{}/status", rig.cluster.pid(SERVER).unwrap());
+    let status = std::fs::read_to_string(path).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() << 10
+}
+
+async fn launch() -> (Rig, Tenant) {
+    let rig = Rig::launch().await;
+    let tenant = rig.create("shop", None).await;
+    Pattern::DENSE.save(&tenant, 0..10).await;
+    (rig, tenant)
+}
+
+#[tokio::test]
+async fn a_client_that_never_reads_is_not_read_from_and_others_are_served() {
+    let (rig, tenant) = launch().await;
+    let (mut deaf, mut frame) = (Wire::open(&rig).await, BytesMut::new());
+    read_request(&tenant.route().await.unwrap(), 0, 0..256).encode(1, &mut frame);
+    // The kernel's buffers take a few thousand requests. A server that takes them all fails here.
+    let (before, mut sent) = (resident_bytes(&rig), 0);
+    while let Ok(written) = timeout(Duration::from_secs(1), deaf.stream.write_all(&frame)).await {
+        written.unwrap();
+        sent += 1;
+        assert!(resident_bytes(&rig) < before + BUDGET_BYTES, "it took {sent} requests");
+    }
+    assert_cold_reads_are_served(&rig, &mut Wire::open(&rig).await, &tenant).await;
+}
+
+#[tokio::test]
+async fn floods_on_several_connections_are_bounded_and_leave_room_for_others() {
+    let (rig, tenant) = launch().await;
+    let (mut wires, mut waiting_bytes) = (Vec::new(), 0);
+    for _ in 0..4 {
+        wires.push(Wire::open(&rig).await);
+        waiting_bytes += flood(wires.last_mut().unwrap(), &tenant, 1000).await;
+    }
+    assert!(waiting_bytes <= BUDGET_BYTES + wires.len() * ANSWER_BYTES);
+    assert_cold_reads_are_served(&rig, &mut Wire::open(&rig).await, &tenant).await;
+}
