@@ -15,7 +15,7 @@ use futures::FutureExt;
 use tidewell_protocol::wire::{
     CONNECTION_ID, Frame, GREETING, Operation, Pages, Request, Response,
 };
-use tidewell_residency::Meter;
+use tidewell_residency::{Charge, Meter};
 use tidewell_types::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -77,7 +77,8 @@ struct Connection {
     stream: TcpStream,
     received: BytesMut,
     outbox: Outbox,
-    tasks: JoinSet<(u64, Response)>,
+    /// An answer stays charged until it is in the outbox.
+    tasks: JoinSet<(u64, Response, [Charge; 2])>,
     /// This connection's share of [`Server::waiting`].
     waiting: Meter,
 }
@@ -89,7 +90,7 @@ impl Connection {
         loop {
             while self.outbox.bytes() < UNSENT_BYTES {
                 if let Some(finished) = self.tasks.try_join_next() {
-                    let (id, response) = finished?;
+                    let (id, response, _charges) = finished?;
                     self.outbox.push(id, response);
                     continue;
                 }
@@ -113,7 +114,7 @@ impl Connection {
             tokio::select! {
                 biased;
                 Some(finished) = self.tasks.join_next() => {
-                    let (id, response) = finished?;
+                    let (id, response, _charges) = finished?;
                     self.outbox.push(id, response);
                 }
                 read = reader.read_buf(&mut self.received), if !client_finished => {
@@ -156,10 +157,7 @@ impl Connection {
         }
         let meters = [&self.server.waiting, &self.waiting];
         let charges = meters.map(|meter| meter.charge((bytes + TASK_BYTES) as u64));
-        let task = async move {
-            let _charges = charges;
-            (id, answer.await)
-        };
+        let task = async move { (id, answer.await, charges) };
         let runtime = if is_heavy { &self.server.background } else { &Handle::current() };
         self.tasks.spawn_on(task, runtime);
     }

@@ -6,7 +6,7 @@ use bytes::BytesMut;
 use tidewell_client::Tenant;
 use tidewell_emulator::{Hold, Method};
 use tidewell_protocol::wire::{Pages, Response};
-use tidewell_types::ErrorCode;
+use tidewell_types::{ErrorCode, Lsn, PageNo};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
@@ -83,4 +83,21 @@ async fn floods_on_several_connections_are_bounded_and_leave_room_for_others() {
     }
     assert!(waiting_bytes <= BUDGET_BYTES + wires.len() * ANSWER_BYTES);
     assert_cold_reads_are_served(&rig, &mut Wire::open(&rig).await, &tenant).await;
+}
+
+#[tokio::test]
+async fn answers_that_are_not_taken_count_against_the_budget() {
+    let (rig, tenant) = launch().await;
+    let (mut wires, mut admitted) = (Vec::new(), Vec::new());
+    for page in 10..12 {
+        wires.push(Wire::open(&rig).await);
+        admitted.push(flood(wires.last_mut().unwrap(), &tenant, page + 1).await);
+        Pattern::DENSE.write(&tenant, page..page + 1).await;
+        // The same work again, behind theirs, so that their answers are ready by now.
+        for _ in 0..admitted[0] / ANSWER_BYTES {
+            tenant.read(Lsn(page + 1), &[PageNo(0); 256]).await.unwrap();
+        }
+    }
+    // The socket and the outbox have taken a few of the first answers.
+    assert!(admitted[1] < admitted[0] / 4 * 3, "{admitted:?}");
 }
