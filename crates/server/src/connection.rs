@@ -28,6 +28,8 @@ use crate::outbox::Outbox;
 use crate::server::Server;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
+/// A client that takes no answer, or has closed its side, keeps its share of memory this long.
+const STALL_LIMIT: Duration = Duration::from_secs(10);
 const FAREWELL_LIMIT: Duration = Duration::from_secs(2);
 /// Answers are sent when this much is ready, and no request is read while more is unsent.
 const UNSENT_BYTES: usize = 128 << 10;
@@ -103,13 +105,14 @@ impl Connection {
             let has_more = self.outbox.bytes() >= UNSENT_BYTES;
             self.outbox.send(&self.stream)?;
             if has_more {
-                self.stream.writable().await?;
+                timeout(STALL_LIMIT, self.stream.writable()).await??;
                 tokio::task::coop::consume_budget().await;
                 continue;
             }
 
             // Part of a frame means that the rest is coming, and it may be a large append.
             self.received.reserve(self.received.len().max(RECEIVE_BYTES / 2));
+            let may_be_gone = client_finished && !self.tasks.is_empty();
             let (mut reader, writer) = self.stream.split();
             tokio::select! {
                 biased;
@@ -121,6 +124,7 @@ impl Connection {
                     client_finished = read? == 0;
                 }
                 writable = writer.writable(), if self.outbox.bytes() > 0 => writable?,
+                () = async { sleep(STALL_LIMIT).await }, if may_be_gone => return Ok(None),
                 else => return Ok(None),
             }
         }

@@ -10,7 +10,7 @@ use tidewell_types::{ErrorCode, Lsn, PageNo};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
-use crate::rig::{Pattern, Rig, SERVER, read_request};
+use crate::rig::{Pattern, Rig, SERVER, eventually, read_request};
 use crate::wire::Wire;
 
 /// What a server of the default size lets waiting requests and their answers take.
@@ -100,4 +100,16 @@ async fn answers_that_are_not_taken_count_against_the_budget() {
     }
     // The socket and the outbox have taken a few of the first answers.
     assert!(admitted[1] < admitted[0] / 4 * 3, "{admitted:?}");
+}
+
+#[tokio::test]
+async fn clients_that_leave_or_go_deaf_give_their_share_back() {
+    let (rig, tenant) = launch().await;
+    let (mut deaf, mut leaving) = (Wire::open(&rig).await, Wire::open(&rig).await);
+    flood(&mut deaf, &tenant, 11).await;
+    flood(&mut leaving, &tenant, 1000).await;
+    assert!(rig.metric("waiting_bytes").await > BUDGET_BYTES as u64 / 2);
+    Pattern::DENSE.write(&tenant, 10..11).await;
+    drop(leaving);
+    eventually("nothing waited", async || rig.metric("waiting_bytes").await == 0).await;
 }
