@@ -20,6 +20,7 @@ use tidewell_types::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
@@ -39,10 +40,14 @@ const INLINE_APPEND_BYTES: usize = 8 << 10;
 /// What a waiting request takes beside its pages or entries.
 const TASK_BYTES: usize = 2 << 10;
 
-pub async fn accept_connections(server: Arc<Server>, listener: TcpListener) {
-    loop {
+/// Connections beyond `limit` wait to be accepted, so the disk and the store keep their descriptors.
+pub async fn accept_connections(server: Arc<Server>, listener: TcpListener, limit: usize) {
+    let places = Arc::new(Semaphore::new(limit));
+    while let Ok(place) = places.clone().acquire_owned().await {
         match listener.accept().await {
-            Ok((stream, _)) => drop(tokio::spawn(serve(server.clone(), stream))),
+            Ok((stream, _)) => {
+                tokio::spawn(serve(server.clone(), stream).map(move |_| drop(place)));
+            }
             Err(error) => {
                 tracing::warn!(%error, "could not accept a connection");
                 sleep(Duration::from_millis(100)).await;

@@ -103,7 +103,9 @@ async fn serve(
     });
     let server = assemble(config, store, background, open_files, identity.boot)?;
 
-    foreground.spawn(accept_connections(server.clone(), binary));
+    // The cache and the store have a quarter each, which leaves an eighth for HTTP and the rest.
+    let connections = (open_files / 8 * 3) as usize;
+    foreground.spawn(accept_connections(server.clone(), binary, connections));
     let http = http.tap_io(|stream| _ = stream.set_nodelay(true));
     tokio::spawn(axum::serve(http, router(server.clone())).into_future());
     on_ready(&identity.url);

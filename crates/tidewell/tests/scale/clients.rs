@@ -5,9 +5,10 @@ use std::time::Duration;
 use bytes::BytesMut;
 use tidewell_client::Tenant;
 use tidewell_emulator::{Hold, Method};
-use tidewell_protocol::wire::{Pages, Response};
+use tidewell_protocol::wire::{GREETING, Pages, Response};
 use tidewell_types::{ErrorCode, Lsn, PageNo};
 use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::rig::{Pattern, Rig, SERVER, eventually, read_request};
@@ -112,4 +113,26 @@ async fn clients_that_leave_or_go_deaf_give_their_share_back() {
     Pattern::DENSE.write(&tenant, 10..11).await;
     drop(leaving);
     eventually("nothing waited", async || rig.metric("waiting_bytes").await == 0).await;
+}
+
+#[tokio::test]
+async fn a_flood_of_connections_leaves_descriptors_for_the_disk_and_the_store() {
+    let rig = Rig::launch_with(|options| options.servers[0].open_files = Some(128)).await;
+    let tenant = rig.create("shop", Some(1)).await;
+    Pattern::DENSE.save(&tenant, 0..10).await;
+    let mut wire = Wire::open(&rig).await;
+    let mut idle = Vec::new();
+    for _ in 0..150 {
+        let address = rig.cluster.address_of(SERVER).unwrap();
+        idle.push(TcpStream::connect(address).await.unwrap());
+        idle.last_mut().unwrap().write_all(&GREETING).await.unwrap();
+    }
+    wire.barrier().await;
+    assert_eq!(rig.get("/healthz").await.status(), 200);
+    assert_cold_reads_are_served(&rig, &mut wire, &tenant).await;
+    let is_local = async || tenant.layers().await.unwrap().iter().all(|it| it.local_bytes > 0);
+    eventually("the layers were written", is_local).await;
+
+    drop(idle);
+    Wire::open(&rig).await.barrier().await;
 }
