@@ -1,13 +1,11 @@
-//! The controller's HTTP paths. Every refusal, of a bad path, name or body too, is an [`ErrorBody`].
+//! The controller's HTTP paths. Every refusal, of a bad path, name or body too, is a JSON error.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use axum::body::{Body, to_bytes};
-use axum::extract::{FromRequestParts, Path, State};
+use axum::body::Body;
+use axum::extract::State;
 use axum::http::header::{CONTENT_TYPE, LOCATION};
-use axum::http::request::Parts;
-use axum::http::{Method, StatusCode, Uri};
+use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post, put};
 use axum::{Json, Router};
@@ -17,7 +15,8 @@ use serde_json::{Value, json};
 use tidewell_protocol::control::{
     Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
 };
-use tidewell_protocol::http::{ErrorBody, Route, ServerInfo, TenantState};
+use tidewell_protocol::http::{Route, ServerInfo, TenantState};
+use tidewell_protocol::serving::{Named, Refusal, parse_body};
 use tidewell_types::{Error, TenantName};
 use tokio::time::Instant;
 
@@ -134,47 +133,14 @@ async fn redirect(
     let Lifecycle { ledger, timing, .. } = &api.lifecycle;
     let location = locate(ledger, &name, &uri, timing.hold).await?;
     api.metrics.redirects.inc();
-    let moved = Refusal(Error::moved(format!("follow the redirect (curl -L) to {location}")));
+    let moved = Refusal::from(Error::moved(format!("follow the redirect (curl -L) to {location}")));
     Ok(([(LOCATION, location)], moved).into_response())
 }
 
 async fn unknown(method: Method, uri: Uri) -> Refusal {
-    Refusal(Error::invalid(format!("the controller has no {method} {}", uri.path())))
+    Refusal::from(Error::invalid(format!("the controller has no {method} {}", uri.path())))
 }
 
-/// Reads a JSON body, whatever its content type, since `curl -d` names another. None counts as `{}`.
 async fn parse<T: DeserializeOwned>(body: Body) -> Result<T, Error> {
-    let bytes = to_bytes(body, MOST_BODY_BYTES).await;
-    let bytes = bytes.map_err(|why| Error::invalid(format!("the body cannot be read: {why}")))?;
-    let json = if bytes.trim_ascii().is_empty() { b"{}" } else { &bytes[..] };
-    serde_json::from_slice(json).map_err(|why| Error::invalid(format!("the body is wrong: {why}")))
-}
-
-/// The tenant that a path names.
-struct Named(TenantName);
-
-impl<S: Send + Sync> FromRequestParts<S> for Named {
-    type Rejection = Refusal;
-
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Named, Refusal> {
-        let path = Path::<HashMap<String, String>>::from_request_parts(parts, state).await;
-        let path = path.map_err(Error::invalid)?;
-        Ok(Named(path.get("tenant").map_or("", String::as_str).parse()?))
-    }
-}
-
-struct Refusal(Error);
-
-impl From<Error> for Refusal {
-    fn from(error: Error) -> Refusal {
-        Refusal(error)
-    }
-}
-
-impl IntoResponse for Refusal {
-    fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.0.code.http_status());
-        let status = status.unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-        (status, Json(ErrorBody::from(self.0))).into_response()
-    }
+    parse_body(body, MOST_BODY_BYTES).await
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::serve::ListenerExt;
-use tokio::net::{TcpListener, TcpSocket};
+use tidewell_protocol::serving::listen;
+use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -21,8 +22,6 @@ use crate::placement::Placement;
 use crate::servers::Servers;
 use crate::storage::{Storage, StorageError};
 
-/// After a fault every client asks for routes at once.
-const BACKLOG: u32 = 4096;
 /// How long a stopping controller waits for its last answers to be taken.
 const FAREWELL: Duration = Duration::from_secs(1);
 
@@ -81,12 +80,4 @@ pub async fn serve(
     let converging = closed.run_until_cancelled(converger.run());
     let (saving, ..) = tokio::join!(ledger.keep_saving(storage), converging, answering);
     Ok(saving?)
-}
-
-fn listen(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    let address = socket.local_addr()?;
-    Ok((socket.listen(BACKLOG)?, address))
 }
