@@ -51,9 +51,6 @@ pub struct Results {
 ///
 /// It blocks, and shows its progress on standard error. `SIGINT`, `SIGTERM` and `SIGHUP` end it.
 pub fn run(mut workload: Workload, options: &Options) -> Result<Results, Error> {
-    if let Some(event) = workload.event_that_needs_failover() {
-        return Err(Error::NeedsFailover(event.name.clone()));
-    }
     workload.seed = options.seed.unwrap_or(workload.seed);
     workload.scale(options.scale);
     let cores = Cores::of_this_machine(&workload);

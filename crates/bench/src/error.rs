@@ -12,11 +12,6 @@ use tidewell_local::LaunchError;
 pub enum Error {
     #[error("the workload is invalid: {0}")]
     Workload(String),
-    #[error(
-        "event {0} keeps a server away for longer than reads can wait, so a peer must take over, \
-         and this version has no automatic failover"
-    )]
-    NeedsFailover(String),
     #[error("this needs {needed_mb:.0} MB of room in {place}, which has {free_mb:.0} MB")]
     NoRoom { place: String, needed_mb: f64, free_mb: f64 },
     #[error("{}: {why}", path.display())]

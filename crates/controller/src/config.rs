@@ -29,6 +29,10 @@ pub struct Timing {
     #[arg(long = "silence-ms", value_name = "MS")]
     #[arg(default_value = "3000", value_parser = milliseconds)]
     pub silence: Duration,
+    /// How long a server must be out of action before its tenants go to the others
+    #[arg(long = "failover-ms", value_name = "MS")]
+    #[arg(default_value = "4500", value_parser = milliseconds)]
+    pub failover: Duration,
     /// How long a request is held while its tenant is between owners
     #[arg(long = "hold-ms", value_name = "MS")]
     #[arg(default_value = "5000", value_parser = milliseconds)]

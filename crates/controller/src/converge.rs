@@ -4,6 +4,7 @@
 //! repeated until it is answered, and dropped as soon as the record asks for another, so a frozen
 //! server holds up nothing that has moved on. The loop remembers nothing that matters.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,8 +48,15 @@ impl Converger {
                 names = self.ledger.stirred() => Some(names),
             };
             let wanted = self.ledger.with(|placement| {
-                let names = stirred.unwrap_or_else(|| placement.unfinished().cloned().collect());
                 let now = Instant::now();
+                let mut names: Vec<_> = match stirred {
+                    Some(names) => names.into_iter().collect(),
+                    None => {
+                        self.metrics.failed_over.inc_by(placement.fail_over(now) as u64);
+                        placement.unfinished().cloned().collect()
+                    }
+                };
+                names.sort_by_cached_key(|name| Reverse(placement.weight(name)));
                 names.iter().for_each(|name| placement.hand_over_if_stuck(name, now));
                 let with_call = |name| (placement.next_call(&name, now), name);
                 names.into_iter().map(with_call).collect::<Vec<_>>()

@@ -7,25 +7,28 @@
 //! | Module | Owns |
 //! |---|---|
 //! | `records`, `storage`, `embedded` | what is saved, the interface that saves it, and its `redb` form |
-//! | `roster`, `placement` | every decision, without I/O |
+//! | `health`, `weight`, `roster`, `placement` | every decision, without I/O |
 //! | `ledger` | group commit: nobody learns of a change before it is saved |
-//! | `servers`, `converge` | calls to servers, and the loop that makes them |
+//! | `servers`, `converge`, `probe` | calls to servers, and the loops that make them |
 //! | `lifecycle`, `redirect`, `api`, `metrics` | the HTTP API |
 
 mod api;
 mod config;
 mod converge;
 mod embedded;
+mod health;
 mod ledger;
 mod lifecycle;
 mod metrics;
 mod placement;
+mod probe;
 mod records;
 mod redirect;
 mod roster;
 mod run;
 mod servers;
 mod storage;
+mod weight;
 
 pub use config::{Config, Timing};
 pub use embedded::Embedded;

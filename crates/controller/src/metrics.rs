@@ -13,6 +13,7 @@ use crate::ledger::Ledger;
 pub(crate) struct Metrics {
     pub(crate) calls: Counter,
     pub(crate) failed_calls: Counter,
+    pub(crate) failed_over: Counter,
     pub(crate) redirects: Counter,
     pub(crate) registrations: Counter,
 }
@@ -39,6 +40,7 @@ impl Metrics {
             ("commits", "Batches of records saved", ledger.commits()),
             ("calls", "Attaches, detaches and deletes sent", self.calls.get()),
             ("failed_calls", "Those that settled nothing", self.failed_calls.get()),
+            ("failed_over_tenants", "Tenants taken from failed servers", self.failed_over.get()),
             ("redirects", "Requests sent on to an owner", self.redirects.get()),
             ("registrations", "Registrations answered", self.registrations.get()),
         ] {

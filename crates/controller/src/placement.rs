@@ -7,23 +7,29 @@
 //!   create would adopt the old tenant; after it, it would make the purge forgotten.
 //! - The next call for a name follows from its record and the roster alone.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod failover;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem;
-use std::time::Duration;
 
 use tidewell_protocol::control::{
-    Assignments, Attach, Heartbeat, HeartbeatReply, Intent, Outcome, Register,
+    Assignments, Attach, Heartbeat, HeartbeatReply, Intent, Load, Outcome, Register,
 };
 use tidewell_protocol::http::{CreateTenant, Migrate, Route};
 use tidewell_types::{Error, Generation, ServerId, TenantName};
 use tokio::time::Instant;
 
+use crate::config::Timing;
+use crate::health::Probed;
 use crate::records::{Life, Records, TenantRecord};
-use crate::roster::Roster;
+use crate::roster::{Roster, Run};
+use crate::weight::{IDLE, Weight, weigh};
 
 pub(crate) struct Placement {
     roster: Roster,
     tenants: BTreeMap<TenantName, TenantRecord>,
+    /// The tenants that each server is to own, with their weights.
+    owned: HashMap<ServerId, BTreeMap<TenantName, Weight>>,
     /// The names that need calls, each with the last failure of one.
     unfinished: BTreeMap<TenantName, Option<Error>>,
     unsaved: BTreeSet<TenantName>,
@@ -48,10 +54,11 @@ pub(crate) enum Action {
 }
 
 impl Placement {
-    pub(crate) fn new(saved: Records, silence: Duration, now: Instant) -> Placement {
+    pub(crate) fn new(saved: Records, timing: Timing, now: Instant) -> Placement {
         let mut placement = Placement {
-            roster: Roster::new(saved.servers, silence, now),
+            roster: Roster::new(saved.servers, timing, now),
             tenants: BTreeMap::new(),
+            owned: HashMap::new(),
             unfinished: BTreeMap::new(),
             unsaved: BTreeSet::new(),
         };
@@ -73,13 +80,10 @@ impl Placement {
             Some(record) => (record.generation, record.former.clone()),
             None => (Generation(0), Vec::new()),
         };
-        let server = request.server.or_else(|| self.roster.least_loaded(now));
+        let server = request.server.or_else(|| self.roster.first_owner(now));
         let server = server.ok_or_else(|| Error::unavailable("no server has registered yet"))?;
-        let (life, pinned) = (Life::Creating(request.settings), request.server.is_some());
-        self.put(
-            name,
-            TenantRecord { life, server, generation: after(generation), pinned, former },
-        );
+        let (life, pin) = (Life::Creating(request.settings), request.server);
+        self.put(name, TenantRecord { life, server, generation: after(generation), pin, former });
         Ok(true)
     }
 
@@ -104,10 +108,10 @@ impl Placement {
     ) -> Result<Option<Route>, Error> {
         let owner = self.wanted(name)?.server;
         self.roster.check_known(target)?;
-        if !self.roster.is_alive(target, now) {
-            return Err(Error::unavailable(format!("server {target} is not sending heartbeats")));
+        if !self.roster.is_in_touch(target, now) {
+            return Err(Error::unavailable(format!("server {target} is out of touch")));
         }
-        let flush = !force && owner != target && self.roster.is_alive(owner, now);
+        let flush = !force && owner != target && self.roster.is_well(owner, now);
         Ok(self.served_route(name)?.filter(|_| flush))
     }
 
@@ -121,7 +125,7 @@ impl Placement {
             record.server = request.server;
             reissue(&mut record, Generation(0));
         }
-        self.put(name, TenantRecord { pinned: true, ..record });
+        self.put(name, TenantRecord { pin: Some(request.server), ..record });
         Ok(())
     }
 
@@ -153,21 +157,37 @@ impl Placement {
                 self.put(&lost.tenant, record);
             }
         }
-        HeartbeatReply { registered }
+        if let Some(loads) = heartbeat.loads.as_deref().filter(|_| registered) {
+            self.reweigh(heartbeat.server, loads);
+        }
+        HeartbeatReply { registered, try_store: self.roster.wants_store_tried(now) }
     }
 
-    /// Takes work that any server can do away from a silent one.
+    fn reweigh(&mut self, server: ServerId, loads: &[(TenantName, Load)]) {
+        let loads: HashMap<_, _> = loads.iter().map(|(name, load)| (name, *load)).collect();
+        for (name, weight) in self.owned.entry(server).or_default() {
+            self.roster.remove_tenant(server, *weight);
+            // Half of the old weight stays, so that one calm or busy moment decides nothing.
+            *weight = weight.midpoint(loads.get(name).map_or(IDLE, |&load| weigh(load)));
+            self.roster.add_tenant(server, *weight);
+        }
+    }
+
+    pub(crate) fn probed(&mut self, run: &Run, probed: Probed, now: Instant) {
+        self.roster.probed(run, probed, now);
+    }
+
+    /// Takes work that any server can do away from one that is not well.
     pub(crate) fn hand_over_if_stuck(&mut self, name: &TenantName, now: Instant) {
         let Some(record) = self.tenants.get(name) else { return };
         let anyone_can = match record.life {
-            Life::Creating(_) => !record.pinned,
+            Life::Creating(_) => record.pin.is_none(),
             Life::Deleting | Life::Purging => true,
             Life::Attaching(_) | Life::Attached(_) | Life::Deleted => false,
         };
         if anyone_can
-            && !self.roster.is_alive(record.server, now)
-            && let Some(server) = self.roster.least_loaded(now)
-            && self.roster.is_alive(server, now)
+            && !self.roster.is_well(record.server, now)
+            && let Some(server) = self.roster.lightest_taker(now)
         {
             let mut record = record.clone();
             release(&mut record);
@@ -175,7 +195,7 @@ impl Placement {
         }
     }
 
-    /// What to ask next for this name. A former owner is told last, and only while it is alive.
+    /// What to ask next for this name. A former owner is told last, and only while it is in touch.
     pub(crate) fn next_call(&self, name: &TenantName, now: Instant) -> Option<Call> {
         let record = self.tenants.get(name)?;
         let call = |action, server, generation| {
@@ -185,7 +205,7 @@ impl Placement {
         let own = |action| call(action, record.server, record.generation);
         let detach = || {
             let mut former = record.former.iter();
-            let &(server, generation) = former.find(|(id, _)| self.roster.is_alive(*id, now))?;
+            let &(server, generation) = former.find(|(id, _)| self.roster.is_in_touch(*id, now))?;
             call(Action::Detach, server, generation)
         };
         match record.life {
@@ -280,6 +300,11 @@ impl Placement {
         Records { tenants: tenants.collect(), servers: self.roster.take_changed() }
     }
 
+    pub(crate) fn weight(&self, name: &TenantName) -> Weight {
+        let owned = self.record(name).and_then(|record| self.owned.get(&record.server));
+        owned.and_then(|owned| owned.get(name)).copied().unwrap_or(0)
+    }
+
     fn wanted(&self, name: &TenantName) -> Result<&TenantRecord, Error> {
         let record = self.tenants.get(name).filter(|record| record.life.is_wanted());
         record.ok_or_else(|| no_such_tenant(name))
@@ -291,9 +316,17 @@ impl Placement {
         } else {
             self.unfinished.insert(name.clone(), None);
         }
-        self.roster.add_load(record.server, record.life.is_wanted().into());
-        if let Some(old) = self.tenants.insert(name.clone(), record) {
-            self.roster.add_load(old.server, -i64::from(old.life.is_wanted()));
+        let owner = Some(record.server).filter(|_| record.life.is_wanted());
+        let mut weight = IDLE;
+        if let Some(old) = self.tenants.insert(name.clone(), record)
+            && let Some(known) = self.owned.get_mut(&old.server).and_then(|it| it.remove(name))
+        {
+            weight = known;
+            self.roster.remove_tenant(old.server, weight);
+        }
+        if let Some(owner) = owner {
+            self.owned.entry(owner).or_default().insert(name.clone(), weight);
+            self.roster.add_tenant(owner, weight);
         }
         self.unsaved.insert(name.clone());
     }

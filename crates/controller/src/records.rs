@@ -21,8 +21,8 @@ pub struct TenantRecord {
     pub server: ServerId,
     /// The highest generation handed out. Only the current run of `server` has been given it.
     pub generation: Generation,
-    /// Whether a user chose `server`.
-    pub pinned: bool,
+    /// The server that a user chose. Rebalancing leaves such a tenant wherever it is.
+    pub pin: Option<ServerId>,
     /// Former owners that have yet to be told to let go, each with the generation that it had.
     pub former: Vec<(ServerId, Generation)>,
 }

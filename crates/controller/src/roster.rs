@@ -1,50 +1,63 @@
-//! Which servers there are, which run of each is current, and which are alive.
+//! Which servers there are, which run of each is current, and which have failed.
 //!
-//! A server is alive while its current run has been heard lately. A controller that has just
-//! started counts every server as just heard, so that its own absence condemns nobody.
+//! A controller that has just started counts every server as just heard, so that its own absence
+//! condemns nobody. A server has failed only if others were well all the while that it was not:
+//! when all fall silent or lose the store together, the fault is not theirs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
-use std::time::Duration;
 
-use tidewell_protocol::control::{Heartbeat, Register};
-use tidewell_protocol::http::{ServerInfo, ServerStatus};
+use tidewell_protocol::control::{Heartbeat, Register, StoreReach};
+use tidewell_protocol::http::{Health, ServerInfo, ServerStatus};
 use tidewell_types::{Error, ServerId};
 use tokio::time::Instant;
 
+use crate::config::Timing;
+use crate::health::{Probed, Signs};
 use crate::records::ServerRecord;
+use crate::weight::{IDLE, Weight};
 
 const REPLACED_BOOTS_KEPT: usize = 8;
 
 pub(crate) struct Roster {
-    silence: Duration,
+    timing: Timing,
     servers: BTreeMap<ServerId, Server>,
-    /// How many tenants each is to own.
-    load: BTreeMap<ServerId, u64>,
     unsaved: BTreeSet<ServerId>,
+    burdens: BTreeMap<ServerId, Burden>,
 }
 
 struct Server {
     record: ServerRecord,
-    heard: Instant,
+    signs: Signs,
     status: ServerStatus,
 }
 
-impl Server {
-    fn new(record: ServerRecord, heard: Instant) -> Server {
-        Server { record, heard, status: ServerStatus::default() }
-    }
+/// What a server is to own.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Burden {
+    pub(crate) tenants: u64,
+    pub(crate) weight: Weight,
+}
+
+/// One run of a server.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Run {
+    pub(crate) server: ServerId,
+    pub(crate) boot: u64,
+    pub(crate) url: String,
 }
 
 impl Roster {
-    pub(crate) fn new(
-        saved: Vec<(ServerId, ServerRecord)>,
-        silence: Duration,
-        now: Instant,
-    ) -> Self {
-        let servers =
-            saved.into_iter().map(|(id, record)| (id, Server::new(record, now))).collect();
-        Roster { silence, servers, load: BTreeMap::new(), unsaved: BTreeSet::new() }
+    pub(crate) fn new(saved: Vec<(ServerId, ServerRecord)>, timing: Timing, now: Instant) -> Self {
+        let (servers, unsaved, burdens) = Default::default();
+        let mut roster = Roster { timing, servers, unsaved, burdens };
+        saved.into_iter().for_each(|(id, record)| roster.enter(id, record, now));
+        roster
+    }
+
+    fn enter(&mut self, id: ServerId, record: ServerRecord, now: Instant) {
+        let (signs, status) = (Signs::new(&self.timing, now), ServerStatus::default());
+        self.servers.insert(id, Server { record, signs, status });
     }
 
     /// Makes the sender its server's current run, and says whether it was not that already.
@@ -53,11 +66,11 @@ impl Roster {
     /// would be wrong: the "replacement" may be a late message from a run that died before it.
     pub(crate) fn register(&mut self, message: &Register, now: Instant) -> Result<bool, Error> {
         let Register { server: id, boot, address, url } = message.clone();
-        let alive = self.is_alive(id, now);
+        let alive = self.health(id, now) != Health::Silent;
         let mut replaced_boots = Vec::new();
-        if let Some(Server { record, heard, .. }) = self.servers.get_mut(&id) {
+        if let Some(Server { record, signs, .. }) = self.servers.get_mut(&id) {
             if record.boot == boot {
-                *heard = now;
+                signs.hear(StoreReach::Untested, now);
                 return Ok(false);
             }
             if alive && record.replaced_boots.contains(&boot) {
@@ -69,7 +82,7 @@ impl Roster {
             replaced_boots.drain(..replaced_boots.len().saturating_sub(REPLACED_BOOTS_KEPT));
         }
         let record = ServerRecord { boot, replaced_boots, address, url };
-        self.servers.insert(id, Server::new(record, now));
+        self.enter(id, record, now);
         self.unsaved.insert(id);
         Ok(true)
     }
@@ -78,11 +91,28 @@ impl Roster {
     pub(crate) fn hear(&mut self, heartbeat: &Heartbeat, now: Instant) -> bool {
         match self.servers.get_mut(&heartbeat.server) {
             Some(server) if server.record.boot == heartbeat.boot => {
-                (server.heard, server.status) = (now, heartbeat.status.clone());
+                server.signs.hear(heartbeat.store, now);
+                server.status = heartbeat.status.clone();
                 true
             }
             _ => false,
         }
+    }
+
+    pub(crate) fn probed(&mut self, run: &Run, probed: Probed, now: Instant) {
+        if let Some(server) =
+            self.servers.get_mut(&run.server).filter(|it| it.record.boot == run.boot)
+        {
+            server.signs.probe(probed, now);
+        }
+    }
+
+    pub(crate) fn run(&self, server: ServerId) -> Option<Run> {
+        self.record(server).map(|record| Run { server, boot: record.boot, url: record.url.clone() })
+    }
+
+    pub(crate) fn runs(&self) -> Vec<Run> {
+        self.servers.keys().filter_map(|&id| self.run(id)).collect()
     }
 
     pub(crate) fn record(&self, id: ServerId) -> Option<&ServerRecord> {
@@ -97,22 +127,73 @@ impl Roster {
         }
     }
 
-    pub(crate) fn is_alive(&self, id: ServerId, now: Instant) -> bool {
-        self.servers.get(&id).is_some_and(|server| now.duration_since(server.heard) < self.silence)
+    pub(crate) fn health(&self, id: ServerId, now: Instant) -> Health {
+        self.servers.get(&id).map_or(Health::Silent, |server| server.signs.health(now))
     }
 
-    /// The live server with the fewest tenants or, if none is alive, any with the fewest.
-    pub(crate) fn least_loaded(&self, now: Instant) -> Option<ServerId> {
-        self.servers.keys().copied().min_by_key(|&id| (!self.is_alive(id, now), self.load(id)))
+    /// Whether calls to it can be expected to arrive.
+    pub(crate) fn is_in_touch(&self, id: ServerId, now: Instant) -> bool {
+        matches!(self.health(id, now), Health::Well | Health::Storeless)
     }
 
-    pub(crate) fn add_load(&mut self, id: ServerId, tenants: i64) {
-        let load = self.load.entry(id).or_default();
-        *load = load.saturating_add_signed(tenants);
+    pub(crate) fn is_well(&self, id: ServerId, now: Instant) -> bool {
+        self.health(id, now) == Health::Well
     }
 
-    fn load(&self, id: ServerId) -> u64 {
-        self.load.get(&id).copied().unwrap_or(0)
+    /// Whether the others should show that they can reach the store.
+    pub(crate) fn wants_store_tried(&self, now: Instant) -> bool {
+        self.owners().any(|(_, signs)| signs.health(now) == Health::Storeless)
+    }
+
+    /// The servers whose tenants should go to the others.
+    ///
+    /// If more servers are out of sight than in sight, it is likelier that the controller is on the
+    /// wrong side of a cut, and those that it sees could not carry the rest anyway.
+    pub(crate) fn failed(&self, now: Instant) -> BTreeMap<ServerId, Health> {
+        let is_doubtful =
+            |signs: &Signs| signs.well_for(now).is_none() && !signs.is_surely_dead(now);
+        let doubtful = self.owners().filter(|(_, signs)| is_doubtful(signs)).count();
+        let verdict = |(id, signs): (ServerId, &Signs)| {
+            let failure = signs.failure(now)?;
+            let witnesses = self.servers.values().filter(|it| it.signs.is_witness_to(failure, now));
+            let needed = if signs.is_surely_dead(now) { 1 } else { doubtful };
+            (witnesses.count() >= needed).then_some((id, failure))
+        };
+        self.owners().filter_map(verdict).collect()
+    }
+
+    fn owners(&self) -> impl Iterator<Item = (ServerId, &Signs)> {
+        let all = self.servers.iter().map(|(&id, server)| (id, &server.signs));
+        all.filter(|&(id, _)| self.burden(id).tenants > 0)
+    }
+
+    /// The servers that may be given tenants.
+    pub(crate) fn takers(&self, now: Instant) -> impl Iterator<Item = ServerId> {
+        self.servers.keys().copied().filter(move |&id| self.is_well(id, now))
+    }
+
+    pub(crate) fn lightest_taker(&self, now: Instant) -> Option<ServerId> {
+        self.takers(now).min_by_key(|&id| self.burden(id).weight)
+    }
+
+    /// Where a new tenant goes. If no server is well, it waits on any.
+    pub(crate) fn first_owner(&self, now: Instant) -> Option<ServerId> {
+        let any = || self.servers.keys().copied().min_by_key(|&id| self.burden(id).weight);
+        self.lightest_taker(now).or_else(any)
+    }
+
+    pub(crate) fn burden(&self, id: ServerId) -> Burden {
+        self.burdens.get(&id).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn add_tenant(&mut self, id: ServerId, weight: Weight) {
+        let burden = self.burdens.entry(id).or_default();
+        *burden = Burden { tenants: burden.tenants + 1, weight: burden.weight + weight };
+    }
+
+    pub(crate) fn remove_tenant(&mut self, id: ServerId, weight: Weight) {
+        let burden = self.burdens.entry(id).or_default();
+        *burden = Burden { tenants: burden.tenants - 1, weight: burden.weight - weight };
     }
 
     pub(crate) fn describe(&self, now: Instant) -> Vec<ServerInfo> {
@@ -120,8 +201,10 @@ impl Roster {
             server: id,
             address: server.record.address.clone(),
             url: server.record.url.clone(),
-            alive: self.is_alive(id, now),
-            tenants: self.load(id),
+            alive: server.signs.health(now) != Health::Silent,
+            health: server.signs.health(now),
+            tenants: self.burden(id).tenants,
+            weight: self.burden(id).weight / IDLE,
             status: server.status.clone(),
         };
         self.servers.iter().map(describe).collect()

@@ -19,6 +19,7 @@ use crate::ledger::Ledger;
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
+use crate::probe::keep_probing;
 use crate::servers::Servers;
 use crate::storage::{Storage, StorageError};
 
@@ -60,14 +61,14 @@ pub async fn serve(
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
     let closed = shutdown.child_token();
-    let placement = Placement::new(storage.load().await?, timing.silence, Instant::now());
+    let placement = Placement::new(storage.load().await?, timing, Instant::now());
     let ledger = Arc::new(Ledger::new(placement, closed.clone()));
     let servers = Servers::new().map_err(RunError::Http)?;
     let metrics = Arc::<Metrics>::default();
 
     let converger =
         Converger { ledger: ledger.clone(), servers: servers.clone(), metrics: metrics.clone() };
-    let lifecycle = Lifecycle { ledger: ledger.clone(), servers, timing };
+    let lifecycle = Lifecycle { ledger: ledger.clone(), servers: servers.clone(), timing };
     let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
     let http = axum::serve(listener, router(Api { lifecycle, metrics }))
         .with_graceful_shutdown(closed.clone().cancelled_owned());
@@ -77,7 +78,9 @@ pub async fn serve(
             () = async { closed.cancelled().await; sleep(FAREWELL).await } => {}
         }
     };
-    let converging = closed.run_until_cancelled(converger.run());
+    let converging = closed.run_until_cancelled(async {
+        tokio::join!(converger.run(), keep_probing(&ledger, &servers, timing.silence))
+    });
     let (saving, ..) = tokio::join!(ledger.keep_saving(storage), converging, answering);
     Ok(saving?)
 }

@@ -1,5 +1,7 @@
 //! The requests that the controller makes of servers. Each is made once; callers retry.
 
+use std::error::Error as _;
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use reqwest::RequestBuilder;
@@ -11,7 +13,9 @@ use tidewell_protocol::control::{
 use tidewell_protocol::http::{ErrorBody, Route, TargetQuery, TenantState};
 use tidewell_types::{Error, ServerId};
 
+use crate::health::Probed;
 use crate::placement::{Action, Call};
+use crate::roster::Run;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
@@ -57,6 +61,16 @@ impl Servers {
         }
     }
 
+    pub(crate) async fn probe(&self, run: &Run, patience: Duration) -> Probed {
+        let request = self.http.get(format!("{}/healthz", run.url)).timeout(patience);
+        // The body is read so that the connection is kept.
+        match async { request.send().await?.error_for_status()?.bytes().await }.await {
+            Ok(_) => Probed::Answered,
+            Err(why) if is_refusal(&why) => Probed::Refused,
+            Err(_) => Probed::Unanswered,
+        }
+    }
+
     pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {
         let url = format!("{}/v1/tenants/{}", route.url, route.tenant);
         send(route.server, self.http.get(url).query(&target(route))).await
@@ -66,6 +80,12 @@ impl Servers {
         let url = format!("{}/v1/tenants/{}/flush", route.url, route.tenant);
         send(route.server, self.http.post(url).query(&target(route))).await
     }
+}
+
+fn is_refusal(error: &reqwest::Error) -> bool {
+    let causes = std::iter::successors(error.source(), |&cause| cause.source());
+    let mut causes = causes.filter_map(|cause| cause.downcast_ref::<io::Error>());
+    causes.any(|cause| cause.kind() == ErrorKind::ConnectionRefused)
 }
 
 fn target(route: &Route) -> TargetQuery {

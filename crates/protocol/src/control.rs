@@ -62,6 +62,49 @@ pub struct Heartbeat {
     pub status: ServerStatus,
     /// Attachments that it could not make or keep. They are repeated until a reply arrives.
     pub lost: Vec<Lost>,
+    /// What it knows of its way to the store.
+    #[serde(default)]
+    pub store: StoreReach,
+    /// Every few seconds, the load of each of its tenants that has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub loads: Option<Vec<(TenantName, Load)>>,
+}
+
+/// What a server knows of its way to the store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StoreReach {
+    /// It has noticed nothing wrong, which an idle server would not.
+    #[default]
+    Untested,
+    /// It has just read and written there.
+    Proved,
+    /// Its reads or its writes keep failing.
+    Lost,
+}
+
+/// What a tenant costs its server. In JSON it is an array of the three numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "[u32; 3]", into = "[u32; 3]")]
+pub struct Load {
+    /// Pages read each second.
+    pub reads_per_second: u32,
+    /// Log taken each second, in KB.
+    pub ingest_kb_per_second: u32,
+    /// The size of its layers, which compete for the disk, in MB.
+    pub stored_mb: u32,
+}
+
+impl From<[u32; 3]> for Load {
+    fn from([reads_per_second, ingest_kb_per_second, stored_mb]: [u32; 3]) -> Load {
+        Load { reads_per_second, ingest_kb_per_second, stored_mb }
+    }
+}
+
+impl From<Load> for [u32; 3] {
+    fn from(load: Load) -> [u32; 3] {
+        [load.reads_per_second, load.ingest_kb_per_second, load.stored_mb]
+    }
 }
 
 /// An attachment that ended, or never began, without the controller having asked.
@@ -83,6 +126,8 @@ pub struct Lost {
 pub struct HeartbeatReply {
     /// Whether the controller knows this run of the server. If not, the server registers again.
     pub registered: bool,
+    /// Whether to try the store before the next heartbeat, because another server has lost it.
+    pub try_store: bool,
 }
 
 /// Tells a server to own a tenant. Repeating it is harmless.

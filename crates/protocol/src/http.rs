@@ -249,10 +249,28 @@ pub struct ServerInfo {
     pub url: String,
     /// Whether it has sent a heartbeat lately.
     pub alive: bool,
+    /// Whether it can serve, and if not, why.
+    pub health: Health,
     /// How many tenants the controller has placed on it.
     pub tenants: u64,
+    /// Their load, in units of one idle tenant.
+    pub weight: u64,
     /// What its last heartbeat said.
     pub status: ServerStatus,
+}
+
+/// Whether a server can serve, as far as the controller can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Health {
+    /// Nothing is known to be wrong.
+    Well,
+    /// Its heartbeats do not arrive.
+    Silent,
+    /// Its heartbeats arrive, but it does not answer the controller.
+    Unreachable,
+    /// It cannot reach the store.
+    Storeless,
 }
 
 /// A server's answer to `GET /v1/status`, also sent with each heartbeat.

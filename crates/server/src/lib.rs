@@ -13,6 +13,7 @@ mod metrics;
 mod outbox;
 mod run;
 mod server;
+mod vitals;
 
 pub use config::Config;
 pub use run::{StartError, run};

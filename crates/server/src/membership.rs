@@ -16,9 +16,10 @@ use tidewell_protocol::control::{
 use tidewell_remote::Expect;
 use tidewell_tenant::{AttachFailure, Loss, Tenant};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::server::Server;
+use crate::vitals::{LoadMeter, StoreWatch};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 const HEARTBEAT_LIMIT: Duration = Duration::from_secs(2);
@@ -47,17 +48,24 @@ pub fn attach(
 
 impl Membership {
     pub async fn keep_in_touch(self) {
+        let store = StoreWatch::default();
+        tokio::join!(self.keep_beating(&store), store.keep_watching(&self.server.store));
+    }
+
+    async fn keep_beating(&self, store: &StoreWatch) {
+        let mut meter = LoadMeter::start();
         let mut known = false;
         let mut lost = BTreeMap::new();
         let mut last_sure = Instant::now();
         let mut owner_check: Option<JoinHandle<()>> = None;
         let mut complained = false;
         loop {
+            let began = Instant::now();
             for Loss { tenant, generation, stored } in self.server.host.take_losses() {
                 lost.insert(tenant.clone(), Lost { tenant, generation, stored });
             }
             let contact = match known {
-                true => self.beat(lost.values().cloned().collect()).await,
+                true => self.beat(lost.values().cloned().collect(), store, &mut meter).await,
                 false => self.register().await.map(|()| true),
             };
             match contact {
@@ -76,10 +84,11 @@ impl Membership {
                 && owner_check.as_ref().is_none_or(JoinHandle::is_finished)
             {
                 let host = self.server.host.clone();
-                owner_check = Some(tokio::spawn(async move { host.check_owners().await }));
+                let check = async move { host.check_owners().await };
+                owner_check = Some(self.server.background.spawn(check));
                 last_sure = Instant::now();
             }
-            sleep(if known { HEARTBEAT_PERIOD } else { REGISTER_RETRY }).await;
+            sleep_until(began + if known { HEARTBEAT_PERIOD } else { REGISTER_RETRY }).await;
         }
     }
 
@@ -93,10 +102,17 @@ impl Membership {
     }
 
     /// Returns whether the controller knows this run of the server.
-    async fn beat(&self, lost: Vec<Lost>) -> reqwest::Result<bool> {
+    async fn beat(
+        &self,
+        lost: Vec<Lost>,
+        store: &StoreWatch,
+        meter: &mut LoadMeter,
+    ) -> reqwest::Result<bool> {
         let Register { server, boot, .. } = self.identity;
-        let heartbeat = Heartbeat { server, boot, status: self.server.status(), lost };
+        let (status, loads) = (self.server.status(), meter.report(&self.server.host));
+        let heartbeat = Heartbeat { server, boot, status, lost, store: store.reach(), loads };
         let reply: HeartbeatReply = self.post(HEARTBEAT_PATH, &heartbeat, HEARTBEAT_LIMIT).await?;
+        store.ask(reply.try_store);
         Ok(reply.registered)
     }
 

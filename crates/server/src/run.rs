@@ -69,8 +69,11 @@ pub fn run(
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let foreground = runtime("foreground", cores, 0)?;
     let background = runtime("background", cores.div_ceil(2).max(2), BACKGROUND_NICENESS)?;
-    let served = background.block_on(serve(config, &foreground, &background, on_ready, shutdown));
+    // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
+    let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
+    let served = own.block_on(serve(config, &foreground, &background, on_ready, shutdown));
     // A request that the store never answers must not keep the process alive.
+    own.shutdown_background();
     foreground.shutdown_background();
     background.shutdown_timeout(Duration::from_secs(1));
     served
@@ -97,17 +100,20 @@ async fn serve(
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
     let store = Store::open(&config.store, options)?;
     // The store is tried out while the directory is listed.
-    let proof = tokio::spawn({
+    let proof = background.spawn({
         let store = store.clone();
         async move { store.prove_conditions().await }
     });
-    let server = assemble(config, store, background, open_files, identity.boot)?;
+    let server = {
+        let _inside = background.enter();
+        assemble(config, store, background, open_files, identity.boot)?
+    };
 
     // The cache and the store have a quarter each, which leaves an eighth for HTTP and the rest.
     let connections = (open_files / 8 * 3) as usize;
     foreground.spawn(accept_connections(server.clone(), binary, connections));
     let http = http.tap_io(|stream| _ = stream.set_nodelay(true));
-    tokio::spawn(axum::serve(http, router(server.clone())).into_future());
+    background.spawn(axum::serve(http, router(server.clone())).into_future());
     on_ready(&identity.url);
 
     let http = reqwest::Client::builder()

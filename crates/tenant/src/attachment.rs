@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
 use crate::log::Log;
+use crate::traffic::TrafficCounter;
 use crate::view::View;
 
 /// Whatever a tenant asks for, a layer stays well within what one multipart upload can carry.
@@ -52,6 +53,7 @@ pub struct Attachment {
     /// Held while chains are being cut.
     pub condensing: tokio::sync::Mutex<()>,
     pub wake: Wakers,
+    pub traffic: TrafficCounter,
     pub ended: CancellationToken,
     /// The highest generation seen in the index, if the attachment ended without being asked to.
     pub lost_to: OnceLock<Generation>,
@@ -89,6 +91,7 @@ impl Attachment {
             compacting: tokio::sync::Mutex::default(),
             condensing: tokio::sync::Mutex::default(),
             wake: Wakers::default(),
+            traffic: TrafficCounter::default(),
             ended,
             lost_to: OnceLock::new(),
             progress: watch::Sender::new(Progress { ingested: durable, durable, horizon }),

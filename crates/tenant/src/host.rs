@@ -153,6 +153,9 @@ impl Host {
             if let Ok(tenant) = slot.outcome.wait().await {
                 tenant.evict().await;
             }
+        } else if !self.slots.read().contains_key(name) {
+            // An earlier run of this server may have left files.
+            self.context.residency.reconcile(name, std::iter::empty());
         }
     }
 
@@ -247,7 +250,12 @@ impl Host {
         let stored = match outcome {
             Ok(tenant) => {
                 slot.ended.cancelled().await;
-                tenant.0.lost_to.get().copied()
+                let lost_to = tenant.0.lost_to.get().copied();
+                if lost_to > Some(slot.generation) {
+                    // The detach that will follow finds no slot, and so no layers to drop.
+                    self.context.background.spawn(async move { tenant.evict().await });
+                }
+                lost_to
             }
             Err(AttachFailure::Superseded(stored)) => Some(stored),
             Err(AttachFailure::Deleted) => Some(slot.generation),

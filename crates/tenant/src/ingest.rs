@@ -49,6 +49,7 @@ pub async fn append(
     log.marks.push_back(reached);
     attachment.publish_ingested(reached);
     attachment.context.metrics.ingested_bytes.inc_by(entries.len() as u64);
+    attachment.traffic.note_log(entries.len());
     if is_full {
         flush::freeze(attachment, &mut log);
     } else if chains_are_long {

@@ -23,9 +23,11 @@ mod read;
 mod retention;
 mod sweep;
 mod tenant;
+mod traffic;
 mod view;
 
 pub use attachment::Progress;
 pub use config::Config;
 pub use host::{AttachFailure, Host, Loss, Usage};
 pub use tenant::{LayerReport, Tenant};
+pub use traffic::Traffic;

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use crate::attachment::{Attachment, Progress};
 use crate::read::read_page;
+use crate::traffic::Traffic;
 use crate::view::View;
 use crate::{compact, condense, flush, ingest, retention, sweep};
 
@@ -83,6 +84,11 @@ impl Tenant {
         self.0.undurable.bytes()
     }
 
+    /// Its traffic since the last call.
+    pub fn take_traffic(&self) -> Traffic {
+        self.0.traffic.take()
+    }
+
     /// Builds each page as of `lsn` in the buffer that comes with it, and sets the flag beside that
     /// if it had to wait for the store. It waits up to `wait` for `lsn` to be ingested.
     pub async fn read(
@@ -96,6 +102,7 @@ impl Tenant {
             Box::pin(self.wait_for_log(lsn, wait)).await?;
         }
         attachment.check_live()?;
+        attachment.traffic.note_reads(pages.len());
         let view = attachment.view.load_full();
         let horizon = view.index.horizon();
         if lsn < horizon {

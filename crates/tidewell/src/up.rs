@@ -86,7 +86,7 @@ async fn warn_of_stranded_tenants(cluster: &Cluster, running: u32) -> Result<()>
         let (server, tenants) = (absent.server, absent.tenants);
         eprintln!(
             "server {server} is not started but owns {tenants} of the tenants; \
-             raise --servers, or move them with `tidewell tenant migrate`"
+             they will fail over to the others in a few seconds"
         );
     }
     Ok(())

@@ -39,15 +39,4 @@ impl Workload {
     pub fn seconds(&self) -> f64 {
         self.phases.iter().map(|phase| phase.seconds).sum()
     }
-
-    /// The first event that only a peer's taking over could answer: its server is away for as long
-    /// as a read can wait, or for good.
-    pub fn event_that_needs_failover(&self) -> Option<&Event> {
-        self.events.iter().find(|event| {
-            let away = matches!(event.action, Action::Kill | Action::Wipe | Action::Pause);
-            let too_long = event.for_s * 1000.0 >= self.cluster.timeout_ms
-                || event.at_s + event.for_s >= self.seconds();
-            self.cluster.servers > 1 && event.at_s < self.seconds() && away && too_long
-        })
-    }
 }

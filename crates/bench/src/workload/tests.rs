@@ -69,15 +69,3 @@ fn an_override_keeps_the_keys_that_it_does_not_name() {
     let overridden = store.overridden(&toml::toml! { latency_ms = 7 }).unwrap();
     assert_eq!(overridden, Store { stall: 0.5, latency_ms: 7.0, ..Store::default() });
 }
-
-#[test]
-fn only_a_server_that_stays_away_needs_failover() {
-    let needs = |for_s: u32| {
-        let event = "[[event]]\nname = 'e'\nat_s = 1\naction = 'kill'\nserver = 0\n";
-        let mut workload = with(&format!("{event}for_s = {for_s}")).unwrap();
-        workload.cluster.servers = 2;
-        workload.event_that_needs_failover().is_some()
-    };
-    assert!(!needs(2));
-    assert!(needs(600));
-}

@@ -1,13 +1,23 @@
-use std::collections::HashMap;
+mod failover;
+
+use std::time::Duration;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidewell_protocol::control::Lost;
+use tidewell_protocol::control::{Lost, StoreReach};
 use tidewell_types::{ErrorCode, Incarnation};
 
 use super::*;
 
 const SILENCE: Duration = Duration::from_secs(3);
+const HOUR: Duration = Duration::from_secs(3600);
+const TIMING: Timing = Timing {
+    silence: SILENCE,
+    failover: Duration::from_millis(4500),
+    hold: HOUR,
+    handover: HOUR,
+    operation: HOUR,
+};
 
 /// A placement, a clock, and the latest boot of each server.
 struct World {
@@ -19,7 +29,7 @@ struct World {
 impl World {
     fn new(servers: u32) -> World {
         let now = Instant::now();
-        let placement = Placement::new(Records::default(), SILENCE, now);
+        let placement = Placement::new(Records::default(), TIMING, now);
         let mut world = World { placement, now, boots: vec![0; servers as usize] };
         (0..servers).for_each(|server| _ = world.register(server, 100).unwrap());
         world
@@ -34,8 +44,14 @@ impl World {
     }
 
     fn heartbeat(&mut self, server: u32, boot: u64, lost: Vec<Lost>) -> bool {
-        let heartbeat = Heartbeat { server: ServerId(server), boot, status: <_>::default(), lost };
+        let heartbeat = Heartbeat { boot, lost, ..self.plain_heartbeat(server) };
         self.placement.heartbeat(&heartbeat, self.now).registered
+    }
+
+    fn plain_heartbeat(&self, server: u32) -> Heartbeat {
+        let (boot, store) = (self.boots[server as usize], StoreReach::Untested);
+        let (status, lost, loads) = Default::default();
+        Heartbeat { server: ServerId(server), boot, status, lost, store, loads }
     }
 
     fn create(&mut self, name: &TenantName, server: Option<u32>) -> bool {
@@ -250,7 +266,7 @@ proptest! {
                 Event::RestartController => {
                     let mut latest = saved.clone();
                     latest.tenants.drain(..latest.tenants.len().saturating_sub(1));
-                    world.placement = Placement::new(latest, SILENCE, world.now);
+                    world.placement = Placement::new(latest, TIMING, world.now);
                 }
                 Event::OnlyHear(server) => {
                     world.now += SILENCE;

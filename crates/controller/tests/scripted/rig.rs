@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use axum::extract::State;
 use axum::http::{StatusCode, Uri};
+use axum::routing::get;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -19,7 +20,8 @@ use tokio_util::sync::CancellationToken;
 
 const HOUR: Duration = Duration::from_secs(3600);
 /// Nothing happens by the clock, unless a test shortens one of these.
-pub const TIMELESS: Timing = Timing { silence: HOUR, hold: HOUR, handover: HOUR, operation: HOUR };
+pub const TIMELESS: Timing =
+    Timing { silence: HOUR, failover: HOUR, hold: HOUR, handover: HOUR, operation: HOUR };
 pub const BRIEF: Duration = Duration::from_millis(50);
 
 /// If set, the next save is announced here, hangs until the test lets go, and fails.
@@ -143,7 +145,8 @@ impl Rig {
         let (sender, requests) = mpsc::channel(1024);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let router = Router::new().fallback(pass_to_test).with_state(sender);
+        let router =
+            Router::new().route("/healthz", get("ok")).fallback(pass_to_test).with_state(sender);
         tokio::spawn(axum::serve(listener, router).into_future());
         let server = Server { id, url, requests };
         assert_eq!(self.register(&server, 1).await.unwrap().status, 200);

@@ -10,6 +10,8 @@ use tokio::sync::{Mutex, Notify};
 
 /// So many failures in a row do not happen by chance, even when every second request fails.
 const FAILURES_IN_AN_OUTAGE: u32 = 32;
+/// So many are a reason to try the store out.
+const FAILURES_IN_A_DOUBT: u32 = 3;
 const TURN: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -22,6 +24,10 @@ pub(super) struct Outage {
 impl Outage {
     pub(super) fn is_on(&self) -> bool {
         self.failures_in_a_row.load(Ordering::SeqCst) >= FAILURES_IN_AN_OUTAGE
+    }
+
+    pub(super) fn may_be_on(&self) -> bool {
+        self.failures_in_a_row.load(Ordering::SeqCst) >= FAILURES_IN_A_DOUBT
     }
 
     /// Returns when a request may be sent.

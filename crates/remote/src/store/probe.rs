@@ -29,17 +29,25 @@ pub enum ProbeError {
     Unusable(#[from] Failure),
 }
 
+fn probe(operation: Operation, tries: Tries) -> Request<'static> {
+    let bytes = BODY.len() as u64;
+    Request { operation, lane: Lane::Index, tenant: None, key: KEY, bytes, tries }
+}
+
 impl Store {
+    /// Whether the store takes a write and answers a read, within a few attempts.
+    pub async fn answers(&self) -> bool {
+        let put = || self.bucket().put(KEY, vec![BODY], Condition::None);
+        let (written, read) = tokio::join!(
+            self.send(probe(Operation::Put, Tries::Few), put),
+            self.get(probe(Operation::Get, Tries::Few), 0),
+        );
+        written.is_ok() && read.is_ok()
+    }
+
     /// Fails if the store ignores conditions or denies access. It waits out any other fault.
     pub async fn prove_conditions(&self) -> Result<(), ProbeError> {
-        let request = |operation| Request {
-            operation,
-            lane: Lane::Index,
-            tenant: None,
-            key: KEY,
-            bytes: BODY.len() as u64,
-            tries: Tries::UntilDenied,
-        };
+        let request = |operation| probe(operation, Tries::UntilDenied);
         let put = |condition: Condition| {
             let put = move || self.bucket().put(KEY, vec![BODY], condition.clone());
             self.send(request(Operation::Put), put)

@@ -1,7 +1,7 @@
 //! `tidewell node`: servers.
 
 use anyhow::Result;
-use tidewell_protocol::http::ServerInfo;
+use tidewell_protocol::http::{Health, ServerInfo};
 
 use super::connect::Connect;
 use crate::output::table;
@@ -30,5 +30,11 @@ pub async fn run(Args { action: Action::List, connect }: Args) -> Result<()> {
 }
 
 pub(super) fn state(server: &ServerInfo) -> String {
-    if server.alive { "alive" } else { "silent" }.into()
+    match server.health {
+        Health::Well => "alive",
+        Health::Silent => "silent",
+        Health::Unreachable => "unreachable",
+        Health::Storeless => "storeless",
+    }
+    .into()
 }

@@ -71,7 +71,6 @@ fn what_cannot_be_run_is_refused_before_anything_starts() {
     for (workload, reason) in [
         (format!("{SMALL}{ONE_SECOND}sead = 1"), "unknown field `sead`"),
         (format!("{SMALL}{endless}"), "MB of room in memory"),
-        (include_str!("../../../../bench/workloads/failover.toml").into(), "no automatic failover"),
     ] {
         let finished = Bench::new(&workload).run();
         assert!(!finished.succeeded && finished.report.is_null());

@@ -1,0 +1,166 @@
+use super::*;
+
+const TICK: Duration = Duration::from_millis(250);
+
+/// How a server appears to the controller.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Seems {
+    Well,
+    Dead,
+    Frozen,
+    /// Its heartbeats are lost.
+    Mute,
+    /// The controller's questions are lost.
+    Deaf,
+    Storeless,
+    /// It notices nothing until it is asked to try the store, which fails.
+    IdleWithoutStore,
+}
+use Seems::*;
+
+impl World {
+    /// Servers with this many attached tenants each, named `SERVER-NUMBER`.
+    pub(super) fn with_tenants(counts: &[u32], pinned: bool) -> World {
+        let mut world = World::new(counts.len() as u32);
+        for (server, &count) in (0..).zip(counts) {
+            for tenant in (0..count).map(|number| name(&format!("{server}-{number}"))) {
+                world.create(&tenant, Some(server));
+                world.attach(&tenant);
+                world.placement.tenants.get_mut(&tenant).unwrap().pin.take_if(|_| !pinned);
+            }
+        }
+        world
+    }
+
+    /// Lets time pass, with each server heard once a second and at another moment than the next.
+    pub(super) fn pass(&mut self, seconds: u32, servers: &[Seems]) {
+        for tick in 0..4 * seconds {
+            self.now += TICK;
+            let due = (0..).zip(servers).filter(|(server, _)| server % 4 == tick % 4);
+            due.for_each(|(server, &seems)| self.appear(server, seems));
+            self.placement.fail_over(self.now);
+        }
+    }
+
+    fn appear(&mut self, server: u32, seems: Seems) {
+        let probed = match seems {
+            Dead => Probed::Refused,
+            Frozen | Deaf => Probed::Unanswered,
+            _ => Probed::Answered,
+        };
+        let run = self.placement.roster.run(ServerId(server)).unwrap();
+        self.placement.probed(&run, probed, self.now);
+        let store = match (seems, self.placement.roster.wants_store_tried(self.now)) {
+            (Dead | Frozen | Mute, _) => return,
+            (Storeless, _) | (IdleWithoutStore, true) => StoreReach::Lost,
+            (_, true) => StoreReach::Proved,
+            (_, false) => StoreReach::Untested,
+        };
+        self.placement.heartbeat(&Heartbeat { store, ..self.plain_heartbeat(server) }, self.now);
+    }
+
+    /// Reports these reads a second often enough for the weights to settle.
+    pub(super) fn report_reads(&mut self, server: u32, reads: &[(&str, u32)]) {
+        let loads = reads.iter().map(|&(tenant, reads)| (name(tenant), [reads, 0, 0].into()));
+        let heartbeat = Heartbeat { loads: Some(loads.collect()), ..self.plain_heartbeat(server) };
+        (0..30).for_each(|_| _ = self.placement.heartbeat(&heartbeat, self.now));
+    }
+
+    pub(super) fn counts(&self) -> Vec<u64> {
+        self.placement.roster.describe(self.now).iter().map(|server| server.tenants).collect()
+    }
+
+    pub(super) fn owner(&self, tenant: &str) -> u32 {
+        self.placement.route(&name(tenant)).unwrap().server.0
+    }
+}
+
+#[test]
+fn each_kind_of_failure_spreads_even_pinned_tenants_over_the_survivors() {
+    for (seems, seconds) in [(Dead, 5), (Frozen, 5), (Mute, 5), (Storeless, 6), (Deaf, 9)] {
+        let mut world = World::with_tenants(&[6, 3, 1], true);
+        world.pass(10, &[Well; 3]);
+        world.pass(3, &[seems, Well, Well]);
+        assert_eq!(world.counts(), [6, 3, 1]);
+        world.pass(seconds - 3, &[seems, Well, Well]);
+        assert_eq!(world.counts(), [0, 5, 5]);
+    }
+}
+
+#[test]
+fn the_busiest_go_first_and_are_spread_by_load() {
+    let mut world = World::with_tenants(&[1500, 0, 0], false);
+    world.pass(5, &[Well; 3]);
+    world.report_reads(0, &[("0-999", 150_000), ("0-998", 1000)]);
+    world.pass(4, &[Dead, Well, Well]);
+    world.now += Duration::from_millis(500);
+    assert_eq!(world.placement.fail_over(world.now), 1024);
+    assert_eq!((world.owner("0-999"), world.owner("0-998")), (1, 2));
+    assert_eq!(world.counts(), [476, 1, 1023]);
+
+    world.pass(10, &[Well; 3]);
+    assert_eq!(world.counts(), [476, 1, 1023]);
+}
+
+#[test]
+fn a_quick_restart_keeps_its_tenants() {
+    let mut world = World::with_tenants(&[4, 4], false);
+    world.pass(10, &[Well; 2]);
+    world.pass(3, &[Dead, Well]);
+    assert_eq!(world.register(0, 7).unwrap().len(), 4);
+    world.pass(20, &[Well; 2]);
+    assert_eq!(world.counts(), [4, 4]);
+}
+
+#[test]
+fn a_fault_that_strikes_everybody_moves_nothing_nor_does_its_uneven_end() {
+    for fault in [Dead, Frozen, Mute, Deaf, Storeless] {
+        let mut world = World::with_tenants(&[2; 4], false);
+        world.pass(10, &[Well; 4]);
+        world.pass(60, &[fault; 4]);
+        world.pass(3, &[Well, Well, Well, fault]);
+        world.pass(20, &[Well; 4]);
+        assert_eq!(world.counts(), [2; 4]);
+    }
+}
+
+#[test]
+fn an_idle_server_is_no_proof_that_the_store_is_up() {
+    let mut world = World::with_tenants(&[2, 0], false);
+    world.pass(10, &[Well; 2]);
+    world.pass(60, &[Storeless, IdleWithoutStore]);
+    assert_eq!(world.counts(), [2, 0]);
+}
+
+#[test]
+fn a_controller_that_was_frozen_or_restarted_condemns_nobody_for_that_time() {
+    let mut world = World::with_tenants(&[2; 3], false);
+    world.pass(10, &[Well; 3]);
+    world.now += HOUR;
+    world.pass(3, &[Well, Well, Mute]);
+    world.pass(10, &[Well; 3]);
+    world.placement = Placement::new(world.placement.take_changed(), TIMING, world.now + HOUR);
+    world.now += HOUR;
+    world.pass(3, &[Well, Well, Mute]);
+    assert_eq!(world.counts(), [2; 3]);
+}
+
+#[test]
+fn a_controller_that_sees_a_minority_moves_only_what_is_surely_dead() {
+    let mut world = World::with_tenants(&[2; 4], false);
+    world.pass(10, &[Well; 4]);
+    world.pass(60, &[Well, Frozen, Frozen, Frozen]);
+    assert_eq!(world.counts(), [2; 4]);
+    world.pass(2, &[Well, Dead, Frozen, Frozen]);
+    assert_eq!(world.counts(), [4, 0, 2, 2]);
+}
+
+#[test]
+fn a_server_that_comes_back_is_given_nothing_and_told_what_it_lost() {
+    let mut world = World::with_tenants(&[1, 0], false);
+    world.pass(10, &[Dead, Well]);
+    assert_eq!(world.attach(&name("0-0")).generation, Generation(2));
+    assert!(world.register(0, 7).unwrap().is_empty());
+    let call = world.next_call(&name("0-0")).unwrap();
+    assert_eq!((call.action, call.server.0, call.generation.0), (Action::Detach, 0, 1));
+}

@@ -1,0 +1,38 @@
+//! Asks every server each second whether it is there.
+//!
+//! Heartbeats show only that a server can open connections, and clients need it to accept them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_types::{Error, ServerId};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::ledger::Ledger;
+use crate::servers::Servers;
+
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// Runs until the ledger is closed. Each server has one question open, for at most `patience`.
+pub(crate) async fn keep_probing(
+    ledger: &Arc<Ledger>,
+    servers: &Servers,
+    patience: Duration,
+) -> Result<(), Error> {
+    let mut open: HashMap<ServerId, AbortOnDropHandle<_>> = HashMap::new();
+    loop {
+        let runs = ledger.with(|placement| placement.roster().runs()).await?;
+        open.retain(|_, question| !question.is_finished());
+        for run in runs {
+            let (id, ledger, servers) = (run.server, ledger.clone(), servers.clone());
+            let question = async move {
+                let probed = servers.probe(&run, patience).await;
+                ledger.with(|placement| placement.probed(&run, probed, Instant::now())).await
+            };
+            open.entry(id).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(question)));
+        }
+        sleep(PERIOD).await;
+    }
+}

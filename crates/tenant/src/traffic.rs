@@ -1,0 +1,62 @@
+//! Counts one tenant's reads and log, so that the controller can place it by its load.
+//!
+//! A busy tenant is read on every core at once, and one shared counter would bounce between them.
+//! So each thread counts reads by itself, and books a whole batch to whichever tenant completes it.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// A prime, so that tenants which are read in rotation seldom fall in step with it.
+const READS_IN_A_BATCH: u64 = 61;
+
+/// What a tenant has been asked to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Traffic {
+    /// An estimate of the pages that were read.
+    pub reads: u64,
+    /// The log that was taken.
+    pub ingested_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct TrafficCounter {
+    reads: AtomicU64,
+    ingested_bytes: AtomicU64,
+}
+
+impl TrafficCounter {
+    pub fn note_reads(&self, pages: usize) {
+        thread_local!(static UNBOOKED: Cell<u64> = const { Cell::new(0) });
+        let reads = UNBOOKED.get() + pages as u64;
+        UNBOOKED.set(reads % READS_IN_A_BATCH);
+        if reads >= READS_IN_A_BATCH {
+            self.reads.fetch_add(reads - reads % READS_IN_A_BATCH, Relaxed);
+        }
+    }
+
+    pub fn note_log(&self, bytes: usize) {
+        self.ingested_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn take(&self) -> Traffic {
+        let [reads, ingested_bytes] =
+            [&self.reads, &self.ingested_bytes].map(|it| it.swap(0, Relaxed));
+        Traffic { reads, ingested_bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_are_booked_to_tenants_in_proportion() {
+        let [busy, calm] = <[TrafficCounter; 2]>::default();
+        for _ in 0..100 * READS_IN_A_BATCH {
+            busy.note_reads(3);
+            calm.note_reads(1);
+        }
+        let reads = [&busy, &calm, &busy].map(|counter| counter.take().reads / READS_IN_A_BATCH);
+        assert_eq!(reads, [300, 100, 0]);
+    }
+}
