@@ -1,0 +1,77 @@
+//! Makes up log entries that show a lost, repeated, reordered or misplaced change.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo};
+
+/// All data is a slice of this, so a long run remembers its log in little memory. Half of it
+/// compresses.
+static NOISE: LazyLock<Bytes> = LazyLock::new(|| {
+    let mut rng = Rng::with_seed(0);
+    (0..1 << 20).map(|at| if at < 1 << 19 { rng.u8(..) } else { rng.u8(1..3) }).collect()
+});
+
+/// A seeded source of entries over a fixed set of pages.
+#[derive(Clone, Debug)]
+pub struct Author {
+    rng: Rng,
+    pages: Vec<PageNo>,
+}
+
+impl Author {
+    /// A page that no author writes.
+    pub const UNWRITTEN: PageNo = PageNo(1 << 20);
+
+    /// Writes the first `dense` pages, and a few far apart up to the very last.
+    pub fn new(seed: u64, dense: u64) -> Self {
+        let sparse = [Self::UNWRITTEN.0 + 1, 1 << 32, 1 << 63, u64::MAX];
+        Author { rng: Rng::with_seed(seed), pages: (0..dense).chain(sparse).map(PageNo).collect() }
+    }
+
+    /// The pages that it writes, and one that it does not.
+    pub fn pages(&self) -> Vec<PageNo> {
+        [&self.pages[..], &[Self::UNWRITTEN]].concat()
+    }
+
+    /// `count` entries that follow `after`, with gaps, many of them with several changes to a page.
+    pub fn entries(&mut self, mut after: Lsn, count: usize) -> Vec<Entry> {
+        let entry = |_| {
+            after.0 += self.rng.u64(1..=4);
+            let mut page = self.page();
+            let change = |_| {
+                page = if self.rng.u8(..3) == 0 { page } else { self.page() };
+                (page, self.change())
+            };
+            Entry { lsn: after, changes: (0..1 + after.0 % 5).map(change).collect() }
+        };
+        (0..count).map(entry).collect()
+    }
+
+    /// Low pages are much the likelier, so that chains of changes are both long and short.
+    fn page(&mut self) -> PageNo {
+        let among = if self.rng.bool() { self.pages.len().min(4) } else { self.pages.len() };
+        self.pages[self.rng.usize(..among)]
+    }
+
+    fn change(&mut self) -> Change {
+        let kind = self.rng.u8(..20);
+        let length = match kind {
+            0 => PAGE_BYTES,
+            1..=6 => size_of::<u64>(),
+            _ if self.rng.u8(..20) == 0 => self.rng.usize(..=PAGE_BYTES),
+            _ => self.rng.usize(..300),
+        };
+        let last = (PAGE_BYTES - length) as u16;
+        let offset = if self.rng.u8(..10) == 0 { last } else { self.rng.u16(..=last) };
+        let start = self.rng.usize(..NOISE.len() - length);
+        let data = NOISE.slice(start..start + length);
+        match kind {
+            0 => Change::Image { data },
+            1..=6 => Change::Add { offset, value: self.rng.u64(..) },
+            7..=13 => Change::Patch { offset, data },
+            _ => Change::Shift { offset, data },
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Single requests to one server, with none of the client library's retries, routing or caution.
+
+use std::time::Duration;
+
+use tidewell_client::Connection;
+use tidewell_protocol::http::Route;
+use tidewell_protocol::wire::{Marks, Operation, Pages, Request, Response, Target};
+use tidewell_types::{Entry, Error, Lsn, Mark, PageNo};
+use tokio::time::Instant;
+
+/// A line to the server that a route named, whether or not it still owns the tenant.
+///
+/// No answer at all is reported as `unavailable`.
+#[derive(Clone, Debug)]
+pub struct Direct {
+    /// What each request names.
+    pub route: Route,
+    /// How long the server may hold a request.
+    pub wait: Duration,
+    /// How much longer than that its answer may take.
+    pub patience: Duration,
+    connection: Connection,
+}
+
+impl Direct {
+    /// Connects when first used. A request may be held for a minute.
+    pub fn new(route: Route) -> Self {
+        let (connection, minute) = (Connection::open(&route.address), Duration::from_secs(60));
+        Direct { route, wait: minute, patience: minute, connection }
+    }
+
+    /// The same line with another wait.
+    #[must_use]
+    pub fn waiting(&self, wait: Duration) -> Self {
+        Direct { wait, ..self.clone() }
+    }
+
+    /// Reads pages.
+    pub async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Pages, Error> {
+        match self.ask(Operation::Read { lsn, pages: pages.to_vec() }).await? {
+            Response::Pages(pages) => Ok(pages),
+            other => Err(Error::invalid(format!("a read was answered with {other:?}"))),
+        }
+    }
+
+    /// Appends entries.
+    pub async fn append(&self, previous: Mark, entries: &[Entry]) -> Result<Marks, Error> {
+        let mut encoded = Vec::new();
+        entries.iter().try_for_each(|entry| entry.encode(&mut encoded))?;
+        self.ask_for_marks(Operation::Append { previous, entries: encoded.into() }).await
+    }
+
+    /// Saves a history.
+    pub async fn flush(&self, through: Mark) -> Result<Marks, Error> {
+        self.ask_for_marks(Operation::Flush { through }).await
+    }
+
+    /// Reads the marks without waiting, so a tenant that is being attached may refuse.
+    pub async fn marks(&self) -> Result<Marks, Error> {
+        let watch = Operation::Watch { durable_above: Lsn(u64::MAX) };
+        self.waiting(Duration::ZERO).ask_for_marks(watch).await
+    }
+
+    /// Asks anything that is answered with marks.
+    pub async fn ask_for_marks(&self, operation: Operation) -> Result<Marks, Error> {
+        match self.ask(operation).await? {
+            Response::Marks(marks) => Ok(marks),
+            _ => Err(Error::invalid("marks were asked for, and something else came")),
+        }
+    }
+
+    async fn ask(&self, operation: Operation) -> Result<Response, Error> {
+        let Route { tenant, incarnation, generation, .. } = self.route.clone();
+        let target = Target { tenant, incarnation, generation };
+        let request = Request::Tenant { target, wait_ms: self.wait.as_millis() as u32, operation };
+        match self.connection.call(&request, Instant::now() + self.wait + self.patience).await {
+            Ok(Response::Refused { error, .. }) => Err(error),
+            Ok(response) => Ok(response),
+            Err(why) => Err(Error::unavailable(format!("no answer: {why}"))),
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! Once a tenant is attached with a higher generation, nothing of its old owner's shows.
+
+use std::time::Duration;
+
+use tidewell_check::Direct;
+use tidewell_client::Position;
+use tidewell_emulator::{Hold, Method};
+use tidewell_local::Node;
+use tidewell_types::{ErrorCode, Generation, PageNo};
+
+use crate::rig::{A_MOMENT, Rig, Subject, durable, ingested, refusal};
+
+/// Writes another log over the old owner's, and reads it back from the store alone.
+async fn assert_no_trace(rig: &Rig, shop: &mut Subject) {
+    shop.save(60).await;
+    shop.assert_exact().await;
+    rig.wipe(Node::Server(1)).await;
+    assert_eq!(ingested(&shop.state().await), shop.tip);
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn a_replaced_owners_writes_are_never_seen() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let saved = shop.save_layered().await;
+    let old = shop.owner().await;
+    // With the controller gone, only the index can tell the old owner that it was replaced.
+    rig.cluster.pause(Node::Server(0)).await.unwrap();
+    rig.migrate(&shop, 1, true).await;
+    rig.cluster.kill(Node::Controller).await;
+    rig.cluster.resume(Node::Server(0)).unwrap();
+
+    let old = Direct::new(old.route).waiting(Duration::from_secs(5));
+    match old.append(saved, &shop.compose(40)).await {
+        Ok(marks) => {
+            assert_eq!((marks.generation, marks.durable), (old.route.generation, saved));
+            assert!(refusal(old.flush(shop.tip).await).is_retryable());
+        }
+        Err(error) => assert!(error.code.is_retryable(), "{error}"),
+    }
+    rig.restart(Node::Controller).await;
+    assert_eq!(ingested(&shop.state().await), saved);
+    shop.tip = saved;
+    assert_no_trace(&rig, &mut shop).await;
+}
+
+#[tokio::test]
+async fn a_replaced_owners_commit_that_lands_late_is_never_seen() {
+    for dies in [false, true] {
+        let rig = Rig::start(2).await;
+        let mut shop = rig.create("shop", 0).await;
+        let saved = shop.save_layered().await;
+        let commits = Hold::before(Method::Put, "indexes/").sent_by("server-0");
+        let hold = rig.store().hold(commits).await.unwrap();
+        let (old, doomed) = (shop.owner().await, shop.append(20).await);
+
+        let replace = async {
+            rig.store().wait_until_held(hold, 1).await.unwrap();
+            if dies {
+                rig.cluster.kill(Node::Server(0)).await;
+            }
+            rig.migrate(&shop, 1, true).await;
+            rig.store().release(hold).await.unwrap();
+        };
+        let (flushed, ()) = tokio::join!(old.flush(doomed), replace);
+        assert!(refusal(flushed).is_retryable());
+        rig.wipe(Node::Server(1)).await;
+        assert_eq!(ingested(&shop.state().await), saved);
+        shop.tip = saved;
+        assert_no_trace(&rig, &mut shop).await;
+    }
+}
+
+#[tokio::test]
+async fn a_commit_that_the_new_owner_inherited_keeps_its_objects() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save(20).await;
+    let replies = Hold::after(Method::Put, "indexes/").sent_by("server-0");
+    let hold = rig.store().hold(replies).await.unwrap();
+    let (old, tip) = (shop.owner().await, shop.append(20).await);
+
+    let replace = async {
+        rig.store().wait_until_held(hold, 1).await.unwrap();
+        rig.migrate(&shop, 1, true).await;
+        rig.store().release(hold).await.unwrap();
+    };
+    _ = tokio::join!(old.flush(tip), replace);
+    assert_eq!(durable(&shop.state().await), tip);
+    rig.cluster.stop(Node::Server(0)).await;
+    shop.tenant.sweep().await.unwrap();
+    assert_no_trace(&rig, &mut shop).await;
+}
+
+#[tokio::test]
+async fn a_reader_with_a_stale_route_never_gets_a_replaced_owners_tail() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let saved = shop.save(20).await;
+    let stale = rig.new_client().tenant(shop.tenant.name());
+    stale.state().await.unwrap();
+    rig.store().hold(Hold::before(Method::Put, "indexes/").sent_by("server-0")).await.unwrap();
+    shop.append(40).await;
+
+    rig.migrate(&shop, 1, true).await;
+    shop.tip = saved;
+    let lsn = shop.save(20).await.lsn;
+    let generation = shop.state().await.generation;
+    shop.tenant = stale;
+    shop.tenant.read_page(Position { lsn, generation }, PageNo(0)).await.unwrap();
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn a_server_that_is_asked_for_a_higher_generation_refuses_and_goes_on() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    let saved = shop.save(20).await;
+    let mut ahead = shop.owner().await.waiting(A_MOMENT);
+    ahead.route.generation = Generation(ahead.route.generation.0 + 1);
+    assert!(refusal(ahead.read(saved.lsn, &[PageNo(0)]).await).is_retryable());
+    assert!(refusal(ahead.append(saved, &shop.author.entries(saved.lsn, 1)).await).is_retryable());
+    shop.save(20).await;
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn an_owner_that_handed_a_tenant_over_sends_its_clients_on() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let saved = shop.save(20).await;
+    let old = shop.owner().await;
+    rig.migrate(&shop, 1, false).await;
+    assert!(shop.state().await.generation > old.route.generation);
+    assert_eq!(refusal(old.read(saved.lsn, &[PageNo(0)]).await), ErrorCode::Moved);
+    assert_eq!(refusal(old.append(saved, &shop.compose(1)).await), ErrorCode::Moved);
+}

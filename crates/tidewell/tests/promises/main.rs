@@ -1,0 +1,13 @@
+//! The promises of `docs/promises.md`, tried on real processes through their public interfaces.
+
+mod bad_input;
+mod damage;
+mod durability;
+mod end_to_end;
+mod fencing;
+mod horizon;
+mod http;
+mod names;
+mod outage;
+mod positions;
+mod rig;

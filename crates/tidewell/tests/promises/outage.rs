@@ -1,0 +1,87 @@
+//! Eviction and a failing store may delay or refuse, but alter and drop nothing.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_emulator::Faults;
+use tidewell_local::Node;
+use tidewell_types::{ErrorCode, Lsn};
+
+use crate::rig::{A_MOMENT, Rig, durable, ingested, outage, refusal};
+
+#[tokio::test]
+async fn in_an_outage_reads_are_refused_or_exact() {
+    let rig = Rig::start(1).await;
+    let (mut cold, mut warm) = (rig.create("cold", 0).await, rig.create("warm", 0).await);
+    cold.save_layered().await;
+    cold.tenant.evict().await.unwrap();
+    warm.save_layered().await;
+    rig.store().set_faults(&outage()).await.unwrap();
+    // These lie in memory, over pages that are out of reach.
+    cold.append(5).await;
+    warm.append(5).await;
+
+    let (mut owner, pages) = (cold.owner().await.waiting(A_MOMENT), cold.author.pages());
+    owner.patience = Duration::from_secs(3);
+    let positions: Vec<_> = (0..=cold.tip.lsn.0).rev().step_by(9).map(Lsn).collect();
+    let answers = join_all(positions.iter().map(|&lsn| owner.read(lsn, &pages))).await;
+    assert!(answers[0].is_err(), "evicted pages were read without the store");
+    for (lsn, answer) in positions.into_iter().zip(answers) {
+        match answer {
+            Ok(answer) => cold.assert_answer(lsn, &answer),
+            Err(error) => assert!(error.code.is_retryable(), "{error}"),
+        }
+    }
+    warm.assert_exact().await;
+
+    rig.store().set_faults(&Faults::default()).await.unwrap();
+    cold.assert_exact().await;
+}
+
+#[tokio::test]
+async fn in_an_outage_ingest_is_held_back_and_never_dropped() {
+    let bound = ["--max-undurable-mb", "4"].map(String::from);
+    let rig = Rig::start_with(1, |options| options.servers[0].args.extend(bound)).await;
+    let mut shop = rig.create("shop", 0).await;
+    let saved = shop.save(10).await;
+    let owner = shop.owner().await;
+    rig.store().set_faults(&outage()).await.unwrap();
+
+    let (accepted, refused) = loop {
+        let (previous, entries) = (shop.tip, shop.compose(200));
+        match owner.waiting(A_MOMENT).append(previous, &entries).await {
+            Ok(marks) => assert_eq!((marks.ingested, marks.durable), (shop.tip, saved)),
+            Err(error) => {
+                assert_eq!(error.code, ErrorCode::Overloaded, "{error}");
+                break (previous, entries);
+            }
+        }
+        assert!(shop.state().await.undurable_bytes < 8_000_000, "ingest is not held back");
+    };
+    assert!(refusal(owner.waiting(A_MOMENT).flush(accepted).await).is_retryable());
+    _ = shop.tenant.with_deadline(A_MOMENT).evict().await;
+    let state = shop.state().await;
+    assert_eq!((ingested(&state), durable(&state)), (accepted, saved));
+
+    rig.store().set_faults(&Faults::default()).await.unwrap();
+    assert_eq!(owner.append(accepted, &refused).await.unwrap().ingested, shop.tip);
+    shop.tenant.flush_through(shop.tip).await.unwrap();
+    rig.wipe(Node::Server(0)).await;
+    let (owner, pages) = (shop.owner().await, shop.author.pages());
+    for lsn in (0..=shop.tip.lsn.0).rev().step_by(29).map(Lsn) {
+        shop.assert_answer(lsn, &owner.read(lsn, &pages).await.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_fails_cuts_and_garbles_alters_nothing() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    let flaky = Faults { get_error: 0.2, put_error: 0.3, corrupt: 0.1, ..Faults::default() };
+    rig.store().set_faults(&flaky).await.unwrap();
+    for _ in 0..3 {
+        shop.save_layered().await;
+        rig.wipe(Node::Server(0)).await;
+        shop.assert_exact().await;
+    }
+}

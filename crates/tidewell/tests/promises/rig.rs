@@ -1,0 +1,214 @@
+//! A cluster for one test, and tenants that know what their pages must hold.
+
+use std::fmt::Debug;
+use std::fs;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tidewell_check::{Author, Direct, Model};
+use tidewell_client::{Client, ClientOptions, Tenant};
+use tidewell_emulator::{Control, Faults};
+use tidewell_local::{Cluster, Node, Options};
+use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
+use tidewell_protocol::wire::Pages;
+use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, ServerId, TenantSettings};
+use tokio::time::{sleep, timeout};
+
+pub const TIDEWELL: &str = env!("CARGO_BIN_EXE_tidewell");
+/// For what must happen: only a hang takes this long.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+/// For what must not happen.
+pub const A_MOMENT: Duration = Duration::from_millis(300);
+
+pub struct Rig {
+    pub cluster: Cluster,
+    pub client: Client,
+    pub dir: TempDir,
+}
+
+pub fn scratch() -> TempDir {
+    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+}
+
+pub fn outage() -> Faults {
+    Faults { down: true, ..Faults::default() }
+}
+
+impl Rig {
+    pub async fn start(servers: u32) -> Rig {
+        Rig::start_with(servers, |_| {}).await
+    }
+
+    pub async fn start_with(servers: u32, adjust: impl FnOnce(&mut Options)) -> Rig {
+        let dir = scratch();
+        let mut options = Options::new(TIDEWELL, dir.path(), servers);
+        (options.memory_mb, options.disk_mb) = (Some(256), Some(256));
+        adjust(&mut options);
+        let cluster = Cluster::launch(options).await.unwrap();
+        Rig { client: connect(&cluster), cluster, dir }
+    }
+
+    /// A client that has cached no route and seen no generation.
+    pub fn new_client(&self) -> Client {
+        connect(&self.cluster)
+    }
+
+    pub fn store(&self) -> Control {
+        Control::new(&self.cluster.url_of(Node::Emulator)).unwrap()
+    }
+
+    /// Creates a tenant with small layers. No two tenants of a test get the same log.
+    pub async fn create(&self, name: &str, server: u32) -> Subject {
+        let settings = TenantSettings { layer_bytes: Some(64 << 10), ..Default::default() };
+        let create = CreateTenant { server: Some(ServerId(server)), settings };
+        let tenant = self.client.create_tenant(&name.parse().unwrap(), &create).await.unwrap();
+        let incarnation = tenant.state().await.unwrap().incarnation.0;
+        let seed = name.bytes().fold(incarnation, |seed, byte| seed.rotate_left(7) ^ byte as u64);
+        let author = Author::new(seed, 12);
+        Subject { tenant, author, model: Model::default(), tip: Mark::default() }
+    }
+
+    pub async fn migrate(&self, subject: &Subject, server: u32, force: bool) {
+        let migrate = Migrate { server: ServerId(server), force };
+        let route = self.client.migrate(subject.tenant.name(), &migrate).await.unwrap();
+        assert_eq!(route.server, ServerId(server));
+    }
+
+    /// Kills a node with `SIGKILL`, if it runs, and starts it again.
+    pub async fn restart(&self, node: Node) {
+        self.cluster.kill(node).await;
+        self.cluster.start(node).await.unwrap();
+        self.cluster.wait_ready(node).await.unwrap();
+    }
+
+    pub async fn wipe(&self, node: Node) {
+        self.cluster.wipe(node).await.unwrap();
+        self.restart(node).await;
+    }
+}
+
+/// Shows the end of each log when a test fails, and fails a test in which a process panicked.
+impl Drop for Rig {
+    fn drop(&mut self) {
+        for node in self.cluster.nodes() {
+            let log = fs::read_to_string(self.cluster.log_of(node)).unwrap_or_default();
+            if std::thread::panicking() {
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!("--- {node}\n{}", lines[lines.len().saturating_sub(15)..].join("\n"));
+            } else {
+                assert!(!log.contains("panicked at"), "{node} panicked:\n{log}");
+            }
+        }
+    }
+}
+
+fn connect(cluster: &Cluster) -> Client {
+    Client::new(&cluster.url(), ClientOptions::default()).unwrap().with_deadline(PATIENCE)
+}
+
+/// A tenant, and the history that it should hold.
+pub struct Subject {
+    pub tenant: Tenant,
+    pub author: Author,
+    pub model: Model,
+    pub tip: Mark,
+}
+
+impl Subject {
+    pub async fn state(&self) -> TenantState {
+        self.tenant.state().await.unwrap()
+    }
+
+    /// A line to the owner, once it serves the tenant.
+    pub async fn owner(&self) -> Direct {
+        self.state().await;
+        Direct::new(self.tenant.route().await.unwrap())
+    }
+
+    /// Makes up entries that continue `tip`, and moves `tip` past them. The caller sends them.
+    pub fn compose(&mut self, count: usize) -> Vec<Entry> {
+        let entries = self.author.entries(self.tip.lsn, count);
+        self.tip = entries.iter().fold(self.tip, |tip, entry| self.model.extend(tip, entry));
+        entries
+    }
+
+    pub async fn append_at(&mut self, owner: &Direct, count: usize) -> Mark {
+        let previous = self.tip;
+        let marks = owner.append(previous, &self.compose(count)).await.unwrap();
+        assert_eq!(marks.ingested, self.tip);
+        self.tip
+    }
+
+    pub async fn append(&mut self, count: usize) -> Mark {
+        self.append_at(&self.owner().await, count).await
+    }
+
+    /// Appends, and has the server report it durable.
+    pub async fn save(&mut self, count: usize) -> Mark {
+        let tip = self.append(count).await;
+        assert_eq!(durable(&self.tenant.flush_through(tip).await.unwrap()), tip);
+        tip
+    }
+
+    /// Leaves history in images, in deltas below and above them, and nowhere else.
+    pub async fn save_layered(&mut self) -> Mark {
+        self.save(60).await;
+        self.save(60).await;
+        self.tenant.compact().await.unwrap();
+        self.save(60).await
+    }
+
+    /// Reads every page at every position from `lowest` to the tip, entry or not.
+    pub async fn assert_exact_from(&self, lowest: Lsn) {
+        let pages = self.author.pages();
+        for lsn in (lowest.0..=self.tip.lsn.0).map(Lsn) {
+            let batch = self.tenant.read(lsn, &pages).await;
+            let batch = batch.unwrap_or_else(|why| panic!("the read at {lsn} failed: {why}"));
+            self.assert_bytes(lsn, batch.pages.iter().map(|page| page.bytes.to_vec()).collect());
+        }
+    }
+
+    pub async fn assert_exact(&self) {
+        self.assert_exact_from(Lsn(0)).await;
+    }
+
+    /// Checks the answer to a read of all the author's pages.
+    pub fn assert_answer(&self, lsn: Lsn, answer: &Pages) {
+        self.assert_bytes(lsn, answer.iter().map(|(bytes, _)| bytes.to_vec()).collect());
+    }
+
+    fn assert_bytes(&self, lsn: Lsn, answer: Vec<Vec<u8>>) {
+        let (name, pages) = (self.tenant.name(), self.author.pages());
+        assert_eq!(answer.len(), pages.len());
+        for (page, bytes) in pages.into_iter().zip(answer) {
+            let exact = bytes == self.model.page(self.tip, page, lsn);
+            assert!(exact, "page {page} of {name} is wrong at {lsn}");
+        }
+    }
+}
+
+pub fn ingested(state: &TenantState) -> Mark {
+    Mark { lsn: state.ingested_lsn, digest: state.digest }
+}
+
+pub fn durable(state: &TenantState) -> Mark {
+    Mark { lsn: state.durable_lsn, digest: state.durable_digest }
+}
+
+/// The code of a refusal, which must say why.
+#[track_caller]
+pub fn refusal<T>(outcome: Result<T, impl Into<Error>>) -> ErrorCode {
+    let Err(error) = outcome.map_err(Into::into) else { panic!("the request was not refused") };
+    assert!(!error.message.is_empty());
+    error.code
+}
+
+/// Waits for what must happen, when nothing announces it.
+pub async fn eventually(what: impl Debug, mut holds: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !holds().await {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, poll).await.unwrap_or_else(|_| panic!("it never happened: {what:?}"));
+}
