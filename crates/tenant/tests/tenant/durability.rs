@@ -1,6 +1,5 @@
 //! What is reported durable is in the store, and nothing else outlives its attachment.
 
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use tidewell_remote::testing::{Kind, Logged, TestBucket};
@@ -19,10 +18,7 @@ fn the_durable_position_never_passes_a_flush_that_is_stuck() {
     simulate(async {
         let server = Server::new(Setup::manual());
         let mut checked = Checked::create(&server, "a").await;
-        let first = OnceLock::new();
-        let _stuck = server.bucket.hold(move |request| {
-            is_layer_write(request) && *first.get_or_init(|| request.key.clone()) == request.key
-        });
+        let _stuck = server.hold_next_upload();
         for _ in 0..3 {
             checked.touch(0..4).await;
             assert_eq!(refusal(checked.tenant.flush(None, MINUTE).await), ErrorCode::Unavailable);

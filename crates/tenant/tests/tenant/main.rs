@@ -2,10 +2,14 @@
 //! `docs/testing.md` says which test guards against what.
 
 mod checked;
+mod compaction;
 mod crash;
 mod durability;
 mod horizon;
+mod leaks;
+mod limits;
 mod model;
 mod random;
 mod reads;
 mod server;
+mod threads;

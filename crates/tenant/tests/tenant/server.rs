@@ -1,13 +1,13 @@
 //! A host with the real residency on a temporary directory, which can crash and start again.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use prometheus_client::registry::Registry;
 use tempfile::TempDir;
-use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
+use tidewell_remote::testing::{Faults, Hold, Kind, Logged, TestBucket};
 use tidewell_remote::{Store, StoreOptions};
 use tidewell_residency::{self as residency, Residency};
 use tidewell_tenant::{Config, Host};
@@ -203,6 +203,14 @@ impl Server {
     fn crash(&self) {
         self.bucket.crash_after(0);
         self.host.stop();
+    }
+
+    /// Holds every attempt to upload the next layer, and no other.
+    pub fn hold_next_upload(&self) -> Hold {
+        let next = OnceLock::new();
+        self.bucket.hold(move |request| {
+            is_layer_write(request) && *next.get_or_init(|| request.key.clone()) == request.key
+        })
     }
 
     pub fn local_files(&self) -> Vec<PathBuf> {

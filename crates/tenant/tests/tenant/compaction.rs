@@ -1,0 +1,207 @@
+//! Compaction keeps up or pushes back, wherever its inputs are and whatever else is running.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tidewell_layer::StratumKind;
+use tidewell_remote::testing::Hold;
+use tidewell_types::{Change, ErrorCode, PAGE_BYTES, PageNo, TenantSettings};
+use tokio::time::sleep;
+
+use crate::checked::{Checked, WAIT, refusal};
+use crate::server::{SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate};
+
+/// How many strata of deltas lie above the newest image.
+fn depth(checked: &Checked) -> usize {
+    let index = checked.tenant.index();
+    index.map().iter().rev().take_while(|stratum| stratum.kind() == StratumKind::Delta).count()
+}
+
+fn objects(checked: &Checked) -> BTreeSet<String> {
+    checked.tenant.layers().iter().map(|report| report.layer.object.to_string()).collect()
+}
+
+/// Lets a compaction start, and holds it at its first upload.
+async fn stall_compaction(server: &Server) -> Hold {
+    let upload = server.hold_next_upload();
+    server.host.pause_compaction(false);
+    upload.caught(1).await;
+    upload
+}
+
+#[test]
+fn compaction_reads_each_remote_input_once_while_the_disk_is_full_and_eviction_runs() {
+    simulate(async {
+        let setup = Setup { disk_bytes: 256 << 10, ..Setup::manual() };
+        let server = Server::new(setup.layers_of(128 << 10).without_cache());
+        let mut checked = Checked::create(&server, "a").await;
+        for _ in 0..4 {
+            checked.fill(0..40).await;
+            checked.touch(0..40).await;
+            checked.flush().await;
+        }
+        checked.tenant.evict().await;
+        // Layers that are not uploaded cannot be evicted, so nothing more fits.
+        let _uploads = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("/filler/"));
+        let mut filler = Checked::create(&server, "filler").await;
+        filler.fill(0..60).await;
+        settle().await;
+        assert!(server.host.usage().disk_bytes > 128 << 10);
+
+        let input_bytes = checked.tenant.index().map().bytes();
+        server.bucket.take_log();
+        let evict_all_along = async {
+            loop {
+                checked.tenant.evict().await;
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! { () = checked.compact() => {}, () = evict_all_along => {} }
+        let ranges = server.bucket.take_log().into_iter().filter_map(|request| request.range);
+        let fetched: u64 = ranges.map(|range| range.end - range.start).sum();
+        assert!(fetched <= input_bytes + input_bytes / 10, "{fetched} of {input_bytes}");
+        assert!(server.host.usage().disk_bytes <= 256 << 10);
+        assert_eq!(depth(&checked), 0);
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn images_of_pages_that_have_not_changed_are_shared_and_outlive_their_first_stratum() {
+    simulate(async {
+        let mut server = Server::new(Setup::manual().layers_of(32 << 10));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..60).await;
+        checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
+        checked.compact().await;
+        // The first layer, one in the middle, and the last with a page far beyond it.
+        for page in [0, 31, u64::MAX] {
+            let before = objects(&checked);
+            checked.touch([page]).await;
+            checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
+            checked.compact().await;
+            let after = objects(&checked);
+            assert!(after.len() >= 12);
+            assert_eq!(before.difference(&after).count(), 1);
+            assert!(after.difference(&before).count() <= 2);
+            server.assert_bucket_is_tidy().await;
+            server.wipe();
+            checked.reattach(&server).await;
+            checked.check_history().await;
+        }
+    });
+}
+
+#[test]
+fn pages_that_become_zeros_do_not_show_through_from_older_images() {
+    simulate(async {
+        let server = Server::new(Setup::manual().layers_of(1));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..8).await;
+        checked.compact().await;
+        for pages in [2..4, 0..8] {
+            let zeros = |page| (PageNo(page), Change::Image { data: vec![0; PAGE_BYTES] });
+            checked.append(vec![pages.map(zeros).collect()]).await;
+            checked.compact().await;
+            checked.tenant.evict().await;
+            checked.check_history().await;
+        }
+        checked.touch([3]).await;
+        checked.compact().await;
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn a_tenant_that_trickles_keeps_few_files() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut checked = Checked::create(&server, "a").await;
+        for round in 0..500 {
+            checked.touch([round % 3]).await;
+            checked.flush().await;
+            sleep(SECOND).await;
+            assert!(checked.tenant.layers().len() <= 32, "after {round} flushes");
+        }
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn flushes_that_commit_during_a_compaction_are_compacted_with_no_further_wake_up() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        let flush_many = async |checked: &mut Checked| {
+            for _ in 0..12 {
+                checked.fill(0..2).await;
+                checked.flush().await;
+            }
+        };
+        flush_many(&mut checked).await;
+        let job = stall_compaction(&server).await;
+        flush_many(&mut checked).await;
+        assert_eq!(depth(&checked), 24);
+        job.release();
+        settle().await;
+        assert!(depth(&checked) < 6);
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn fresh_deltas_are_merged_beside_a_long_job() {
+    simulate(async {
+        let mut server = Server::new(Setup::manual().layers_of(16 << 10));
+        let mut checked = Checked::create(&server, "a").await;
+        for _ in 0..6 {
+            checked.fill(0..20).await;
+            checked.flush().await;
+        }
+        let job = stall_compaction(&server).await;
+        for _ in 0..40 {
+            checked.touch(0..4).await;
+            checked.flush().await;
+            sleep(SECOND / 50).await;
+        }
+        assert!(checked.tenant.layers().iter().all(|layer| layer.kind == StratumKind::Delta));
+        assert!(depth(&checked) <= 6 + 12, "{} deltas have piled up", depth(&checked));
+
+        job.release();
+        settle().await;
+        assert!(checked.tenant.layers().iter().any(|layer| layer.kind == StratumKind::Image));
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_history().await;
+        server.assert_bucket_is_tidy().await;
+    });
+}
+
+#[test]
+fn only_the_tenant_that_outruns_compaction_is_held_back_and_only_until_that_catches_up() {
+    simulate(async {
+        let server = Server::new(Setup::roomy().layers_of(64 << 10).without_cache().without_disk());
+        let mut fast = Checked::create(&server, "fast").await;
+        let mut other = Checked::create(&server, "other").await;
+        let reads = server.bucket.hold(|it| is_layer_read(it) && it.key.contains("/fast/"));
+        let refused = loop {
+            assert!(depth(&fast) <= 64, "nothing pushes back");
+            let entries = fast.images(0..2);
+            match fast.try_append(entries, SECOND).await {
+                Ok(()) => fast.flush().await,
+                Err(refused) => break refused,
+            }
+        };
+        assert_eq!(refused.code, ErrorCode::Overloaded);
+        for _ in 0..64 {
+            other.fill(0..2).await;
+            other.flush().await;
+        }
+        let entries = fast.images(0..2);
+        assert_eq!(refusal(fast.try_append(entries, Duration::ZERO).await), ErrorCode::Overloaded);
+
+        reads.release();
+        fast.fill(0..2).await;
+        fast.check_history().await;
+    });
+}

@@ -1,0 +1,97 @@
+//! What a tenant leaves behind in the bucket, on the disk and in memory, and what it costs at rest.
+
+use std::time::Duration;
+
+use tidewell_remote::testing::{Kind, Logged};
+use tidewell_types::ErrorCode;
+use tokio::time::sleep;
+
+use crate::checked::{Checked, WAIT, refusal};
+use crate::server::{HOUR, SECOND, Server, Setup, settle, simulate, simulate_for};
+
+const DAY: Duration = HOUR.saturating_mul(24);
+
+#[test]
+fn an_idle_tenant_makes_no_requests() {
+    simulate_for(5 * DAY, async {
+        let server = Server::new(Setup::roomy());
+        let _empty = Checked::create(&server, "empty").await;
+        let mut written = Checked::create(&server, "written").await;
+        written.touch(0..4).await;
+        written.flush().await;
+        server.bucket.take_log();
+        sleep(DAY).await;
+        let is_sweep = |it: &Logged| !it.is_write() && it.key.contains("written");
+        let requests = server.bucket.take_log();
+        assert!(requests.len() <= 3 && requests.iter().all(is_sweep), "{requests:?}");
+
+        sleep(3 * DAY).await;
+        server.host.check_owners().await;
+        assert_eq!(server.bucket.take_log(), []);
+    });
+}
+
+#[test]
+fn what_a_crash_left_in_the_bucket_and_on_the_disk_goes_without_being_asked_for() {
+    simulate(async {
+        let mut server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.touch(0..4).await;
+        checked.flush().await;
+        let _commit = server.bucket.hold(Logged::is_index_put);
+        checked.touch(0..4).await;
+        assert_eq!(refusal(checked.tenant.flush(None, SECOND).await), ErrorCode::Unavailable);
+        assert_eq!((server.bucket.orphans().len(), server.local_files().len()), (1, 2));
+
+        server.restart().await;
+        checked.reattach(&server).await;
+        sleep(HOUR).await;
+        assert_eq!((server.bucket.orphans().len(), server.local_files().len()), (0, 1));
+        checked.check_history().await;
+        assert!(server.bucket.take_log().iter().all(|it| it.range.is_none()), "it kept its copy");
+    });
+}
+
+#[test]
+fn dropped_layers_leave_the_bucket_and_the_disk_without_a_sweep() {
+    simulate(async {
+        let server = Server::new(Setup::roomy().layers_of(32 << 10));
+        let mut checked = Checked::create(&server, "a").await;
+        for _ in 0..20 {
+            checked.fill(0..6).await;
+            checked.touch([0; 120]).await;
+        }
+        checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
+        checked.compact().await;
+        settle().await;
+        assert!(server.bucket.take_log().iter().all(|request| request.kind != Kind::List));
+        assert_eq!(server.bucket.orphans(), [""; 0]);
+        assert_eq!(server.local_files().len(), checked.tenant.layers().len());
+    });
+}
+
+#[test]
+fn a_detached_tenant_gives_back_its_memory_and_its_disk_and_its_next_owner_sweeps_after_it() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut old = Checked::create(&server, "a").await;
+        old.fill(0..4).await;
+        old.flush().await;
+        let _commit = server.bucket.hold(Logged::is_index_put);
+        old.fill(0..4).await;
+        assert_eq!(refusal(old.tenant.flush(None, SECOND).await), ErrorCode::Unavailable);
+        old.fill(0..4).await;
+        server.host.detach(&old.tenant.namespace().tenant, old.tenant.generation()).await;
+
+        let next = server.neighbour();
+        let new = old.successor(&next).await;
+        drop(old);
+        settle().await;
+        let usage = server.host.usage();
+        assert_eq!((usage.attached_tenants, usage.undurable_bytes), (0, 0));
+        assert_eq!((usage.log_memory_bytes, usage.cache_memory_bytes, usage.disk_bytes), (0, 0, 0));
+        assert!(server.host.take_losses().is_empty());
+        new.check_history().await;
+        next.assert_bucket_is_tidy().await;
+    });
+}

@@ -1,0 +1,193 @@
+//! When log is flushed, when ingest is held back, and that no limit or neighbour stops a tenant.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_remote::Expect;
+use tidewell_residency::EXTENT_BYTES;
+use tidewell_types::{ErrorCode, Generation, Lsn, TenantSettings};
+use tokio::time::{Instant, sleep};
+
+use crate::checked::{Checked, WAIT};
+use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, settle, simulate};
+
+/// Never flushes by age within a test.
+fn patient() -> Setup {
+    Setup::manual().with(|config| config.max_undurable_age = 1_000_000 * HOUR)
+}
+
+/// Appends four pages at a time until that is refused, which must be before `most_bytes`.
+async fn fill_until_held(checked: &mut Checked, most_bytes: u64) {
+    loop {
+        assert!(checked.tenant.undurable_bytes() <= most_bytes, "nothing holds ingest back");
+        let entries = checked.images(0..4);
+        if let Err(refusal) = checked.try_append(entries, SECOND).await {
+            return assert_eq!(refusal.code, ErrorCode::Overloaded);
+        }
+    }
+}
+
+#[test]
+fn log_is_durable_within_its_age_limit_and_at_no_more_than_two_flushes_in_that_time() {
+    simulate(async {
+        let server = Server::new(Setup::manual().with(|config| config.max_undurable_age = MINUTE));
+        let write = async |number| {
+            let mut checked = Checked::create(&server, &format!("t{number}")).await;
+            let mut written = Vec::new();
+            for second in 0..600 {
+                // Some write without pause, and some leave gaps of over a minute.
+                if second % (1 + 13 * number) == 0 {
+                    checked.touch([0]).await;
+                }
+                written.push(checked.tip());
+                sleep(SECOND).await;
+                let due = written.len().checked_sub(60).map_or(Lsn(0), |second| written[second]);
+                assert!(checked.tenant.progress().durable.lsn >= due);
+            }
+            assert!(checked.tenant.layers().len() <= 20);
+        };
+        join_all((0..8).map(write)).await;
+    });
+}
+
+#[test]
+fn log_is_flushed_once_it_fills_a_layer() {
+    simulate(async {
+        let server = Server::new(patient().layers_of(64 << 10));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..7).await;
+        assert_eq!(checked.tenant.watch(Lsn(0), MINUTE).await.unwrap().durable.lsn, Lsn(0));
+        checked.fill(0..1).await;
+        assert_eq!(checked.tenant.watch(Lsn(0), MINUTE).await.unwrap().durable, checked.end());
+    });
+}
+
+#[test]
+fn memory_pressure_flushes_the_largest_tenants_and_ingest_goes_on() {
+    simulate(async {
+        const LIMIT: u64 = 1 << 20;
+        let server = Server::new(patient().with(|config| config.log_memory_bytes = LIMIT));
+        let mut small = Checked::create(&server, "small").await;
+        small.touch([0]).await;
+        // None of these comes near the size at which a layer is flushed for its own sake.
+        for number in 0..20 {
+            let mut large = Checked::create(&server, &format!("large{number}")).await;
+            for _ in 0..4 {
+                large.fill(0..4).await;
+                assert!(server.host.usage().log_memory_bytes <= LIMIT + (64 << 10));
+            }
+        }
+        settle().await;
+        assert_eq!(small.tenant.progress().durable.lsn, Lsn(0));
+    });
+}
+
+#[test]
+fn an_outage_holds_ingest_back_within_each_budget_and_its_end_releases_it() {
+    const LIMIT: u64 = 1 << 20;
+    let by_undurable_log = patient().with(|config| config.max_undurable_bytes = LIMIT);
+    let by_memory = patient().without_disk().with(|config| config.log_memory_bytes = LIMIT);
+    for setup in [by_undurable_log, by_memory] {
+        simulate(async {
+            let mut server = Server::new(setup);
+            let creations = ["a", "b", "c"].map(|name| Checked::create(&server, name));
+            let mut tenants = join_all(creations).await;
+            server.bucket.set_down(true);
+            for checked in &mut tenants {
+                fill_until_held(checked, 2 * LIMIT).await;
+                checked.check_history().await;
+                assert_eq!(checked.tenant.progress().durable.lsn, Lsn(0));
+            }
+            assert!(server.host.usage().undurable_bytes <= LIMIT + (64 << 10));
+
+            let began = Instant::now();
+            let appends = join_all(tenants.iter_mut().map(async |checked| {
+                checked.fill(0..4).await;
+                assert!(began.elapsed() >= MINUTE);
+                checked.flush().await;
+            }));
+            tokio::join!(appends, async {
+                sleep(MINUTE).await;
+                server.bucket.set_down(false);
+            });
+            server.wipe();
+            for checked in &mut tenants {
+                checked.reattach(&server).await;
+                checked.check_history().await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_tenant_that_is_asked_for_does_not_wait_behind_a_stuck_attach() {
+    simulate(async {
+        let server = Server::new(Setup::roomy().with(|config| config.concurrent_attaches = 1));
+        let _stuck = server.bucket.hold(|request| request.key == "indexes/stuck");
+        for name in ["stuck", "wanted"] {
+            let create = Expect::Create(TenantSettings::default());
+            drop(server.host.attach(name.parse().unwrap(), Generation(1), create));
+        }
+        settle().await;
+        assert!(server.host.tenants().is_empty());
+        server.host.find(&"wanted".parse().unwrap(), None, None, WAIT).await.unwrap();
+    });
+}
+
+#[test]
+fn several_tenants_write_compact_and_read_at_once_with_every_limit_at_one() {
+    simulate(async {
+        let server = Server::new(Setup { part_bytes: 4 << 10, ..Setup::every_limit_at_one() });
+        let live = async |name| {
+            let mut checked = Checked::create(&server, name).await;
+            for round in 0..30 {
+                checked.fill([round % 5]).await;
+                checked.touch([1; 20]).await;
+                checked.check_at(checked.tip()).await;
+            }
+            checked.tenant.raise_horizon(Lsn(checked.tip().0 / 2), WAIT).await.unwrap();
+            checked.compact().await;
+            checked.check_history().await;
+        };
+        join_all(["a", "b", "c", "d"].map(live)).await;
+        server.assert_bucket_is_tidy().await;
+    });
+}
+
+/// One entry of 20 MB, and small ones after it, through a flush, a compaction and a wipe.
+async fn survives_an_enormous_entry(setup: Setup, assert_layers: impl Fn(&Checked)) {
+    let mut server = Server::new(setup);
+    let mut checked = Checked::create(&server, "a").await;
+    let changes = checked.images(0..2500).concat();
+    checked.try_append(vec![changes], Duration::ZERO).await.unwrap();
+    let after_entry = checked.tip();
+    checked.touch((0..2500).step_by(97)).await;
+    checked.flush().await;
+    assert_layers(&checked);
+    checked.check_at(Lsn(after_entry.0 - 1)).await;
+    checked.check_at(after_entry).await;
+    checked.tenant.evict().await;
+    checked.compact().await;
+    server.wipe();
+    checked.reattach(&server).await;
+    checked.check_at(after_entry).await;
+    checked.check_at(checked.tip()).await;
+    server.assert_bucket_is_tidy().await;
+}
+
+#[test]
+fn one_enormous_entry_gets_through_with_every_limit_at_one() {
+    simulate(survives_an_enormous_entry(Setup::every_limit_at_one(), |checked| {
+        assert!(checked.tenant.layers().len() > 1000);
+    }));
+}
+
+#[test]
+fn layers_of_several_extents_are_exact_from_the_disk_and_from_the_store() {
+    let on_disk = Setup { disk_bytes: 256 << 20, buffer_bytes: 0, ..Setup::manual() };
+    for setup in [on_disk.without_cache(), Setup::manual().without_disk()] {
+        simulate(survives_an_enormous_entry(setup, |checked| {
+            assert!(checked.tenant.layers()[0].layer.bytes > 2 * EXTENT_BYTES);
+        }));
+    }
+}
