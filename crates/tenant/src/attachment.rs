@@ -20,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
 use crate::log::Log;
+use crate::pace::Pool;
 use crate::traffic::TrafficCounter;
 use crate::view::View;
 
@@ -52,6 +53,8 @@ pub struct Attachment {
     pub compacting: tokio::sync::Mutex<()>,
     /// Held while chains are being cut.
     pub condensing: tokio::sync::Mutex<()>,
+    /// How much of [`Context::upload_memory`] this tenant may hold.
+    pub upload_share: Pool,
     pub wake: Wakers,
     pub traffic: TrafficCounter,
     pub ended: CancellationToken,
@@ -79,6 +82,7 @@ impl Attachment {
         let index = committer.index().clone();
         let (durable, horizon) = (index.durable(), index.horizon());
         Attachment {
+            upload_share: context.upload_memory.half(),
             context,
             namespace: index.namespace().clone(),
             generation: index.generation(),

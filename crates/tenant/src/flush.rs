@@ -120,7 +120,9 @@ async fn upload(
     mut upload: Upload,
 ) -> Result<Uploaded, Error> {
     let Context { upload_memory, store, .. } = &*attachment.context;
-    let _memory = upload_memory.borrow(staged.layer().bytes.min(UPLOAD_BUFFER_BYTES)).await;
+    let buffer_bytes = staged.layer().bytes.min(UPLOAD_BUFFER_BYTES);
+    let _share = attachment.upload_share.borrow(buffer_bytes).await;
+    let _memory = upload_memory.borrow(buffer_bytes).await;
     loop {
         for number in 0..staged.pieces() {
             let piece = staged.piece(number).await.map_err(|lost| attachment.abandon(&lost))?;

@@ -14,8 +14,14 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(bytes: u64) -> Pool {
-        let kibibytes = (bytes >> 10).clamp(1, u32::MAX.into());
-        Pool { kibibytes: Semaphore::new(kibibytes as usize), largest_loan: kibibytes.div_ceil(2) }
+        let kibibytes = (bytes >> 10).clamp(2, u32::MAX.into());
+        Pool { kibibytes: Semaphore::new(kibibytes as usize), largest_loan: kibibytes / 2 }
+    }
+
+    /// A pool of half the size. A tenant that borrows from its own half first cannot take all of
+    /// this one, however many slow jobs it has.
+    pub fn half(&self) -> Pool {
+        Pool { kibibytes: Semaphore::new(self.largest_loan as usize), ..*self }
     }
 
     /// No loan counts for more than half, so any job fits and no slow job stops all the others.

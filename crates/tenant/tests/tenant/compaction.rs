@@ -205,3 +205,21 @@ fn only_the_tenant_that_outruns_compaction_is_held_back_and_only_until_that_catc
         fast.check_history().await;
     });
 }
+
+#[test]
+fn one_tenants_stuck_compaction_leaves_memory_for_the_others() {
+    simulate(async {
+        let setup = Setup::manual().with(|config| config.compaction_memory_bytes = 1);
+        let server = Server::new(setup);
+        let mut stuck = Checked::create(&server, "stuck").await;
+        let mut healthy = Checked::create(&server, "healthy").await;
+        stuck.touch(0..4).await;
+        stuck.flush().await;
+        let uploads = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("/stuck/"));
+        tokio::spawn(async move { stuck.compact().await });
+        uploads.caught(1).await;
+
+        healthy.touch(0..4).await;
+        tokio::time::timeout(WAIT, healthy.compact()).await.unwrap();
+    });
+}

@@ -120,6 +120,34 @@ fn an_outage_holds_ingest_back_within_each_budget_and_its_end_releases_it() {
 }
 
 #[test]
+fn a_tenant_whose_uploads_are_stuck_does_not_stop_a_healthy_one() {
+    for upload_memory_bytes in [1, 256 << 10] {
+        simulate(async {
+            let setup = Setup::roomy().layers_of(64 << 10).with(|config| {
+                config.max_undurable_bytes = 2 << 20;
+                config.concurrent_flushes = 1;
+                config.upload_memory_bytes = upload_memory_bytes;
+            });
+            let server = Server::new(setup);
+            let mut stuck = Checked::create(&server, "stuck").await;
+            let mut healthy = Checked::create(&server, "healthy").await;
+            let uploads = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("/stuck/"));
+            fill_until_held(&mut stuck, 2 << 20).await;
+
+            for _ in 0..40 {
+                healthy.fill(0..8).await;
+                healthy.flush().await;
+            }
+            healthy.compact().await;
+            healthy.check_history().await;
+            uploads.release();
+            stuck.flush().await;
+            stuck.check_history().await;
+        });
+    }
+}
+
+#[test]
 fn a_tenant_that_is_asked_for_does_not_wait_behind_a_stuck_attach() {
     simulate(async {
         let server = Server::new(Setup::roomy().with(|config| config.concurrent_attaches = 1));
