@@ -126,6 +126,8 @@ async fn run(attachment: &Attachment, plan: Plan, pacer: Option<&Pacer>) -> Resu
         }
     };
     drop(memory);
+    // If it has failed, no commit will say that there may be orphans.
+    attachment.wake.sweeper.notify_one();
 
     let mut edit = Edit { remove, ..Edit::default() };
     let mut to_cool = Vec::new();

@@ -95,3 +95,20 @@ fn a_detached_tenant_gives_back_its_memory_and_its_disk_and_its_next_owner_sweep
         next.assert_bucket_is_tidy().await;
     });
 }
+
+#[test]
+fn what_a_failed_compaction_uploaded_is_swept_even_if_the_tenant_never_commits_again() {
+    simulate_for(3 * DAY, async {
+        let server = Server::new(Setup::manual().layers_of(1));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..12).await;
+        checked.flush().await;
+        sleep(DAY).await;
+        checked.tenant.evict().await;
+        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.object.to_string());
+        assert_eq!(refusal(checked.tenant.compact(WAIT).await), ErrorCode::Corrupt);
+        assert!(!server.bucket.orphans().is_empty());
+        sleep(DAY).await;
+        assert_eq!(server.bucket.orphans(), [""; 0]);
+    });
+}
