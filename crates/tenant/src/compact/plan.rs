@@ -16,6 +16,8 @@ use tidewell_types::Lsn;
 
 /// This many deltas above the newest image are too many.
 pub const DEPTH: usize = 6;
+/// With this many, some are merged even if their sizes differ, well before ingest is held back.
+const MAX_DEPTH: usize = 4 * DEPTH;
 /// The most strata that one job reads, which bounds its memory.
 const MAX_INPUTS: usize = 128;
 /// Small files collect near the top, so only this many strata are searched for them.
@@ -103,7 +105,8 @@ impl<'a> Interval<'a> {
     fn merge_similar(&self) -> Option<Plan> {
         let newest = &self.deltas[self.deltas.len().saturating_sub(MAX_INPUTS)..];
         let sizes: Vec<u64> = newest.iter().map(|stratum| stratum.bytes()).collect();
-        similar_run(&sizes).map(|run| Plan::Merge(owned(&newest[run])))
+        let run = similar_run(&sizes).or_else(|| cheapest_run(&sizes))?;
+        Some(Plan::Merge(owned(&newest[run])))
     }
 }
 
@@ -181,6 +184,13 @@ fn similar_run(sizes: &[u64]) -> Option<Range<usize>> {
     })
 }
 
+/// The [`DEPTH`] neighbours with the least sum, if there are [`MAX_DEPTH`] sizes or more.
+fn cheapest_run(sizes: &[u64]) -> Option<Range<usize>> {
+    let runs =
+        (sizes.len() >= MAX_DEPTH).then(|| (DEPTH..=sizes.len()).map(|end| end - DEPTH..end))?;
+    runs.min_by_key(|run| sizes[run.clone()].iter().sum::<u64>())
+}
+
 fn is_delta(stratum: &Stratum) -> bool {
     stratum.kind() == StratumKind::Delta
 }
@@ -192,3 +202,6 @@ fn bytes(strata: &[&Stratum]) -> u64 {
 fn owned(strata: &[&Stratum]) -> Vec<Stratum> {
     strata.iter().copied().cloned().collect()
 }
+
+#[cfg(test)]
+mod tests;

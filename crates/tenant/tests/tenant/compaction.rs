@@ -207,6 +207,28 @@ fn only_the_tenant_that_outruns_compaction_is_held_back_and_only_until_that_catc
 }
 
 #[test]
+fn deltas_of_sizes_that_are_never_similar_do_not_hold_ingest_back_for_ever() {
+    simulate(async {
+        let server = Server::new(Setup::roomy().layers_of(1));
+        let mut checked = Checked::create(&server, "a").await;
+        let settings = TenantSettings { layer_bytes: Some(64 << 20), ..TenantSettings::default() };
+        checked.tenant.configure(settings).await.unwrap();
+        checked.fill(0..100).await;
+        checked.compact().await;
+        // In any six flushes or more in a row, the largest is over a third of the sum.
+        for flush in 1..54 {
+            match flush {
+                18 | 36 => checked.fill(0..12).await,
+                _ if flush % 6 == 0 => checked.fill([0]).await,
+                _ => checked.touch([0]).await,
+            }
+            checked.flush().await;
+        }
+        checked.check_history().await;
+    });
+}
+
+#[test]
 fn one_tenants_stuck_compaction_leaves_memory_for_the_others() {
     simulate(async {
         let setup = Setup::manual().with(|config| config.compaction_memory_bytes = 1);
