@@ -160,7 +160,12 @@ fn merge_small<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> O
     };
     let is_large = |interval: &&[&Stratum]| !(1..layer_bytes / 2).contains(&size(interval));
     intervals.rsplit(is_large).find_map(|small| {
-        let small = &small[small.len().saturating_sub(2 * DEPTH * DEPTH)..];
+        let mut strata = 0;
+        let too_many = small.iter().rposition(|interval| {
+            strata += interval.len();
+            strata > MAX_INPUTS
+        });
+        let small = &small[too_many.map_or(0, |at| at + 1)..];
         let run = similar_run(&small.iter().map(|interval| size(interval)).collect::<Vec<_>>())?;
         let mut strata = small[run].concat();
         strata.pop_if(|last| !is_delta(last));

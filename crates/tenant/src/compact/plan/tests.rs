@@ -183,6 +183,16 @@ fn small_files_under_the_newest_image_are_merged_but_not_where_the_horizon_has_r
 }
 
 #[test]
+fn a_merge_across_intervals_reads_no_more_strata_than_any_other_job() {
+    let mut stack = Stack::default();
+    for _ in 0..80 {
+        (0..3).for_each(|_| stack.flush(100));
+        stack.cover(900);
+    }
+    assert!(routine(&stack).unwrap().inputs().count() <= MAX_INPUTS);
+}
+
+#[test]
 fn a_thorough_compaction_collects_then_folds_then_covers_its_tip_and_nothing_above() {
     check(
         |stack| plan_thorough(stack.strata.iter(), stack.horizon, Lsn(4)),
