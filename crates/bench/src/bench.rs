@@ -3,36 +3,35 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tidewell_local::{Cluster, Node, Store};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::drive::{Readers, Run, Stage, audit, blocking, run_phases, set_up};
-use crate::machine::{Cores, Scratch, default_data_parent, find_room, pin_thread};
+use crate::drive::{OwnCluster, Readers, Run, Stage, audit, blocking, guest, run_phases, set_up};
+use crate::machine::{
+    Cores, Scratch, default_data_parent, find_room, pin_thread, require_memory_for_load,
+};
 use crate::plan::Plan;
 use crate::progress::Progress;
 use crate::record::Outcome;
 use crate::report::{self, Report, Series};
+use crate::target::{Given, Own, Target};
 use crate::workload::Workload;
 use crate::{Error, model};
 
 /// How to run a workload, beyond what its file says.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The `tidewell` executable that the cluster is made of.
-    pub executable: PathBuf,
+    /// The cluster.
+    pub target: Target,
     /// Replaces the workload's seed.
     pub seed: Option<i64>,
     /// Multiplies its rates.
     pub scale: f64,
     /// How many connections to each server carry the reads. `None`: one for each reading thread.
     pub connections: Option<usize>,
-    /// Where the servers' directories are made. `None`: a temporary place on a disk.
-    pub data_dir: Option<PathBuf>,
-    /// Where the store's directory is made. `None`: in memory if it fits, or else with the servers'.
-    pub store_dir: Option<PathBuf>,
-    /// Where to leave the processes' logs, the servers' last metrics and the figures by second.
+    /// Where to leave the figures by second, and the logs and last metrics of a cluster of its own.
     pub diagnostics_dir: Option<PathBuf>,
 }
 
@@ -47,20 +46,27 @@ pub struct Results {
     pub html: String,
 }
 
-/// Starts a cluster, puts it through `workload`, checks every answer, and removes the cluster.
+/// Puts a cluster through `workload` and checks every answer. A cluster of its own is then removed.
 ///
 /// It blocks, and shows its progress on standard error. `SIGINT`, `SIGTERM` and `SIGHUP` end it.
 pub fn run(mut workload: Workload, options: &Options) -> Result<Results, Error> {
+    options.target.admit(&workload)?;
     workload.seed = options.seed.unwrap_or(workload.seed);
     workload.scale(options.scale);
-    let cores = Cores::of_this_machine(&workload);
-    let plan = Plan::new(workload);
-
-    let data_parent = options.data_dir.clone().unwrap_or_else(default_data_parent);
-    let store_parent = find_room(&plan, &data_parent, options.store_dir.as_deref())?;
     if let Some(dir) = &options.diagnostics_dir {
         fs::create_dir_all(dir).map_err(Error::file(dir))?;
     }
+    match &options.target {
+        Target::Own(own) => run_on_own(workload, options, own),
+        Target::Given(given) => run_on_given(workload, options, given.clone()),
+    }
+}
+
+fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Results, Error> {
+    let cores = Cores::of_this_machine(&workload);
+    let plan = Plan::new(workload);
+    let data_parent = own.data_dir.clone().unwrap_or_else(default_data_parent);
+    let store_parent = find_room(&plan, &data_parent, own.store_dir.as_deref())?;
     let (data, store) = (Scratch::within(&data_parent)?, Scratch::within(&store_parent)?);
 
     let run = Arc::new(Run::new(plan, Progress::new()));
@@ -69,6 +75,47 @@ pub fn run(mut workload: Workload, options: &Options) -> Result<Results, Error> 
         let why = format!("that takes {needed} cores, so the tool competes with the servers");
         run.progress.note("nothing is pinned", why);
     }
+    let launch = launch_options(&run.plan, &cores, own, data.path(), store.path());
+    let results = execute(&run, &cores, {
+        let (run, cores, options) = (run.clone(), cores.clone(), options.clone());
+        async move {
+            let readers = deal(&run, &cores, &options).await?;
+            let cluster = Cluster::launch(launch).await?;
+            let (url, own) = (cluster.url(), OwnCluster::new(cluster, &run.plan.workload).await?);
+            let stage = Arc::new(Stage::new(run, url, Some(own), cores.writers)?);
+            perform(stage, readers, None, &cores, options).await
+        }
+    });
+    let kept = options.diagnostics_dir.as_ref().map_or(Ok(()), |dir| keep_logs(data.path(), dir));
+    results.and_then(|results| kept.map(|()| results))
+}
+
+fn run_on_given(workload: Workload, options: &Options, given: Given) -> Result<Results, Error> {
+    let cores = Cores::for_load_alone(&workload);
+    let plan = Plan::with_prefix(workload, &given.prefix.0);
+    require_memory_for_load(&plan)?;
+    let run = Arc::new(Run::new(plan, Progress::new()));
+    execute(&run, &cores, {
+        let (run, cores, options) = (run.clone(), cores.clone(), options.clone());
+        async move {
+            let readers = deal(&run, &cores, &options).await?;
+            let stage = Arc::new(Stage::new(run, given.url, None, cores.writers)?);
+            guest::arrive(&stage).await?;
+            let results = perform(stage.clone(), readers, given.start_at, &cores, options).await?;
+            if results.report.passed() && !given.keep_tenants {
+                guest::leave(&stage).await;
+            }
+            Ok(results)
+        }
+    })
+}
+
+/// Does `work` until it ends or is interrupted.
+fn execute(
+    run: &Run,
+    cores: &Cores,
+    work: impl Future<Output = Result<Results, Error>> + Send + 'static,
+) -> Result<Results, Error> {
     // The pool that checks answers is to have every core, so it starts before anything is pinned.
     rayon::current_num_threads();
     let shared = cores.others.clone();
@@ -76,8 +123,7 @@ pub fn run(mut workload: Workload, options: &Options) -> Result<Results, Error> 
     runtime.worker_threads(cores.writers).on_thread_start(move || pin_thread(&shared));
     let runtime = runtime.enable_all().build().map_err(Error::System)?;
 
-    let launch = launch_options(&run.plan, &cores, options, data.path(), store.path());
-    let work = runtime.spawn(perform(run.clone(), launch, cores, options.clone()));
+    let work = runtime.spawn(work);
     let results = runtime.block_on(async {
         tokio::select! {
             done = work => done.map_err(|why| Error::System(why.into()))?,
@@ -87,8 +133,7 @@ pub fn run(mut workload: Workload, options: &Options) -> Result<Results, Error> 
     // This drops every task, and with the last of them the cluster, which kills its processes.
     runtime.shutdown_timeout(Duration::from_secs(5));
     run.progress.finish();
-    let kept = options.diagnostics_dir.as_ref().map_or(Ok(()), |dir| keep_logs(data.path(), dir));
-    results.and_then(|results| kept.map(|()| results))
+    results
 }
 
 async fn interruption() -> Error {
@@ -104,13 +149,12 @@ async fn interruption() -> Error {
 fn launch_options(
     plan: &Plan,
     cores: &Cores,
-    options: &Options,
+    own: &Own,
     data: &Path,
     store: &Path,
 ) -> tidewell_local::Options {
     let cluster = &plan.workload.cluster;
-    let mut launch =
-        tidewell_local::Options::new(&options.executable, data, cluster.servers as u32);
+    let mut launch = tidewell_local::Options::new(&own.executable, data, cluster.servers as u32);
     launch.store = Store::Emulator { dir: Some(store.into()) };
     launch.memory_mb = Some(cluster.memory_mb as u64);
     launch.disk_mb = Some(cluster.disk_mb as u64);
@@ -123,39 +167,45 @@ fn launch_options(
     launch
 }
 
+async fn deal(run: &Arc<Run>, cores: &Cores, options: &Options) -> Result<Readers, Error> {
+    run.progress.stage("starting", 1);
+    let (run, cpus, connections) = (run.clone(), cores.readers.clone(), options.connections);
+    blocking(move || Readers::deal(&run.plan, &cpus, connections)).await
+}
+
 async fn perform(
-    run: Arc<Run>,
-    launch: tidewell_local::Options,
-    cores: Cores,
+    stage: Arc<Stage>,
+    readers: Readers,
+    start_at: Option<SystemTime>,
+    cores: &Cores,
     options: Options,
 ) -> Result<Results, Error> {
-    let mut report = Report::default();
+    let (run, mut report) = (stage.run.clone(), Report::default());
     report.set("run.seed", run.plan.workload.seed as f64);
     report.set("run.scale", options.scale);
     report.set("run.pinned", cores.pinned().into());
 
-    run.progress.stage("starting", 1);
-    let (shared, cpus) = (run.clone(), cores.readers.clone());
-    let readers = blocking(move || Readers::deal(&shared.plan, &cpus, options.connections)).await?;
-    let cluster = Cluster::launch(launch).await?;
-    let stage = Arc::new(Stage::new(run.clone(), cluster, cores.writers).await?);
-
     let mut prepared = set_up(&stage, &mut report).await?;
-    let mut phases = run_phases(&stage, readers, &mut prepared, &mut report).await?;
-    let crashes = stage.servers.crashes().await;
-    crashes.iter().for_each(|crash| run.progress.note(crash, "the run fails"));
-    report.set("run.crashes", crashes.len() as f64);
-    if let Some(dir) = &options.diagnostics_dir {
-        keep_metrics(&stage.servers.cluster, dir).await?;
+    let mut phases = run_phases(&stage, readers, &mut prepared, start_at, &mut report).await?;
+    if let Some(own) = &stage.own {
+        let crashes = own.servers.crashes().await;
+        crashes.iter().for_each(|crash| run.progress.note(crash, "the run fails"));
+        report.set("run.crashes", crashes.len() as f64);
+        if let Some(dir) = &options.diagnostics_dir {
+            keep_metrics(&own.servers.cluster, dir).await?;
+        }
     }
-    let mut audited = audit(&stage).await?;
+    let mut audited = audit(&stage, &mut report).await?;
 
     phases.receipts = run.receipts();
-    let findings = stage.indexes.findings(&run.plan, &phases.receipts).await?;
-    findings.examples.iter().for_each(|(topic, example)| run.progress.note(topic, example));
-    report.set("run.dangling", findings.dangling as f64);
-    report.add("run.false_durable", findings.false_durable as f64);
-    report.set("run.store_outgrown", stage.store.stats().await?.outgrew_limit.into());
+    if let Some(own) = &stage.own {
+        let findings = own.indexes.findings(&run.plan, &phases.receipts).await?;
+        findings.examples.iter().for_each(|(topic, example)| run.progress.note(topic, example));
+        report.set("run.dangling", findings.dangling as f64);
+        report.add("run.false_durable", findings.false_durable as f64);
+        report.set("run.store_outgrown", own.store.stats().await?.outgrew_limit.into());
+    }
+    let is_own_cluster = stage.own.is_some();
     drop(stage);
 
     run.progress.stage("checking every answer", 1);
@@ -172,9 +222,9 @@ async fn perform(
         let audit_failed = audited.count(Outcome::Wrong) + audited.count(Outcome::Failed);
         report.set("setup.wrong", prepared.warming.count(Outcome::Wrong) as f64);
         report.set("audit.reads", audited.reads.len() as f64);
-        report.set("audit.failed", audit_failed as f64);
+        report.add("audit.failed", audit_failed as f64);
         let series = report::summarise(&run.plan, &phases, &mut report);
-        report.judge(&run.plan.workload);
+        report.judge(&run.plan.workload, is_own_cluster);
         present(&run.plan, report, &series, options.diagnostics_dir.as_deref())
     };
     blocking(conclude).await?

@@ -12,6 +12,11 @@ use tidewell_local::LaunchError;
 pub enum Error {
     #[error("the workload is invalid: {0}")]
     Workload(String),
+    #[error(
+        "{0} needs a cluster that the tool started itself; with --url, take it out of the workload \
+         and make any faults from outside"
+    )]
+    NeedsOwnCluster(String),
     #[error("this needs {needed_mb:.0} MB of room in {place}, which has {free_mb:.0} MB")]
     NoRoom { place: String, needed_mb: f64, free_mb: f64 },
     #[error("{}: {why}", path.display())]

@@ -3,7 +3,7 @@
 //! `docs/workloads.md` describes the workloads and the report, and `journal/benchmark-tool.md` why
 //! the tool is built as it is. Each module depends only on those after it:
 //!
-//! - `bench` makes one run, and `limits` measures the bare machine;
+//! - `bench` makes one run on a `target`, and `limits` measures the bare machine;
 //! - `drive` sends the load and plays the events, and writes down what happens as a `record`;
 //! - `model` checks the recorded answers, and `report` sums them;
 //! - `machine` finds cores and room, and `observe` watches servers and store from outside;
@@ -20,9 +20,11 @@ mod plan;
 mod progress;
 mod record;
 mod report;
+mod target;
 pub mod workload;
 
 pub use bench::{Options, Results, run};
 pub use error::Error;
 pub use limits::Limits;
 pub use report::Report;
+pub use target::{Given, Own, Prefix, Target};

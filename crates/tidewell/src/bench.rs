@@ -3,12 +3,12 @@
 use std::fs;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewell_bench::workload::Workload;
-use tidewell_bench::{Limits, Options};
+use tidewell_bench::{Given, Limits, Options, Own, Prefix, Target};
 
 use crate::output;
 
@@ -47,6 +47,18 @@ pub struct Args {
     /// Make the cluster of this tidewell executable, and not of the one that is running
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
+    /// Start no cluster, and drive the one whose controllers are here
+    #[arg(long, value_name = "URL", conflicts_with_all = ["executable", "data_dir", "store_dir"])]
+    url: Option<String>,
+    /// Start the tenants' names with this; each host that drives the cluster needs its own
+    #[arg(long, value_name = "NAME", requires = "url", default_value = "bench")]
+    prefix: Prefix,
+    /// Start the first phase at this time, in seconds since 1970, in step with other hosts
+    #[arg(long, value_name = "SECONDS", requires = "url")]
+    start_at: Option<u32>,
+    /// Leave the tenants in the cluster even if the workload passes
+    #[arg(long, requires = "url")]
+    keep_tenants: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -87,13 +99,24 @@ pub fn run(args: Args) -> Result<()> {
         let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty());
         ensure!(folder.is_none_or(Path::is_dir), "{} is in no directory", path.display());
     }
+    let target = match args.url {
+        Some(url) => Target::Given(Given {
+            url,
+            prefix: args.prefix,
+            start_at: args.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into())),
+            keep_tenants: args.keep_tenants,
+        }),
+        None => Target::Own(Own {
+            executable: args.executable.map_or_else(std::env::current_exe, Ok)?,
+            data_dir: args.data_dir,
+            store_dir: args.store_dir,
+        }),
+    };
     let options = Options {
-        executable: args.executable.map_or_else(std::env::current_exe, Ok)?,
+        target,
         seed: args.seed,
         scale: args.scale,
         connections: args.connections.map(NonZeroUsize::get),
-        data_dir: args.data_dir,
-        store_dir: args.store_dir,
         diagnostics_dir: args.diagnostics,
     };
     let results = tidewell_bench::run(workload, &options)?;

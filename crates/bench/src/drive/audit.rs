@@ -7,25 +7,39 @@ use futures::future::{join_all, try_join_all};
 use tidewell_types::Lsn;
 
 use super::ask::ask_aside;
-use super::run::run_all;
+use super::guest::{Uprooted, uproot};
+use super::run::{Run, run_all};
 use super::servers::node;
-use super::stage::Stage;
+use super::stage::{OwnCluster, Stage};
 use crate::Error;
 use crate::record::{Outcome, Sheet, now};
+use crate::report::Report;
 
 const RANDOM_READS: usize = 10_000;
 const READS_AT_ONCE: usize = 128;
 const HASTY_S: f64 = 0.2;
 
 /// Must be called with no writer left.
-pub async fn audit(stage: &Arc<Stage>) -> Result<Sheet, Error> {
-    let (run, cluster) = (&stage.run, &stage.servers.cluster);
+pub async fn audit(stage: &Arc<Stage>, report: &mut Report) -> Result<Sheet, Error> {
     let reads = choose_reads(stage);
-    run.progress.stage("audit", reads.len());
+    if stage.own.is_none() {
+        let Uprooted { moved, failed } = uproot(stage).await?;
+        report.set("audit.moved", moved as f64);
+        report.add("audit.failed", failed as f64);
+    }
+    stage.run.progress.stage("audit", reads.len());
+    if let Some(own) = &stage.own {
+        wipe_servers(&stage.run, own).await?;
+    }
+    read_back(stage, reads).await
+}
+
+async fn wipe_servers(run: &Run, own: &OwnCluster) -> Result<(), Error> {
+    let cluster = &own.servers.cluster;
     let servers = || (0..run.plan.workload.cluster.servers).map(node);
     join_all(servers().map(|server| cluster.kill(server))).await;
     try_join_all(servers().map(|server| cluster.wipe(server))).await?;
-    stage.store.end_faults().await?;
+    own.store.end_faults().await?;
     let restart = |server| async move {
         cluster.start(server).await?;
         cluster.wait_ready(server).await
@@ -34,7 +48,10 @@ pub async fn audit(stage: &Arc<Stage>) -> Result<Sheet, Error> {
     for error in join_all(servers().map(restart)).await.into_iter().filter_map(Result::err) {
         run.progress.note("a server did not come back for the audit", error);
     }
+    Ok(())
+}
 
+async fn read_back(stage: &Arc<Stage>, reads: Vec<(usize, Lsn, Vec<u32>)>) -> Result<Sheet, Error> {
     // Once one read has run out of time the audit has failed, and need not wait for each other one.
     let gave_up = Arc::new(AtomicBool::new(false));
     let jobs = reads.into_iter().map(|read| {

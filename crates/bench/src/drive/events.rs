@@ -38,7 +38,10 @@ impl Played {
     /// Returns the probes, which have yet to be checked.
     pub fn add_to(self, report: &mut Report) -> Sheet {
         report.set_under(&format!("event.{}.", self.name), self.figures);
-        report.add("run.false_durable", self.false_durable as f64);
+        // Where the store is not followed, a zero would claim more than was checked.
+        if self.false_durable > 0 {
+            report.add("run.false_durable", self.false_durable as f64);
+        }
         report.failures.extend(self.failed.then(|| format!("event.{}", self.name)));
         Sheet::join(self.probes)
     }
@@ -102,7 +105,7 @@ async fn tenants_on(stage: &Stage, server: usize) -> Result<BTreeSet<usize>, Err
 }
 
 async fn strike(stage: &Arc<Stage>, event: &Event, played: &mut Played) -> Result<(), Error> {
-    let (run, servers) = (&stage.run, &stage.servers);
+    let (run, servers) = (&stage.run, &stage.own_for(event)?.servers);
     let &Event { at_s, for_s, server, action, .. } = event;
     run.sleep_until(at_s - LISTING_LEAD_S).await;
     let mut tenants = tenants_on(stage, server).await?;
@@ -143,8 +146,9 @@ async fn strike(stage: &Arc<Stage>, event: &Event, played: &mut Played) -> Resul
 
 async fn damage(stage: &Stage, event: &Event, played: &mut Played) -> Result<(), Error> {
     stage.run.sleep_until(event.at_s).await;
-    let uploaded = stage.indexes.named_layers().await?;
-    let (dir, count) = (stage.servers.cluster.dir_of(node(event.server)), event.count);
+    let own = stage.own_for(event)?;
+    let uploaded = own.indexes.named_layers().await?;
+    let (dir, count) = (own.servers.cluster.dir_of(node(event.server)), event.count);
     let mut rng = stage.run.plan.seed.named("damage").named(&event.name).rng();
     let flip = move || {
         let mut copies = layer_copies(&dir);
@@ -221,9 +225,10 @@ async fn evict(stage: &Arc<Stage>, event: &Event) -> Result<(), Error> {
 
 async fn override_store(stage: &Stage, event: &Event) -> Result<(), Error> {
     stage.run.sleep_until(event.at_s).await;
-    stage.store.apply(|in_force| in_force.push(event.clone())).await?;
+    let store = &stage.own_for(event)?.store;
+    store.apply(|in_force| in_force.push(event.clone())).await?;
     if stage.run.reach(event.at_s + event.for_s).await {
-        stage.store.apply(|in_force| in_force.retain(|other| other.name != event.name)).await?;
+        store.apply(|in_force| in_force.retain(|other| other.name != event.name)).await?;
     }
     Ok(())
 }

@@ -5,6 +5,7 @@
 mod ask;
 mod audit;
 mod events;
+pub mod guest;
 mod horizon;
 mod phases;
 mod readers;
@@ -23,4 +24,4 @@ pub use phases::run_phases;
 pub use readers::Readers;
 pub use run::{Run, blocking};
 pub use setup::set_up;
-pub use stage::Stage;
+pub use stage::{OwnCluster, Stage};

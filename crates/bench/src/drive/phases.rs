@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{SystemTime, UNIX_EPOCH};
 
+use futures::future::OptionFuture;
 use tokio::task::JoinSet;
 use tokio::time::timeout_at;
 use tokio_util::task::AbortOnDropHandle;
@@ -27,14 +29,18 @@ pub async fn run_phases(
     stage: &Arc<Stage>,
     readers: Readers,
     prepared: &mut Prepared,
+    start_at: Option<SystemTime>,
     report: &mut Report,
 ) -> Result<Phases, Error> {
     let (run, plan) = (&stage.run, &stage.run.plan);
     run.progress.stage("connecting", 1);
-    let readers = readers.connect(run, &stage.servers.cluster.url()).await?;
-    let sampler = Sampler::prepare(stage.clone()).await?;
-    stage.store.apply(|_| {}).await?;
-    let origin = *run.origin.get_or_init(|| now() + LEAD_S);
+    let readers = readers.connect(run, &stage.url).await?;
+    let mut sampler = None;
+    if let Some(own) = &stage.own {
+        sampler = Some(Sampler::prepare(run, own).await?);
+        own.store.apply(|_| {}).await?;
+    }
+    let origin = start_clock(run, start_at, report)?;
 
     let _display =
         AbortOnDropHandle::new(tokio::spawn(display(run.clone(), readers.ended.clone())));
@@ -53,7 +59,7 @@ pub async fn run_phases(
         readers.read(),
         run_all(usize::MAX, writers),
         run_all(usize::MAX, events),
-        sampler.sample(),
+        async { OptionFuture::from(sampler.map(Sampler::sample)).await.unwrap_or(Ok(Vec::new())) },
         compaction,
     )?;
     let settled = async { while horizons.join_next().await.is_some() {} };
@@ -71,6 +77,25 @@ pub async fn run_phases(
 
     let probes = events.into_iter().map(|played| played.add_to(report)).collect();
     Ok(Phases { origin, sheets, probes, samples, receipts: Vec::new() })
+}
+
+/// Fixes when the first phase starts, and reports that by the clock that other hosts share.
+fn start_clock(run: &Run, start_at: Option<SystemTime>, report: &mut Report) -> Result<f64, Error> {
+    let unix_s =
+        |time: SystemTime| time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+    let present_s = unix_s(SystemTime::now());
+    let lead_s = start_at.map_or(LEAD_S, |start_at| unix_s(start_at) - present_s);
+    if lead_s < LEAD_S {
+        return Err(Error::Setup(format!(
+            "it ended {:.1} s too late for --start-at",
+            LEAD_S - lead_s
+        )));
+    }
+    if start_at.is_some() {
+        run.progress.stage(&format!("waiting {lead_s:.0} s to start"), 1);
+    }
+    report.set("run.started_unix_s", present_s + lead_s);
+    Ok(*run.origin.get_or_init(|| now() + lead_s))
 }
 
 /// The writer lives on afterwards, to hear of durability and to resend after a crash.

@@ -1,47 +1,42 @@
 //! Measures the servers and the store from outside, each second and at the end of each phase.
 
-use std::sync::Arc;
-
 use futures::future::try_join_all;
 
-use super::run::blocking;
+use super::run::{Run, blocking};
 use super::servers::node;
-use super::stage::Stage;
+use super::stage::OwnCluster;
 use crate::Error;
 use crate::observe::{Survey, Usage, resident_bytes, unlinked_files};
 use crate::record::{Sample, Totals};
 
-pub(super) struct Sampler {
-    stage: Arc<Stage>,
+pub(super) struct Sampler<'a> {
+    run: &'a Run,
+    own: &'a OwnCluster,
     surveys: Vec<Survey>,
 }
 
-impl Sampler {
+impl<'a> Sampler<'a> {
     /// Learns the files that setup left, which takes longer than any later sample.
-    pub async fn prepare(stage: Arc<Stage>) -> Result<Sampler, Error> {
-        let surveys = (0..stage.run.plan.workload.cluster.servers).map(|server| {
-            let mut survey = Survey::new(stage.servers.cluster.dir_of(node(server)));
+    pub async fn prepare(run: &'a Run, own: &'a OwnCluster) -> Result<Self, Error> {
+        let surveys = (0..run.plan.workload.cluster.servers).map(|server| {
+            let mut survey = Survey::new(own.servers.cluster.dir_of(node(server)));
             blocking(move || {
                 survey.sample();
                 survey.sample();
                 survey
             })
         });
-        Ok(Sampler { surveys: try_join_all(surveys).await?, stage })
+        Ok(Sampler { surveys: try_join_all(surveys).await?, run, own })
     }
 
     pub async fn sample(self) -> Result<Vec<Sample>, Error> {
-        let (stage, plan) = (&*self.stage, &self.stage.run.plan);
-        let mut times: Vec<_> = (0..=plan.end_s() as u32).map(f64::from).collect();
-        times.retain(|&second| plan.phases.iter().all(|phase| (phase.end - second).abs() > 1e-7));
-        times.extend(plan.phases.iter().map(|phase| phase.end));
-        times.sort_by(f64::total_cmp);
+        let (run, own, times) = (self.run, self.own, self.run.plan.sample_times());
 
         // Walking a server's files takes a while, and must not make the totals late.
         let surveys = self.surveys.into_iter().enumerate();
-        let held = surveys.map(|(server, survey)| follow_server(stage, server, survey, &times));
+        let held = surveys.map(|(server, survey)| follow_server(run, own, server, survey, &times));
         let (mut samples, held) =
-            tokio::try_join!(follow_totals(stage, &times), try_join_all(held))?;
+            tokio::try_join!(follow_totals(run, own, &times), try_join_all(held))?;
         for of_server in held {
             for (sample, (disk_bytes, memory_bytes)) in samples.iter_mut().zip(of_server) {
                 sample.disk_bytes = sample.disk_bytes.max(disk_bytes);
@@ -52,12 +47,12 @@ impl Sampler {
     }
 }
 
-async fn follow_totals(stage: &Stage, times: &[f64]) -> Result<Vec<Sample>, Error> {
+async fn follow_totals(run: &Run, own: &OwnCluster, times: &[f64]) -> Result<Vec<Sample>, Error> {
     let mut samples = Vec::new();
     for &at_s in times {
-        stage.run.sleep_until(at_s).await;
-        let Usage { cpu_s, read_bytes, write_bytes } = stage.servers.usage();
-        let stats = stage.store.stats().await?;
+        run.sleep_until(at_s).await;
+        let Usage { cpu_s, read_bytes, write_bytes } = own.servers.usage();
+        let stats = own.store.stats().await?;
         let requests = stats.total();
         let totals = Totals {
             store_gets: requests.gets,
@@ -78,15 +73,16 @@ async fn follow_totals(stage: &Stage, times: &[f64]) -> Result<Vec<Sample>, Erro
 
 /// A server's bytes of disk and of memory at each of `times`.
 async fn follow_server(
-    stage: &Stage,
+    run: &Run,
+    own: &OwnCluster,
     server: usize,
     mut survey: Survey,
     times: &[f64],
 ) -> Result<Vec<(u64, u64)>, Error> {
     let mut held = Vec::new();
     for &at_s in times {
-        stage.run.sleep_until(at_s).await;
-        let pid = stage.servers.cluster.pid(node(server));
+        run.sleep_until(at_s).await;
+        let pid = own.servers.cluster.pid(node(server));
         let measure = move || {
             let resident = pid.map_or(0, resident_bytes);
             let mut files = pid.map(unlinked_files).unwrap_or_default();

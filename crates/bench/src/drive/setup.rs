@@ -35,25 +35,28 @@ pub async fn set_up(stage: &Arc<Stage>, report: &mut Report) -> Result<Prepared,
         prepared = prepare(stage) => prepared?,
         error = breakdown(stage) => return Err(error),
     };
-    let mut local_files = 0;
-    for server in 0..stage.run.plan.workload.cluster.servers {
-        let dir = stage.servers.cluster.dir_of(node(server));
-        local_files += blocking(move || local_layers(&dir)).await?;
+    if let Some(own) = &stage.own {
+        let mut local_files = 0;
+        for server in 0..stage.run.plan.workload.cluster.servers {
+            let dir = own.servers.cluster.dir_of(node(server));
+            local_files += blocking(move || local_layers(&dir)).await?;
+        }
+        report.set("setup.local_files", local_files as f64);
+        report.set("setup.store_mb", own.store.stats().await?.bytes as f64 / MB);
     }
-    report.set("setup.local_files", local_files as f64);
-    report.set("setup.store_mb", stage.store.stats().await?.bytes as f64 / MB);
     report.set("setup.seconds", now() - started);
     Ok(prepared)
 }
 
 /// Ends with a reason to stop waiting for setup, whose calls would otherwise retry for minutes.
 async fn breakdown(stage: &Stage) -> Error {
+    let Some(own) = &stage.own else { return std::future::pending().await };
     loop {
         tokio::time::sleep(Duration::from_millis(500)).await;
-        if let Some(crash) = stage.servers.crashes().await.pop() {
+        if let Some(crash) = own.servers.crashes().await.pop() {
             return Error::Setup(crash);
         }
-        if stage.store.stats().await.is_ok_and(|stats| stats.outgrew_limit) {
+        if own.store.stats().await.is_ok_and(|stats| stats.outgrew_limit) {
             return Error::Setup("the store outgrew its max_mb".into());
         }
     }

@@ -12,23 +12,48 @@ use super::servers::Servers;
 use super::store::StoreFaults;
 use crate::Error;
 use crate::observe::Indexes;
+use crate::workload::{Event, Workload};
 
 /// How long anything that is not timed may take.
 pub(super) const PATIENCE: Duration = Duration::from_secs(300);
 
 pub struct Stage {
     pub run: Arc<Run>,
-    pub servers: Servers,
-    pub store: StoreFaults,
-    pub indexes: Indexes,
+    /// Where the controllers are.
+    pub url: String,
+    /// `None` on a cluster that the run did not start.
+    pub own: Option<OwnCluster>,
     pub(super) client: Client,
     /// One for each of the plan's tenants.
     pub(super) handles: Vec<Tenant>,
 }
 
-impl Stage {
+/// What only whoever started a cluster can do and see.
+pub struct OwnCluster {
+    pub servers: Servers,
+    pub store: StoreFaults,
+    pub indexes: Indexes,
+}
+
+impl OwnCluster {
     /// Takes over a cluster that has no tenants yet.
-    pub async fn new(run: Arc<Run>, cluster: Cluster, writers: usize) -> Result<Stage, Error> {
+    pub async fn new(cluster: Cluster, workload: &Workload) -> Result<OwnCluster, Error> {
+        let control = Control::new(&cluster.url_of(Node::Emulator))?;
+        Ok(OwnCluster {
+            servers: Servers::new(cluster, workload.cluster.servers),
+            indexes: Indexes::watch(control.clone()).await?,
+            store: StoreFaults::calm(control, workload.store).await?,
+        })
+    }
+}
+
+impl Stage {
+    pub fn new(
+        run: Arc<Run>,
+        url: String,
+        own: Option<OwnCluster>,
+        writers: usize,
+    ) -> Result<Stage, Error> {
         let plan = &run.plan;
         let options = ClientOptions {
             deadline: PATIENCE,
@@ -37,15 +62,13 @@ impl Stage {
             seed: plan.seed.named("client").0,
             ..ClientOptions::default()
         };
-        let client = Client::new(&cluster.url(), options)?;
-        let control = Control::new(&cluster.url_of(Node::Emulator))?;
-        Ok(Stage {
-            servers: Servers::new(cluster, plan.workload.cluster.servers),
-            indexes: Indexes::watch(control.clone()).await?,
-            store: StoreFaults::calm(control, plan.workload.store).await?,
-            handles: plan.tenants.iter().map(|tenant| client.tenant(&tenant.name)).collect(),
-            client,
-            run,
-        })
+        let client = Client::new(&url, options)?;
+        let handles = plan.tenants.iter().map(|tenant| client.tenant(&tenant.name)).collect();
+        Ok(Stage { run, url, own, client, handles })
+    }
+
+    /// For events, which are refused beforehand if they need what the run lacks.
+    pub(super) fn own_for(&self, event: &Event) -> Result<&OwnCluster, Error> {
+        self.own.as_ref().ok_or_else(|| Error::NeedsOwnCluster(format!("event {}", event.name)))
     }
 }

@@ -39,6 +39,17 @@ impl Cores {
         Cores::share(workload, &cpus)
     }
 
+    /// For a machine that has only the tool on it, perhaps more than once.
+    pub fn for_load_alone(workload: &Workload) -> Cores {
+        let cpus = std::thread::available_parallelism().map_or(1, usize::from);
+        Cores {
+            servers: Vec::new(),
+            readers: vec![Vec::new(); readers_wanted(workload).clamp(1, cpus.div_ceil(2))],
+            others: Vec::new(),
+            writers: (cpus / 4).clamp(2, MOST_WRITERS),
+        }
+    }
+
     /// How many cores it takes to keep the servers, the readers and the store apart.
     pub fn needed(workload: &Workload) -> usize {
         workload.cluster.servers * workload.cluster.cores + 2

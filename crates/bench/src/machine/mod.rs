@@ -5,5 +5,5 @@ mod room;
 mod scratch;
 
 pub use cores::{Cores, pin_thread};
-pub use room::{default_data_parent, find_room, require_disk};
+pub use room::{default_data_parent, find_room, require_disk, require_memory_for_load};
 pub use scratch::Scratch;

@@ -40,11 +40,17 @@ pub fn find_room(plan: &Plan, data: &Path, chosen: Option<&Path>) -> Result<Path
     needs.check(data, store).map(|()| store.into())
 }
 
+/// Checks that there is memory for the tool, when the cluster is elsewhere.
+pub fn require_memory_for_load(plan: &Plan) -> Result<(), Error> {
+    require_memory(Needs::of(plan).tool_memory)
+}
+
 /// In MB. Budgets are limits, so each need is the lesser of its budget and what could fill it.
 struct Needs {
     servers_disk: f64,
     store: f64,
-    memory: f64,
+    servers_memory: f64,
+    tool_memory: f64,
 }
 
 impl Needs {
@@ -64,25 +70,30 @@ impl Needs {
         Needs {
             servers_disk: (servers * cluster.disk_mb).min(stored),
             store: workload.store.max_mb.min(stored),
-            memory: of_servers + of_tool,
+            servers_memory: of_servers,
+            tool_memory: of_tool,
         }
     }
 
     fn check(&self, data: &Path, store: &Path) -> Result<(), Error> {
-        let (mut memory, mut devices) = (self.memory, BTreeMap::new());
+        let (mut memory, mut devices) = (self.servers_memory + self.tool_memory, BTreeMap::new());
         for (dir, mb) in [(data, self.servers_disk), (store, self.store)] {
             let device = fs::metadata(dir).map_err(Error::file(dir))?.dev();
             devices.entry(device).or_insert((dir, 0.0)).1 += mb;
             memory += if is_memory(dir) { mb } else { 0.0 };
         }
         devices.into_values().try_for_each(|(dir, mb)| require_disk(dir, mb))?;
-        let info = fs::read_to_string("/proc/meminfo").unwrap_or_default();
-        match proc_field(&info, "MemAvailable:").map(|kib| kib as f64 * 1024.0 / MB) {
-            Some(free_mb) if free_mb < memory => {
-                Err(Error::NoRoom { place: "memory".into(), needed_mb: memory, free_mb })
-            }
-            _ => Ok(()),
+        require_memory(memory)
+    }
+}
+
+fn require_memory(needed_mb: f64) -> Result<(), Error> {
+    let info = fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    match proc_field(&info, "MemAvailable:").map(|kib| kib as f64 * 1024.0 / MB) {
+        Some(free_mb) if free_mb < needed_mb => {
+            Err(Error::NoRoom { place: "memory".into(), needed_mb, free_mb })
         }
+        _ => Ok(()),
     }
 }
 

@@ -41,7 +41,19 @@ pub struct Tenant {
 
 impl Plan {
     pub fn new(workload: Workload) -> Plan {
-        let seed = Seed(workload.seed as u64);
+        Plan::seeded(Seed(workload.seed as u64), workload)
+    }
+
+    /// A plan whose tenants have names, data and arrivals that no other prefix gives them.
+    pub fn with_prefix(workload: Workload, prefix: &str) -> Plan {
+        let mut plan = Plan::seeded(Seed(workload.seed as u64).named(prefix), workload);
+        for Tenant { name, .. } in &mut plan.tenants {
+            *name = format!("{prefix}-{name}").parse().expect("a prefix is short and plain");
+        }
+        plan
+    }
+
+    fn seeded(seed: Seed, workload: Workload) -> Plan {
         let (mut tenants, mut owned) = (Vec::new(), Vec::new());
         for (index, group) in workload.groups.iter().enumerate() {
             let first = tenants.len();
@@ -72,6 +84,15 @@ impl Plan {
     /// When the last phase ends.
     pub fn end_s(&self) -> f64 {
         self.phases[self.phases.len() - 1].end
+    }
+
+    /// The start, each second, and the end of each phase.
+    pub fn sample_times(&self) -> Vec<f64> {
+        let mut times: Vec<_> = (0..=self.end_s() as u32).map(f64::from).collect();
+        times.retain(|&second| self.phases.iter().all(|phase| (phase.end - second).abs() > 1e-7));
+        times.extend(self.phases.iter().map(|phase| phase.end));
+        times.sort_by(f64::total_cmp);
+        times
     }
 
     pub fn timeout(&self) -> Duration {

@@ -22,6 +22,9 @@ const GATES: [&str; 8] = [
     "run.writers_failed",
     "run.store_outgrown",
 ];
+/// The gates that may be missing on a cluster that the run did not start, and on no other.
+const GATES_OF_AN_OWN_CLUSTER: [&str; 4] =
+    ["run.dangling", "run.false_durable", "run.crashes", "run.store_outgrown"];
 
 /// The outcome of a run.
 #[derive(Clone, Debug, Default)]
@@ -68,8 +71,13 @@ impl Report {
     }
 
     /// Adds to the failures each gate that is not zero and each threshold that is not met.
-    pub(crate) fn judge(&mut self, workload: &Workload) {
-        let gates = GATES.map(|key| (key, f64::NEG_INFINITY..=0.0));
+    pub(crate) fn judge(&mut self, workload: &Workload, is_own_cluster: bool) {
+        let mut gates = GATES.map(|key| (key, f64::NEG_INFINITY..=0.0)).to_vec();
+        gates.retain(|&(key, _)| {
+            is_own_cluster
+                || self.figures.contains_key(key)
+                || !GATES_OF_AN_OWN_CLUSTER.contains(&key)
+        });
         let most = workload.max.iter().map(|(key, &max)| (&**key, f64::NEG_INFINITY..=max));
         let least = workload.min.iter().map(|(key, &min)| (&**key, min..=f64::INFINITY));
         for (key, allowed) in gates.into_iter().chain(most).chain(least) {
@@ -140,7 +148,7 @@ mod tests {
         report.set_under("", GATES.map(|key| (key, 0.0)));
         report.set_under("", [("equal", 5.0), ("above", 5.0), ("below", 5.0), ("run.wrong", 1.0)]);
         report.set("endless", f64::INFINITY);
-        report.judge(&Workload::parse(text).unwrap());
+        report.judge(&Workload::parse(text).unwrap(), true);
         assert_eq!(report.failures, ["run.wrong", "above", "absent", "endless", "below"]);
         assert_eq!(report.to_json()["endless"], 1_000_000_000);
         assert_eq!(report.to_json()["passed"], false);

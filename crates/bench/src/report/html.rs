@@ -26,7 +26,7 @@ pub fn render(plan: &Plan, series: &Series, table: &str) -> String {
     let charts: [(_, _, &[&str]); 8] = [
         ("Wait of a read, ms", Axis::logarithmic as fn(&[f64]) -> Axis, &waits),
         ("Wait by group, ms", Axis::logarithmic, &groups),
-        ("Reads a second", Axis::linear, &["reads_ok", "reads_failed", "retries"]),
+        ("Reads a second", Axis::linear, &["reads_ok", "answers", "reads_failed", "retries"]),
         ("Log and store, MB/s", Axis::linear, &["ingest_mb", "store_put_mb", "store_get_mb"]),
         ("Disk, MB/s", Axis::linear, &["disk_read_mb", "disk_write_mb"]),
         ("Held by servers, MB", Axis::linear, &["mem_peak_mb", "disk_peak_mb", "undurable_mb"]),
@@ -82,6 +82,10 @@ fn chart(
     axis: fn(&[f64]) -> Axis,
     keys: &[&str],
 ) -> String {
+    let keys: Vec<_> = keys.iter().filter(|key| !series.column(key).is_empty()).collect();
+    if keys.is_empty() {
+        return String::new();
+    }
     let values = keys.iter().flat_map(|key| series.column(key)).copied();
     let axis = axis(&values.filter(|&value| value < INFINITY).collect::<Vec<_>>());
     let (mut legend, mut drawing) = (String::new(), backdrop(plan, &axis));

@@ -3,6 +3,7 @@
 mod figures;
 pub(crate) mod html;
 mod ingest;
+mod outages;
 mod reads;
 mod resources;
 mod series;

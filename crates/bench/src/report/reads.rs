@@ -155,6 +155,20 @@ pub fn figures(
     figures
 }
 
+/// For each of `times`, the reads that were answered since the one before, whenever they were due.
+pub fn answers_between(plan: &Plan, sheets: &[Sheet], times: &[f64]) -> Vec<u64> {
+    let mut answers = vec![0; times.len() + 1];
+    for (query, reads) in queries(sheets, &(0.0..f64::INFINITY), None) {
+        let mut end_s = query.at_s;
+        for step in reads.chunks(plan.workload.groups[query.group as usize].batch as usize) {
+            end_s += f64::from(step[0].wait_us) / 1e6;
+            let answered = step.iter().filter(|read| read.outcome == Outcome::Answered).count();
+            answers[times.partition_point(|&time| time < end_s)] += answered as u64;
+        }
+    }
+    answers
+}
+
 /// From a burst until its last answer, in seconds.
 pub fn burst_served_s(plan: &Plan, sheets: &[Sheet], event: usize) -> f64 {
     let at_s = plan.workload.events[event].at_s;

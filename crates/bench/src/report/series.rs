@@ -5,7 +5,8 @@ use rayon::prelude::*;
 
 use super::figures::INFINITY;
 use super::ingest::{Ingest, Undurable};
-use super::reads::Tally;
+use super::outages::Outages;
+use super::reads::{Tally, answers_between};
 use super::resources;
 use crate::plan::Plan;
 use crate::record::{Sample, Sheet};
@@ -22,11 +23,13 @@ impl Series {
         plan: &Plan,
         sheets: &[Sheet],
         ingest: &Ingest,
+        outages: &Outages,
         samples: &[Sample],
         undurable: &[(f64, Vec<Undurable>)],
     ) -> Series {
+        let answers = answers_between(plan, sheets, &plan.sample_times());
         let row = |index: usize| {
-            let time = samples[index - 1].at_s..samples[index].at_s;
+            let time = undurable[index - 1].0..undurable[index].0;
             let seconds = time.end - time.start;
             let mut all = Tally::of(plan, sheets, &time, None);
             let log = ingest.acknowledged_bytes(time.end) - ingest.acknowledged_bytes(time.start);
@@ -34,6 +37,7 @@ impl Series {
             let reads = [
                 ("end_s", time.end),
                 ("reads_ok", all.ok as f64 / seconds),
+                ("answers", answers[index] as f64 / seconds),
                 ("reads_failed", all.failed as f64 / seconds),
                 ("retries", all.retries as f64 / seconds),
                 ("p50_ms", all.waits.ms(500)),
@@ -45,7 +49,9 @@ impl Series {
                 ("ingest_mb", log as f64 / MB / seconds),
                 ("undurable_mb", undurable as f64 / MB),
             ];
-            let used = resources::figures(&samples[index - 1], &samples[index..=index]);
+            let reads = reads.into_iter().chain(outages.figures(plan, &time, None));
+            let ends = samples.get(index - 1..=index);
+            let used = ends.into_iter().flat_map(|ends| resources::figures(&ends[0], &ends[1..]));
             let used = used.map(|(key, value)| match key {
                 "store_mb" | "store_usd_month" | "disk_peak_mb" | "mem_peak_mb" | "cpu_cores" => {
                     (key, value)
@@ -56,10 +62,10 @@ impl Series {
                 let p99 = Tally::of(plan, sheets, &time, Some(index)).waits.ms(990);
                 (format!("group.{}.p99_ms", group.name), p99)
             });
-            let fixed = reads.into_iter().chain(used).map(|(key, value)| (key.to_owned(), value));
+            let fixed = reads.chain(used).map(|(key, value)| (key.to_owned(), value));
             fixed.chain(groups).collect::<Vec<_>>()
         };
-        let rows: Vec<_> = (1..samples.len()).into_par_iter().map(row).collect();
+        let rows: Vec<_> = (1..undurable.len()).into_par_iter().map(row).collect();
         let mut series = Series::default();
         for (key, value) in rows.into_iter().flatten() {
             series.columns.entry(key).or_default().push(value.min(INFINITY));

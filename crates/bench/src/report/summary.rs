@@ -4,6 +4,7 @@ use rayon::prelude::*;
 
 use super::figures::{Report, Scope};
 use super::ingest::Ingest;
+use super::outages::Outages;
 use super::series::Series;
 use super::{reads, resources};
 use crate::plan::Plan;
@@ -19,7 +20,7 @@ pub struct Phases {
     pub probes: Vec<Sheet>,
     /// One for each tenant.
     pub receipts: Vec<Receipts>,
-    /// At the start, at each second and at the end of each phase.
+    /// At the start, at each second and at the end of each phase. None if nothing could be measured.
     pub samples: Vec<Sample>,
 }
 
@@ -28,10 +29,12 @@ pub fn summarise(plan: &Plan, phases: &Phases, report: &mut Report) -> Series {
     let Phases { origin, sheets, probes, receipts, samples } = phases;
     let ingest = Ingest::new(plan, receipts, *origin);
     let undurable: Vec<_> =
-        samples.par_iter().map(|sample| (sample.at_s, ingest.undurable(sample.at_s))).collect();
+        plan.sample_times().into_par_iter().map(|at_s| (at_s, ingest.undurable(at_s))).collect();
+    let outages = Outages::new(sheets);
 
     let figures_of = |scope: Scope| {
         let mut figures = reads::figures(plan, sheets, probes, &scope);
+        figures.extend(outages.figures(plan, &scope.time, scope.group));
         figures.extend(ingest.figures(&scope, &undurable));
         if let (None, Some(first)) =
             (scope.group, samples.iter().find(|sample| sample.at_s >= scope.time.start))
@@ -50,5 +53,5 @@ pub fn summarise(plan: &Plan, phases: &Phases, report: &mut Report) -> Series {
             report.set(format!("event.{}.served_s", event.name), served_s);
         }
     }
-    Series::new(plan, sheets, &ingest, samples, &undurable)
+    Series::new(plan, sheets, &ingest, &outages, samples, &undurable)
 }

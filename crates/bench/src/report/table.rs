@@ -17,6 +17,7 @@ const READ_COLUMNS: [&str; 10] = [
 ];
 const LOG_COLUMNS: [&str; 4] =
     ["ingest_mb", "ingest_lag_p99_ms", "undurable_peak_mb", "durable_lag_max_s"];
+const OUTAGE_COLUMNS: [&str; 2] = ["unanswered_max_s", "unanswered_tenants"];
 const MACHINE_COLUMNS: [&str; 6] =
     ["cpu_cores", "mem_peak_mb", "disk_peak_mb", "disk_read_mb", "disk_write_mb", "gen_lag_p99_ms"];
 const STORE_COLUMNS: [&str; 6] =
@@ -32,8 +33,12 @@ pub fn render(plan: &Plan, report: &Report) -> String {
     scopes.retain(|scope| !(one_phase && scope.prefix.starts_with("phase.")));
 
     let mut tables = Vec::new();
-    for columns in [&READ_COLUMNS[..], &LOG_COLUMNS, &MACHINE_COLUMNS, &STORE_COLUMNS] {
-        let mut rows = vec![[""].iter().chain(columns).map(|name| name.to_string()).collect()];
+    for columns in
+        [&READ_COLUMNS[..], &OUTAGE_COLUMNS, &LOG_COLUMNS, &MACHINE_COLUMNS, &STORE_COLUMNS]
+    {
+        let mut columns = columns.to_vec();
+        columns.retain(|key| figure(&format!("run.{key}")).is_some());
+        let mut rows = vec![[""].iter().chain(&columns).map(|name| name.to_string()).collect()];
         for Scope { prefix, .. } in &scopes {
             let cells = || columns.iter().flat_map(|key| figure(&format!("{prefix}{key}")));
             if cells().any(|cell| cell != 0.0) {

@@ -97,6 +97,33 @@ fn one_bad_second_or_one_busy_tenant_shows_beside_a_good_p99() {
 }
 
 #[test]
+fn a_tenant_is_unanswered_until_it_answers_that_read_or_a_later_one() {
+    let mut phases = quiet();
+    let sheet = &mut phases.sheets[0];
+    add(sheet, 0.1, 0, &[(Outcome::Answered, 3000)]);
+    add(sheet, 0.2, 0, &[(Outcome::Answered, 100)]);
+    add(sheet, 0.5, 1, &[(Outcome::Failed, 10_000)]);
+    add(sheet, 1.0, 0, &[(Outcome::Refused, 2000)]);
+    add(sheet, 1.0, 1, &[(Outcome::Failed, 10_000)]);
+    add(sheet, 3.0, 1, &[(Outcome::Answered, 9500)]);
+    add(sheet, 3.5, 2, &[(Outcome::Failed, 1), (Outcome::Failed, 1)]);
+    expect(
+        &phases,
+        &[
+            ("phase.p.unanswered_max_s", 12.0),
+            ("phase.p.unanswered_tenants", 1.0),
+            ("phase.q.group.a.unanswered_max_s", 9.5),
+            ("group.b.unanswered_max_s", 1e9),
+            ("run.unanswered_tenants", 2.0),
+        ],
+    );
+    let series = summarise(&plan(), &phases, &mut Report::default());
+    assert_eq!(series.column("unanswered_max_s"), [12.0, 11.5, 0.0, 1e9]);
+    assert_eq!(series.column("reads_ok"), [2.0, 0.0, 0.0, 1.0]);
+    assert_eq!(series.column("answers"), [1.0, 0.0, 0.0, 1.0]);
+}
+
+#[test]
 fn log_belongs_to_the_phase_in_which_it_was_due() {
     let (plan, mut phases) = (plan(), quiet());
     let Receipts { acknowledged, durable } = &mut phases.receipts[2];

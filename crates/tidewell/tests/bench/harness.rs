@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command, Output, Stdio};
+use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -24,14 +25,26 @@ pub struct Finished {
 
 impl Bench {
     pub fn new(workload: &str) -> Bench {
+        let mut bench = Bench::with_no_cluster(workload);
+        let scratch = bench.path("scratch");
+        bench.command.arg("--data-dir").arg(&scratch).arg("--store-dir").arg(&scratch);
+        bench
+    }
+
+    /// Drives the cluster at `url`.
+    pub fn guest(workload: &str, url: &str, prefix: &str) -> Bench {
+        let mut bench = Bench::with_no_cluster(workload);
+        bench.command.args(["--url", url, "--prefix", prefix]);
+        bench
+    }
+
+    fn with_no_cluster(workload: &str) -> Bench {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let mut bench = Bench { dir, command: Command::new(TIDEWELL) };
         fs::write(bench.path("workload.toml"), workload).unwrap();
-        let scratch = bench.path("scratch");
-        fs::create_dir(&scratch).unwrap();
+        fs::create_dir(bench.path("scratch")).unwrap();
         bench.command.current_dir(bench.dir.path());
         bench.command.args(["bench", "workload.toml", "--json", "report.json"]);
-        bench.command.arg("--data-dir").arg(&scratch).arg("--store-dir").arg(&scratch);
         bench
     }
 
@@ -41,6 +54,30 @@ impl Bench {
 
     pub fn run(&mut self) -> Finished {
         let output = self.command.output().unwrap();
+        self.conclude(output)
+    }
+
+    /// Starts the tool, and returns once it has announced `stage`.
+    pub fn start_until(&mut self, stage: &str) -> Child {
+        let progress = fs::File::create(self.path("progress")).unwrap();
+        let mut tool = self.command.stdout(Stdio::piped()).stderr(progress).spawn().unwrap();
+        loop {
+            let has_ended = tool.try_wait().unwrap().is_some();
+            let progress = fs::read_to_string(self.path("progress")).unwrap();
+            if progress.contains(stage) {
+                return tool;
+            }
+            assert!(!has_ended, "{progress}");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    pub fn wait_for(&self, tool: Child) -> Finished {
+        let output = tool.wait_with_output().unwrap();
+        self.conclude(Output { stderr: fs::read(self.path("progress")).unwrap(), ..output })
+    }
+
+    fn conclude(&self, output: Output) -> Finished {
         let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
         println!("{said}");
         assert_eq!(self.leftovers(), [] as [PathBuf; 0]);
