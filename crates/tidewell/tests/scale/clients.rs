@@ -72,6 +72,7 @@ async fn a_client_that_never_reads_is_not_read_from_and_others_are_served() {
         assert!(resident_bytes(&rig) < before + BUDGET_BYTES, "it took {sent} requests");
     }
     assert_cold_reads_are_served(&rig, &mut Wire::open(&rig).await, &tenant).await;
+    assert!(resident_bytes(&rig) < before + BUDGET_BYTES, "it took {sent} requests");
 }
 
 #[tokio::test]
