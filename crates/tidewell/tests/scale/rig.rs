@@ -33,12 +33,13 @@ impl Rig {
         Rig::launch_with(|_| {}).await
     }
 
-    /// A request that the emulator holds is never timed out, so only the test decides its fate.
+    /// No request is timed out and no log is flushed by age, so only the test decides what happens.
     pub async fn launch_with(adjust: impl FnOnce(&mut Options)) -> Rig {
         let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let mut options = Options::new(env!("CARGO_BIN_EXE_tidewell"), directory.path(), 1);
         options.patience = PATIENCE;
         options.servers[0].args.push("--store-timeout-ms=3600000".into());
+        options.servers[0].args.push("--max-undurable-seconds=100000000".into());
         options.servers[0].open_files = Some(1024);
         adjust(&mut options);
         let cluster = Cluster::launch(options).await.unwrap();
@@ -143,7 +144,8 @@ impl Pattern {
 
     /// Writes page P at position P + 1, and returns once that is ingested. Nothing is sent again.
     pub async fn write(self, tenant: &Tenant, pages: Range<u64>) {
-        let writer = tenant.open_writer(WriterOptions::default()).await.unwrap();
+        let options = WriterOptions { capacity_bytes: 1 << 30, ..WriterOptions::default() };
+        let writer = tenant.open_writer(options).await.unwrap();
         for page in pages.clone() {
             let changes = vec![(PageNo(page), Change::Image { data: self.page(page) })];
             writer.append(&Entry { lsn: Lsn(page + 1), changes }).await.unwrap();
