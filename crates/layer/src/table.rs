@@ -11,7 +11,7 @@
 //! footer = layer_id{16} tail_bytes:u32 version:u32 "TIDELAYR"
 //! ```
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use tidewell_types::{Cursor, Lsn, Malformed, PageNo, put_varint};
 
@@ -95,6 +95,13 @@ impl Table {
             base: oldest.is_base.then_some(oldest.first_lsn),
             records: runs.iter().map(|run| u32::from(run.records)).sum(),
         })
+    }
+
+    /// The blocks that hold any version of `pages`.
+    pub fn blocks_of(&self, pages: RangeInclusive<PageNo>) -> Range<u32> {
+        let end = self.pages.partition_point(|page| page <= pages.end());
+        let runs = &self.runs[self.pages[..end].partition_point(|page| page < pages.start())..end];
+        runs.first().zip(runs.last()).map_or(0..0, |(first, last)| first.block..last.block + 1)
     }
 
     /// How many blocks the layer has.

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use tidewell_layer::{Namespace, ObjectName};
-use tidewell_types::TenantName;
+use tidewell_types::{Incarnation, TenantName};
 
 /// What the key of every index starts with.
 pub const INDEXES: &str = "indexes/";
 /// What the key of every layer and chunk starts with.
 pub const OBJECTS: &str = "objects/";
+/// What the key of every heat map starts with.
+pub const HEAT: &str = "heat/";
 /// What the key of every chunk ends with.
 pub const CHUNK_SUFFIX: &str = ".chunk";
 
@@ -25,6 +27,23 @@ pub fn objects_of(tenant: &TenantName) -> String {
 /// The key of a chunk of an index.
 pub fn chunk(name: &ObjectName) -> String {
     format!("{name}{CHUNK_SUFFIX}")
+}
+
+/// What the keys of the heat maps of all incarnations of a tenant start with.
+pub fn heat_of(tenant: &TenantName) -> String {
+    format!("{HEAT}{tenant}/")
+}
+
+/// The key of a tenant's heat map.
+pub fn heat(Namespace { tenant, incarnation }: &Namespace) -> String {
+    format!("{HEAT}{tenant}/{incarnation}")
+}
+
+/// The incarnation in the key of a heat map. `None` for any other key.
+pub fn parse_heat(key: &str) -> Option<Incarnation> {
+    let (tenant, rest) = key.strip_prefix(HEAT)?.split_once('/')?;
+    let namespace = Namespace { tenant: tenant.parse().ok()?, incarnation: rest.parse().ok()? };
+    (heat(&namespace) == key).then_some(namespace.incarnation)
 }
 
 /// The name in the key of a layer or a chunk. `None` for a key that Tidewell would not write.

@@ -14,6 +14,7 @@ mod attach;
 mod clock;
 mod commit;
 mod deleter;
+mod heat;
 mod index;
 pub mod keys;
 mod ledger;
@@ -29,6 +30,7 @@ mod upload;
 pub use attach::{AttachError, Expect, attach};
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
 pub use deleter::{Deleter, Deletion};
+pub use heat::{HeatMap, HeatNotWritten, HeatVersion, MOST_ZONES, Zone, read_heat, write_heat};
 pub use index::{
     Index, LayerMap, NamedObject, Rejection, RootSummary, summarize_chunk, summarize_root,
 };

@@ -160,11 +160,13 @@ impl Audit<'_> {
     async fn run(self) -> ScrubReport {
         let mut report = ScrubReport::default();
         let index = read_index(self.store, self.tenant).await;
-        let prefix = keys::objects_of(self.tenant);
-        let listed = match self.store.list(Some(self.tenant), &prefix, Tries::Many).await {
-            Ok(listed) => listed,
-            Err(why) => return ScrubReport { unchecked: vec![finding(prefix, why)], ..report },
-        };
+        let mut listed = Vec::new();
+        for prefix in [keys::objects_of(self.tenant), keys::heat_of(self.tenant)] {
+            match self.store.list(Some(self.tenant), &prefix, Tries::Many).await {
+                Ok(more) => listed.extend(more),
+                Err(why) => return ScrubReport { unchecked: vec![finding(prefix, why)], ..report },
+            }
+        }
         match index {
             Ok(index) => return self.check(&index, listed).await,
             Err(IndexError::Deleted { stored, .. }) => {
@@ -186,6 +188,8 @@ impl Audit<'_> {
         let (layers, layer_bytes) = (index.map().layer_count() as u64, index.map().bytes());
         let mut report = ScrubReport { tenants: 1, layers, layer_bytes, ..ScrubReport::default() };
         let mut unnamed: HashMap<_, _> = listed.into_iter().map(|o| (o.key, o.bytes)).collect();
+        // A heat map is only a hint, so neither its absence nor its content can be damage.
+        unnamed.remove(&keys::heat(index.namespace()));
         for chunk in index.map().chunks() {
             unnamed.remove(&chunk.key());
         }
@@ -263,6 +267,8 @@ fn layers_of(index: &Index) -> HashMap<String, &Layer> {
 }
 
 fn orphan(Listed { key, bytes }: Listed, stored: Generation) -> Orphan {
-    let garbage = keys::parse_object(&key).is_some_and(|name| name.generation < stored);
+    let of_heat = keys::parse_heat(&key).map(|incarnation| Generation(incarnation.0));
+    let generation = keys::parse_object(&key).map(|name| name.generation).or(of_heat);
+    let garbage = generation.is_some_and(|generation| generation < stored);
     Orphan { key, bytes, garbage }
 }

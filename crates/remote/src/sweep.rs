@@ -26,7 +26,7 @@ pub struct Sweeper {
 /// What a sweep removed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Swept {
-    /// Layers and chunks.
+    /// Layers, chunks, and the heat maps of earlier incarnations.
     pub objects: u64,
     /// Their total size.
     pub bytes: u64,
@@ -56,15 +56,21 @@ pub enum SweepError {
 impl Sweeper {
     /// Lists the tenant's objects and uploads, and removes those that can never be needed.
     ///
-    /// It costs two listings and a GET even when there is nothing to remove.
+    /// It costs two listings and a GET even when there is nothing to remove, and one more listing
+    /// if the name may have had an earlier incarnation.
     pub async fn sweep(&self) -> Result<Swept, SweepError> {
         let (store, tenant) = (&self.store, &self.ledger.namespace().tenant);
         let prefix = keys::objects_of(tenant);
-        let (objects, mut uploads) = tokio::try_join!(
+        let (mut objects, mut uploads) = tokio::try_join!(
             store.list(Some(tenant), &prefix, Tries::Many),
             store.list_uploads(Some(tenant), &prefix, Tries::Many),
         )
         .map_err(|failure| ReadError::unavailable(&prefix, failure))?;
+        if self.ledger.namespace().incarnation.0 > 1 {
+            let prefix = keys::heat_of(tenant);
+            let maps = store.list(Some(tenant), &prefix, Tries::Many).await;
+            objects.extend(maps.map_err(|failure| ReadError::unavailable(&prefix, failure))?);
+        }
 
         let needs = self.ledger.needs();
         match check_owner(store, &needs.index).await? {
@@ -98,6 +104,9 @@ fn orphans(needs: &Needs, pins: &Pins, mut objects: Vec<Listed>) -> Vec<Listed> 
     let layers = map.iter().flat_map(Stratum::tiles).map(|tile| &tile.layer.object);
     let named: HashSet<&ObjectName> = layers.chain(map.chunks().map(|chunk| &chunk.name)).collect();
     objects.retain(|object| {
+        if let Some(incarnation) = keys::parse_heat(&object.key) {
+            return incarnation < needs.index.namespace().incarnation;
+        }
         keys::parse_object(&object.key).is_some_and(|name| {
             !named.contains(&name) && !needs.may_be_added(&name) && !pins.is_held(&name)
         })

@@ -31,7 +31,8 @@ impl Tombstone {
     }
 
     fn covers(&self, key: &str) -> bool {
-        keys::parse_object(key).is_some_and(|name| name.namespace.incarnation.0 < self.generation.0)
+        let of_object = keys::parse_object(key).map(|name| name.namespace.incarnation);
+        of_object.or(keys::parse_heat(key)).is_some_and(|its| its.0 < self.generation.0)
     }
 }
 
@@ -76,8 +77,8 @@ pub async fn delete_tenant(
     }
 }
 
-/// Removes the objects and unfinished uploads of every incarnation before the tombstone, however
-/// long that takes. A write that lands later is left to the next purge or sweep of that name.
+/// Removes the objects, unfinished uploads and heat maps of every incarnation before the tombstone,
+/// however long that takes. A write that lands later is left to the next purge or sweep of the name.
 pub async fn purge(store: &Store, tombstone: &Tombstone) {
     let (tenant, prefix) = (&tombstone.tenant, keys::objects_of(&tombstone.tenant));
     // Uploads go first, so that none can complete after the objects have been listed.
@@ -87,7 +88,10 @@ pub async fn purge(store: &Store, tombstone: &Tombstone) {
             store.abort_upload(tenant, &upload).await;
         }
     }
-    let objects = insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver)).await;
+    let mut objects = Vec::new();
+    for prefix in [prefix, keys::heat_of(tenant)] {
+        objects.extend(insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver)).await);
+    }
     let dead = objects.into_iter().map(|object| object.key).filter(|key| tombstone.covers(key));
     store.delete(Some(tenant), &dead.collect::<Vec<_>>()).await;
 }

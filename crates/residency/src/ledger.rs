@@ -170,6 +170,11 @@ impl<A: Clone> Ledger<A> {
         self.admits(entry.heat, entry.bytes)
     }
 
+    /// Whether there is room for `bytes` that are worth nothing yet: it is free, or has gone cold.
+    pub fn spares(&mut self, bytes: u64) -> bool {
+        self.admits(Heat::default(), bytes)
+    }
+
     /// Takes note of a file that an earlier run left.
     pub fn found(&mut self, file: ExtentFile) -> Result<(), ExtentFile> {
         if self.entries.contains_key(&file.key) {
@@ -192,6 +197,15 @@ impl<A: Clone> Ledger<A> {
         self.arriving_bytes += footprint(bytes);
         self.entries.insert(extent.key, Entry { state, bytes, heat, pinned: false });
         true
+    }
+
+    /// As [`Ledger::begin_fetch`], for an extent that has had no chance to be read here.
+    pub fn begin_prefetch(&mut self, extent: &Extent, arrival: A) -> bool {
+        let begun = self.begin_fetch(extent, arrival);
+        if begun && self.entries[&extent.key].heat.is_cold(self.now) {
+            self.entries[&extent.key].heat = Heat::fresh(self.now);
+        }
+        begun
     }
 
     pub fn fetch_failed(&mut self, key: ExtentKey) {

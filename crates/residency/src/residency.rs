@@ -25,6 +25,7 @@ use crate::ledger::{Ledger, Whereabouts};
 use crate::memory::{MemoryCache, OpenTable};
 use crate::meter::Meter;
 use crate::metrics::Metrics;
+use crate::prefetch::Prefetcher;
 use crate::shelf::Shelf;
 use crate::stage::{Stage, Staging};
 
@@ -68,10 +69,12 @@ pub struct Residency {
     memory: Arc<MemoryCache>,
     shelf: Arc<Shelf>,
     fetcher: Arc<Fetcher>,
+    prefetcher: Arc<Prefetcher>,
     stage: Arc<Stage>,
     table_loads: Flights<LayerId, Sourced<Arc<OpenTable>>>,
     /// The files that were there at the start, until their tenant's index has been seen.
     unreconciled: Mutex<HashMap<TenantName, Vec<ExtentKey>>>,
+    started_empty: bool,
     metrics: Metrics,
 }
 
@@ -94,6 +97,9 @@ impl Residency {
         let memory = Arc::new(MemoryCache::new(config.cache_bytes));
         let shelf = Arc::new(Shelf::new(ledger, disk, background.clone(), metrics.clone()));
         let (buffer_bytes, parts) = (config.buffer_bytes, config.download_parts);
+        let (disk_bytes, counters) = (config.disk_bytes, metrics.clone());
+        let prefetcher =
+            Prefetcher::new(store.clone(), shelf.clone(), disk_bytes, buffer_bytes, counters);
         let fetcher =
             Fetcher::new(store, shelf.clone(), buffer_bytes, parts, background, metrics.clone());
         let stage = Stage {
@@ -106,8 +112,10 @@ impl Residency {
             memory,
             shelf,
             fetcher: Arc::new(fetcher),
+            prefetcher: Arc::new(prefetcher),
             stage: Arc::new(stage),
             table_loads: Flights::default(),
+            started_empty: unreconciled.is_empty(),
             unreconciled: Mutex::new(unreconciled),
             metrics,
         }))
@@ -176,6 +184,16 @@ impl Residency {
             return Ok(blocks);
         }
         Ok(self.read_blocks(layer, table, numbers, Priority::Background).await?.value)
+    }
+
+    /// Brings layers onto the disk before they are read.
+    pub fn prefetcher(&self) -> &Arc<Prefetcher> {
+        &self.prefetcher
+    }
+
+    /// Whether no earlier run had left anything on the disk.
+    pub fn started_empty(&self) -> bool {
+        self.started_empty
     }
 
     /// Starts to take in a new layer, which is `pinned` if it will be read before it is uploaded.

@@ -43,6 +43,11 @@ pub fn attach(
         Intent::Create(settings) => Expect::Create(settings),
         Intent::Existing(incarnation) => Expect::Existing(incarnation),
     };
+    // What a server is given as it registers was here before, and its disk has kept what it could.
+    if server.registered.initialized() || server.host.started_empty() {
+        let attached = server.host.attach(tenant.clone(), generation, expect);
+        server.background.spawn(async { attached.await.map(|tenant| drop(tenant.prefetch())) });
+    }
     server.host.attach(tenant, generation, expect)
 }
 

@@ -152,6 +152,7 @@ fn assemble(
     residency.register_metrics(&mut metrics);
     let redo = Arc::new(SyntheticRedo);
     let host = Host::start(tenants, store.clone(), residency, redo, background.clone());
+    host.keep_publishing_heat();
     host.register_metrics(&mut metrics);
     let (waiting, registered) = (Meter::default(), SetOnce::new());
     metrics.register_collector(Box::new(Gauges(host.clone(), waiting.clone())));

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
+use crate::heat::Heat;
 use crate::log::Log;
 use crate::pace::Pool;
 use crate::traffic::TrafficCounter;
@@ -44,6 +45,7 @@ pub struct Attachment {
     pub generation: Generation,
     pub names: Names,
     pub sweeper: Sweeper,
+    pub heat: Heat,
     pub view: ArcSwap<View>,
     pub log: Mutex<Log>,
     /// This tenant's share of [`Context::undurable`].
@@ -88,6 +90,7 @@ impl Attachment {
             generation: index.generation(),
             names: committer.names(),
             sweeper: committer.sweeper(),
+            heat: Heat::new(&index, &ended),
             view: ArcSwap::from_pointee(View { index, unsaved: Vec::new() }),
             log: Mutex::new(Log { ingested: durable, ..Log::default() }),
             undurable: Meter::default(),

@@ -1,6 +1,7 @@
 //! What all the tenants of a server share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tidewell_remote::{Deleter, Store};
@@ -13,6 +14,9 @@ use tokio::time::Instant;
 use crate::config::Config;
 use crate::metrics::Metrics;
 use crate::pace::{Pacer, Pool};
+
+/// A failover asks for thousands of heat maps at once, and readers need the connections more.
+const CONCURRENT_HEAT_READS: usize = 16;
 
 pub struct Context {
     pub config: Config,
@@ -40,6 +44,9 @@ pub struct Context {
     pub compaction_memory: Pool,
     pub compaction_pace: Pacer,
     pub compaction_paused: watch::Sender<bool>,
+    pub heat_read_turns: Semaphore,
+    /// Whether the tenants' tallies of heat take all the memory that they may.
+    pub heat_is_crowded: AtomicBool,
 
     random: Mutex<fastrand::Rng>,
 }
@@ -69,6 +76,8 @@ impl Context {
             compaction_memory: Pool::new(config.compaction_memory_bytes),
             compaction_pace: Pacer::new(config.compaction_rate),
             compaction_paused: watch::Sender::new(false),
+            heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
+            heat_is_crowded: AtomicBool::new(false),
             random: Mutex::new(fastrand::Rng::with_seed(config.seed)),
             config,
         }

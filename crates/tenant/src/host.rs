@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use futures::{StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
+use tidewell_layer::Namespace;
 use tidewell_remote::{AttachError, Expect, Store, attach};
 use tidewell_residency::Residency;
 use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName};
@@ -22,6 +23,7 @@ use crate::attachment::Attachment;
 use crate::config::Config;
 use crate::context::Context;
 use crate::flush::freeze;
+use crate::heat;
 use crate::tenant::Tenant;
 
 /// How often memory is divided anew while there is log in it.
@@ -151,7 +153,7 @@ impl Host {
         if let Some(slot) = slot {
             slot.ended.cancel();
             if let Ok(tenant) = slot.outcome.wait().await {
-                tenant.evict().await;
+                tenant.drop_copies().await;
             }
         } else if !self.slots.read().contains_key(name) {
             // An earlier run of this server may have left files.
@@ -217,6 +219,31 @@ impl Host {
         let checks: Vec<_> =
             writing.map(|it| async move { drop(it.0.check_owner().await) }).collect();
         stream::iter(checks).buffer_unordered(CONCURRENT_OWNER_CHECKS).collect::<()>().await;
+    }
+
+    /// Starts the job that stores the heat maps of busy tenants now and then.
+    pub fn keep_publishing_heat(self: &Arc<Self>) {
+        let host = self.clone();
+        let job = async move {
+            let attachments = || host.tenants().into_iter().map(|tenant| tenant.0).collect();
+            heat::publish_in_rounds(&host.context, attachments).await;
+        };
+        self.context.background.spawn(self.stopped.clone().run_until_cancelled_owned(job));
+    }
+
+    /// Brings what is hot in another server's tenant onto the disk, for at most `limit`.
+    pub async fn warm(
+        &self,
+        tenant: TenantName,
+        incarnation: Incarnation,
+        limit: Duration,
+    ) -> Result<(), Error> {
+        heat::warm(&self.context, &Namespace { tenant, incarnation }, limit).await
+    }
+
+    /// Whether no earlier run had left anything on the disk.
+    pub fn started_empty(&self) -> bool {
+        self.context.residency.started_empty()
     }
 
     /// Stops or resumes starting compactions that nobody asked for.

@@ -4,7 +4,7 @@
 //! A [`Host`] holds the attached [`Tenant`]s. An append goes through [`ingest`] into an
 //! [`open`] layer, which [`flush`] makes into a stratum of layers, uploads and commits, and which
 //! [`compact`] later merges and covers with images. A [`read`] looks at one immutable [`view`] of
-//! all that.
+//! all that. [`heat`] tells the next owner what to fetch first.
 
 mod attachment;
 mod compact;
@@ -12,6 +12,7 @@ mod condense;
 mod config;
 mod context;
 mod flush;
+mod heat;
 mod host;
 mod ingest;
 mod log;

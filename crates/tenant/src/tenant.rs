@@ -13,7 +13,7 @@ use crate::attachment::{Attachment, Progress};
 use crate::read::read_page;
 use crate::traffic::Traffic;
 use crate::view::View;
-use crate::{compact, condense, flush, ingest, retention, sweep};
+use crate::{compact, condense, flush, heat, ingest, retention, sweep};
 
 /// An attached tenant. Once the attachment has ended, every request fails with `moved`.
 ///
@@ -108,6 +108,7 @@ impl Tenant {
         if lsn < horizon {
             return Err(Error::below_horizon(format!("{lsn} is below the horizon, {horizon}")));
         }
+        heat::note_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
         let read = match pages {
             [only] => self.read_one(&view, lsn, only).await,
             _ => {
@@ -213,8 +214,26 @@ impl Tenant {
         self.0.spawn(|attachment| async move { sweep::sweep(&attachment).await }).await
     }
 
-    /// Drops every copy of its uploaded layers from memory and from the disk.
+    /// Stores which of its pages are hot, for the next owner.
+    pub async fn publish_heat(&self) -> Result<(), Error> {
+        self.0.spawn(heat::publish).await
+    }
+
+    /// Begins to fetch what was hot under earlier owners, unless that has begun already, and
+    /// resolves when it is over. It goes on even if that is not waited for.
+    pub fn prefetch(&self) -> impl Future<Output = ()> + use<> {
+        heat::prefetch(&self.0)
+    }
+
+    /// Drops every copy of its uploaded layers from memory and from the disk. Only reads bring
+    /// them back, here or on a later owner.
     pub async fn evict(&self) {
+        self.drop_copies().await;
+        heat::forget(&self.0).await;
+    }
+
+    pub(crate) async fn drop_copies(&self) {
+        self.0.heat.stop_prefetch().await;
         let (residency, view) = (&self.0.context.residency, self.0.view.load_full());
         let evictions: Vec<_> = view.layers().map(|layer| residency.evict(layer)).collect();
         drop(view);

@@ -51,6 +51,11 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// The share of the answers that waited for the store.
+    pub fn remote_frac(&self) -> f64 {
+        self.remote.0.len() as f64 / (self.ok + self.wrong).max(1) as f64
+    }
+
     /// Sums the queries that were due in `time`, of one group or of all.
     pub fn of(plan: &Plan, sheets: &[Sheet], time: &Range<f64>, group: Option<usize>) -> Tally {
         let mut tally = Tally::default();
@@ -145,7 +150,7 @@ pub fn figures(
         ("query_p99_ms", tally.queries.ms(990)),
         ("worst_second_p99_ms", worst_p99(seconds)),
         ("worst_tenant_p99_ms", worst_p99(tenants)),
-        ("remote_frac", tally.remote.0.len() as f64 / (tally.ok + tally.wrong).max(1) as f64),
+        ("remote_frac", tally.remote_frac()),
         ("remote_p50_ms", tally.remote.ms(500)),
         ("remote_p99_ms", tally.remote.ms(990)),
     ];

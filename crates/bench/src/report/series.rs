@@ -44,6 +44,7 @@ impl Series {
                 ("p99_ms", all.waits.ms(990)),
                 ("p999_ms", all.waits.ms(999)),
                 ("max_ms", all.waits.ms(1000)),
+                ("remote_frac", all.remote_frac()),
                 ("remote_p99_ms", all.remote.ms(990)),
                 ("gen_lag_p99_ms", all.late.ms(990)),
                 ("ingest_mb", log as f64 / MB / seconds),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use tidewell_protocol::control::{Attach, Delete, Detach, Outcome};
+use tidewell_protocol::control::{Attach, Delete, Detach, Outcome, PublishHeat, WARM_LIMIT, Warm};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_remote::{AttachError, delete_tenant, purge};
 use tidewell_tenant::AttachFailure;
@@ -35,6 +35,18 @@ pub async fn detach(State(server): Shared, body: Body) -> Result<Json<()>, Refus
     let Detach { tenant, generation } = parse_body(body, SMALL_BODY_BYTES).await?;
     server.host.detach(&tenant, generation).await;
     Ok(Json(()))
+}
+
+pub async fn publish_heat(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
+    let PublishHeat { tenant } = parse_body(body, SMALL_BODY_BYTES).await?;
+    // `moved` would be a redirect, and there is nowhere to send the controller.
+    let tenant = server.find(&tenant, None, None, START_LIMIT).await.map_err(Error::unavailable)?;
+    Ok(Json(tenant.publish_heat().await.map_err(Error::unavailable)?))
+}
+
+pub async fn warm(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
+    let Warm { tenant, incarnation } = parse_body(body, SMALL_BODY_BYTES).await?;
+    Ok(Json(server.host.warm(tenant, incarnation, WARM_LIMIT).await?))
 }
 
 pub async fn delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {

@@ -14,7 +14,9 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
-use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH};
+use tidewell_protocol::control::{
+    ATTACH_PATH, DELETE_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, WARM_PATH,
+};
 use tidewell_protocol::http::{Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::Error;
@@ -43,6 +45,8 @@ pub fn router(server: Arc<Server>) -> Router {
         .route(ATTACH_PATH, post(control::attach))
         .route(DETACH_PATH, post(control::detach))
         .route(DELETE_PATH, post(control::delete))
+        .route(PUBLISH_HEAT_PATH, post(control::publish_heat))
+        .route(WARM_PATH, post(control::warm))
         .route("/v1/status", get(status))
         .route("/v1/compaction", put(set_compaction))
         .route("/healthz", get("ok\n"))
