@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 /// A line to the server that a route named, whether or not it still owns the tenant.
 ///
-/// No answer at all is reported as `unavailable`.
+/// No answer at all is reported as `unavailable`, and one that the protocol forbids as `invalid`.
 #[derive(Clone, Debug)]
 pub struct Direct {
     /// What each request names.
@@ -38,8 +38,8 @@ impl Direct {
     /// Reads pages.
     pub async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Pages, Error> {
         match self.ask(Operation::Read { lsn, pages: pages.to_vec() }).await? {
-            Response::Pages(pages) => Ok(pages),
-            other => Err(Error::invalid(format!("a read was answered with {other:?}"))),
+            Response::Pages(answer) if answer.iter().len() == pages.len() => Ok(answer),
+            _ => Err(Error::invalid("the answer to a read is not the pages that it asked for")),
         }
     }
 
@@ -75,6 +75,12 @@ impl Direct {
         let request = Request::Tenant { target, wait_ms: self.wait.as_millis() as u32, operation };
         match self.connection.call(&request, Instant::now() + self.wait + self.patience).await {
             Ok(Response::Refused { error, .. }) => Err(error),
+            Ok(Response::Pages(Pages { generation: given, .. }))
+            | Ok(Response::Marks(Marks { generation: given, .. }))
+                if given < generation =>
+            {
+                Err(Error::invalid(format!("generation {given} answered for {generation}")))
+            }
             Ok(response) => Ok(response),
             Err(why) => Err(Error::unavailable(format!("no answer: {why}"))),
         }

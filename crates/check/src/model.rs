@@ -3,7 +3,7 @@
 //! Log above the durable position can be lost and written differently, so what was ever sent to a
 //! tenant is a tree of entries. A mark names one history in it: the path from the root to an entry.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use tidewell_types::{Change, Entry, Lsn, Mark, PAGE_BYTES, PageNo};
 
@@ -56,6 +56,13 @@ impl Model {
     /// Whether this history was written.
     pub fn knows(&self, mark: Mark) -> bool {
         self.by_mark.contains_key(&mark)
+    }
+
+    /// The histories that no entry continues.
+    pub fn ends(&self) -> Vec<Mark> {
+        let continued: HashSet<_> = self.nodes[1..].iter().map(|node| node.parent).collect();
+        let ends = self.nodes.iter().enumerate().filter(|(at, _)| !continued.contains(at));
+        ends.map(|(_, node)| node.mark).collect()
     }
 
     /// The part of a history that lies at or below `lsn`.

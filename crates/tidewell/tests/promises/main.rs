@@ -5,6 +5,7 @@ mod damage;
 mod durability;
 mod end_to_end;
 mod fencing;
+mod history;
 mod horizon;
 mod http;
 mod names;

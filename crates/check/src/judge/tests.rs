@@ -1,0 +1,165 @@
+//! The judge passes an honest record, and catches each way of doctoring it.
+
+use tidewell_types::{Change, Digest, Entry, Mark};
+
+use super::*;
+use crate::model::Model;
+
+const PAGE: PageNo = PageNo(7);
+
+/// Generation 1 saves entries 10 and 20, and raises the horizon to 10. Generation 2 takes over,
+/// while 1 still takes the `doomed` entry 30. Then 2 saves another entry 30, the `tip`.
+struct Story {
+    model: Model,
+    events: Vec<Event>,
+    first: Mark,
+    saved: Mark,
+    doomed: Mark,
+    tip: Mark,
+}
+
+impl Story {
+    fn honest() -> Story {
+        let (model, events, first, saved, doomed, tip) = Default::default();
+        let mut story = Story { model, events, first, saved, doomed, tip };
+        let first = story.send(Mark::default(), 10, 1);
+        let saved = story.send(first, 20, 2);
+        story.report(Asked::Flush(saved), 1, saved, saved, 0);
+        story.add(Fact::RaisingHorizon(Lsn(10)));
+        story.report(Asked::Horizon(Lsn(10)), 1, saved, saved, 10);
+        story.report(Asked::Other, 2, saved, saved, 10);
+        let doomed = story.send(saved, 30, 4);
+        story.report(Asked::Append(doomed, doomed), 1, doomed, saved, 10);
+        story.read(1, 30, doomed, 30);
+        story.read(2, 19, first, 10);
+        story.refuse(Asked::Read(Generation(2), Lsn(9)), ErrorCode::BelowHorizon);
+        story.refuse(Asked::Read(Generation(2), Lsn(21)), ErrorCode::NotYetIngested);
+        let tip = story.send(saved, 30, 8);
+        story.report(Asked::Flush(tip), 2, tip, tip, 10);
+        story.read(2, 30, tip, 30);
+        Story { first, saved, doomed, tip, ..story }
+    }
+
+    fn add(&mut self, fact: Fact) {
+        let asked = Duration::from_secs(2 * self.events.len() as u64 + 1);
+        self.events.push(Event { asked, answered: asked + Duration::from_secs(1), fact });
+    }
+
+    fn send(&mut self, previous: Mark, lsn: u64, value: u64) -> Mark {
+        let entry =
+            Entry { lsn: Lsn(lsn), changes: vec![(PAGE, Change::Add { offset: 0, value })] };
+        self.add(Fact::Sending(previous, entry.clone()));
+        self.model.extend(previous, &entry)
+    }
+
+    fn report(&mut self, asked: Asked, generation: u64, ingested: Mark, durable: Mark, low: u64) {
+        let (generation, horizon) = (Generation(generation), Lsn(low));
+        self.add(Fact::Marks(asked, Marks { generation, ingested, durable, horizon }));
+    }
+
+    /// A read at `lsn` that is answered with the page of `history` as of `as_of`.
+    fn read(&mut self, generation: u64, lsn: u64, history: Mark, as_of: u64) {
+        let pages = vec![(PAGE, fingerprint(&self.model.page(history, PAGE, Lsn(as_of))))];
+        self.add(Fact::Pages { generation: Generation(generation), lsn: Lsn(lsn), pages });
+    }
+
+    fn refuse(&mut self, asked: Asked, code: ErrorCode) {
+        self.add(Fact::Refused(asked, Error { code, message: "no".into() }));
+    }
+
+    fn record(self) -> Record {
+        let tenant = TenantRecord { kept_positions: None, events: self.events };
+        Record { tenants: [("shop".into(), tenant)].into(), ..Record::default() }
+    }
+}
+
+#[track_caller]
+fn assert_caught(promise: Promise, words: &str, doctor: impl FnOnce(&mut Story)) {
+    let mut story = Story::honest();
+    doctor(&mut story);
+    let verdict = judge(&story.record());
+    let fits = |it: &Violation| it.promise == promise && it.evidence.contains(words);
+    assert!(verdict.violations.iter().any(fits), "{verdict}");
+}
+
+#[test]
+fn an_honest_record_passes() {
+    let verdict = judge(&Story::honest().record());
+    assert!(verdict.violations.is_empty(), "{verdict}");
+    assert_eq!(verdict.counts["checked, appends that a replaced owner took"], 1);
+}
+
+#[test]
+fn bytes_of_another_position_or_history_are_caught() {
+    let promise = Promise::ExactReads;
+    assert_caught(promise, "wrong bytes", |it| it.read(2, 29, it.tip, 30));
+    assert_caught(promise, "wrong bytes", |it| it.read(2, 20, it.tip, 19));
+    assert_caught(promise, "wrong bytes", |it| it.read(2, 30, it.doomed, 30));
+    assert_caught(promise, "wrong bytes", |it| it.read(3, 30, it.doomed, 30));
+    assert_caught(promise, "before its position was sent", |it| {
+        it.read(2, 31, it.tip, 30);
+        it.send(it.tip, 40, 1);
+    });
+}
+
+#[test]
+fn lost_durable_log_is_caught() {
+    let promise = Promise::Durability;
+    assert_caught(promise, "is gone", |it| it.report(Asked::Other, 3, it.saved, it.saved, 10));
+    assert_caught(promise, "is gone", |it| it.report(Asked::Other, 2, it.tip, it.saved, 10));
+    assert_caught(promise, "is gone", |it| it.report(Asked::Other, 1, it.doomed, it.doomed, 10));
+    assert_caught(promise, "saved too little", |it| {
+        it.report(Asked::Flush(it.doomed), 1, it.doomed, it.saved, 10);
+    });
+    assert_caught(promise, "is not ingested", |it| {
+        it.refuse(Asked::Read(Generation(3), Lsn(30)), ErrorCode::NotYetIngested);
+    });
+}
+
+#[test]
+fn a_replaced_owners_write_that_shows_is_caught() {
+    assert_caught(Promise::Fencing, "in a later log", |it| {
+        it.events.truncate(it.events.len() - 3);
+        it.report(Asked::Other, 2, it.doomed, it.saved, 10);
+    });
+    assert_caught(Promise::Fencing, "two histories", |it| {
+        it.report(Asked::Other, 2, it.doomed, it.saved, 10);
+    });
+}
+
+#[test]
+fn a_horizon_that_is_ignored_falls_or_runs_ahead_is_caught() {
+    let promise = Promise::Horizon;
+    assert_caught(promise, "answered below", |it| it.read(3, 9, it.tip, 9));
+    assert_caught(promise, "fell", |it| it.report(Asked::Other, 3, it.tip, it.tip, 9));
+    assert_caught(promise, "nobody gave", |it| it.report(Asked::Other, 2, it.tip, it.tip, 11));
+    assert_caught(promise, "not raised", |it| {
+        it.report(Asked::Horizon(Lsn(20)), 2, it.tip, it.tip, 10);
+    });
+    assert_caught(promise, "refused above", |it| {
+        it.refuse(Asked::Read(Generation(2), Lsn(10)), ErrorCode::BelowHorizon);
+    });
+}
+
+#[test]
+fn marks_that_cannot_be_true_are_caught() {
+    let promise = Promise::HonestMarks;
+    assert_caught(promise, "nobody sent", |it| {
+        it.report(Asked::Other, 2, Mark { digest: Digest(1), ..it.tip }, it.tip, 10);
+    });
+    assert_caught(promise, "disorder", |it| it.report(Asked::Other, 2, it.first, it.tip, 10));
+    assert_caught(promise, "fell", |it| it.report(Asked::Other, 1, it.saved, it.saved, 10));
+    assert_caught(promise, "is not ingested", |it| {
+        let next = it.send(it.tip, 40, 1);
+        it.report(Asked::Append(next, next), 2, it.tip, it.tip, 10);
+    });
+}
+
+#[test]
+fn a_final_refusal_or_a_breakdown_is_caught() {
+    for code in [ErrorCode::Corrupt, ErrorCode::NoSuchTenant, ErrorCode::Conflict] {
+        assert_caught(Promise::RetryableRefusals, "for good", |it| it.refuse(Asked::Other, code));
+    }
+    let record = Record { breakdowns: vec!["it crashed".into()], ..Story::honest().record() };
+    assert_eq!(judge(&record).violations[0].promise, Promise::Recovery);
+}

@@ -1,0 +1,87 @@
+//! What clients sent and got back, and when.
+//!
+//! Times are from the start of the run, on one clock. `asked` is taken before a request leaves and
+//! `answered` after its answer came, so whatever a server did for it, it did between the two.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidewell_protocol::wire::Marks;
+use tidewell_types::{Entry, Error, Generation, Lsn, Mark, PageNo};
+
+/// Everything that one run saw.
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    /// Each tenant's events, by its name.
+    pub tenants: BTreeMap<String, TenantRecord>,
+    /// When the controller had been wiped, and had not been told of every tenant again.
+    pub amnesia: Vec<Range<Duration>>,
+    /// Each fault and chore, in the order that they began.
+    pub injected: Vec<(Duration, String, String)>,
+    /// What went wrong that no single answer shows: a crash, a failure to recover, a leak.
+    pub breakdowns: Vec<String>,
+}
+
+/// One tenant's part of a [`Record`].
+#[derive(Clone, Debug, Default)]
+pub struct TenantRecord {
+    /// How many positions below durable it keeps, if its horizon moves by itself.
+    pub kept_positions: Option<u64>,
+    /// In the order that they were recorded, so an entry comes after the one that it continues.
+    pub events: Vec<Event>,
+}
+
+/// One request and its answer.
+#[derive(Clone, Debug)]
+pub struct Event {
+    /// Before the request left.
+    pub asked: Duration,
+    /// After the answer came.
+    pub answered: Duration,
+    /// What was learnt.
+    pub fact: Fact,
+}
+
+/// What an [`Event`] says.
+#[derive(Clone, Debug)]
+pub enum Fact {
+    /// An entry that continues a history is about to be sent.
+    Sending(Mark, Entry),
+    /// This horizon is about to be asked for.
+    RaisingHorizon(Lsn),
+    /// A request was answered with marks.
+    Marks(Asked, Marks),
+    /// A read was answered.
+    Pages {
+        /// The generation that answered. From the client library, which does not tell, it is the
+        /// lowest that was allowed to; such a tenant has only one history.
+        generation: Generation,
+        /// The position.
+        lsn: Lsn,
+        /// Each page, with the [`fingerprint`] of its bytes.
+        pages: Vec<(PageNo, u64)>,
+    },
+    /// A request was refused, or got no answer.
+    Refused(Asked, Error),
+}
+
+/// What a request was for.
+#[derive(Clone, Copy, Debug)]
+pub enum Asked {
+    /// Pages at a position, from this generation or a higher one.
+    Read(Generation, Lsn),
+    /// To ingest entries that are sent only once: the marks after the first and the last.
+    Append(Mark, Mark),
+    /// To save a history.
+    Flush(Mark),
+    /// To raise the horizon.
+    Horizon(Lsn),
+    /// Anything else that names no history, or the work of the library's writer.
+    Other,
+}
+
+/// Stands for a page's bytes in a record.
+pub fn fingerprint(page: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(page)
+}
