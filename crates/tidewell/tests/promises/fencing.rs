@@ -136,3 +136,20 @@ async fn an_owner_that_handed_a_tenant_over_sends_its_clients_on() {
     assert_eq!(refusal(old.read(saved.lsn, &[PageNo(0)]).await), ErrorCode::Moved);
     assert_eq!(refusal(old.append(saved, &shop.compose(1)).await), ErrorCode::Moved);
 }
+
+#[tokio::test]
+async fn a_bare_position_at_or_below_durable_never_gets_a_replaced_owners_tail() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let saved = shop.save(20).await;
+    let stale = rig.new_client().tenant(shop.tenant.name());
+    stale.state().await.unwrap();
+    rig.store().set_faults_for("server-0", &crate::rig::outage()).await.unwrap();
+    shop.append(40).await;
+
+    rig.migrate(&shop, 1, true).await;
+    shop.tip = saved;
+    shop.save(20).await;
+    shop.tenant = stale;
+    shop.assert_exact_from(shop.tip.lsn).await;
+}
