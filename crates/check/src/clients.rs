@@ -119,6 +119,15 @@ impl Actor {
         }
     }
 
+    /// Reads through the library at positions that are known to be durable, naming no generation.
+    pub async fn read_bare_positions(mut self) {
+        while self.goes_on(40).await {
+            let (at, pages) = self.choose_read();
+            let lsn = at.lsn.min(self.subject.newest().durable.lsn);
+            _ = read_patiently(&self.subject, &self.tenant, lsn.into(), &pages).await;
+        }
+    }
+
     /// Reads from one server for as long as it answers, naming the generation that it had at first.
     pub async fn read_stubbornly(mut self) {
         let is_about_the_position =

@@ -55,7 +55,7 @@ pub enum Fact {
     /// A read was answered.
     Pages {
         /// The generation that answered. From the client library, which does not tell, it is the
-        /// lowest that was allowed to; such a tenant has only one history.
+        /// lowest that was allowed to, or 0 for a bare position.
         generation: Generation,
         /// The position.
         lsn: Lsn,

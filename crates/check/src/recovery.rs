@@ -17,7 +17,7 @@ use crate::record::Asked;
 use crate::stage::{PATIENCE, SERVERS, Stage, Subject};
 
 /// Has every tenant save its log and read it back. Then has it sweep, wipes every server, and has
-/// it read back once more from what is left in the store.
+/// it read back from what is left in the store; and once more with one server dead for good.
 pub(crate) async fn recover(stage: &Stage, seed: u64) {
     for_each_tenant(stage, "recover", async |subject, tenant| {
         subject.ask_state(Asked::Other, tenant.flush()).await?;
@@ -33,6 +33,8 @@ pub(crate) async fn recover(stage: &Stage, seed: u64) {
     }
     let again = async |subject: &Subject, tenant: &Tenant| read_back(subject, tenant, !seed).await;
     for_each_tenant(stage, "come back from the store", again).await;
+    stage.cluster.kill(Node::Server((seed % u64::from(SERVERS)) as u32)).await;
+    for_each_tenant(stage, "fail over", again).await;
 }
 
 async fn for_each_tenant(

@@ -83,6 +83,7 @@ fn start_clients(stage: &Arc<Stage>, rng: &mut Rng) -> JoinSet<()> {
             clients.spawn(actor().write_as_rival(true));
             clients.spawn(actor().write_as_rival(false));
             clients.spawn(actor().read_stubbornly());
+            clients.spawn(actor().read_bare_positions());
         } else {
             clients.spawn(actor().write());
             clients.spawn(actor().read());

@@ -24,6 +24,8 @@ use crate::stage::{PATIENCE, SERVERS, Stage, dawdle};
 pub(crate) const EVERYDAY_FAULTS: &str = "--latency-ms 2 --latency-p99-ms 30 --conn-mb-s 90 \
     --link-mb-s 500 --get-error 0.02 --put-error 0.02 --corrupt 0.01 --stall 0.001 --stall-s 3";
 const LONGEST_FAULT_MS: u64 = 3000;
+/// Long enough for the controller to fail a server's tenants over by itself.
+const NEGLECT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -161,8 +163,13 @@ impl Lane<'_> {
         }
     }
 
-    /// Lets a fault last. Meanwhile some of a server's tenants may be taken from it by force.
+    /// Lets a fault last. Meanwhile some of a server's tenants may be taken from it by force, or
+    /// it may be left to the controller.
     async fn linger(&mut self) {
+        if matches!(self.node, Node::Server(_)) && self.rng.u8(..5) == 0 {
+            self.stage.injected("server: fault left to the controller", self.node);
+            return sleep(NEGLECT).await;
+        }
         let mut rng = self.rng.fork();
         tokio::join!(dawdle(&mut rng, LONGEST_FAULT_MS), self.evacuate());
     }

@@ -27,6 +27,7 @@ pub(super) struct Known {
     pub model: Model,
     ends: Vec<Mark>,
     sent: Rising<Lsn>,
+    saved: Rising<Marks>,
     horizon_asked: Rising<Lsn>,
     reported: BTreeMap<Generation, Rising<Marks>>,
     /// For each generation, the furthest marks of it and of all below it.
@@ -45,9 +46,9 @@ impl Known {
                 _ => {}
             }
         }
-        let (sent, horizon_asked, reported, bequeathed) = Default::default();
+        let (sent, saved, horizon_asked, reported, bequeathed) = Default::default();
         let mut known =
-            Known { ends: model.ends(), model, sent, horizon_asked, reported, bequeathed };
+            Known { ends: model.ends(), model, sent, saved, horizon_asked, reported, bequeathed };
         let mut events: Vec<_> = record.events.iter().collect();
         events.sort_by_key(|event| event.answered);
         events.into_iter().for_each(|event| known.learn(event));
@@ -65,6 +66,7 @@ impl Known {
             Fact::Sending(_, entry) => raise(&mut self.sent, entry.lsn),
             Fact::RaisingHorizon(lsn) => raise(&mut self.horizon_asked, *lsn),
             Fact::Marks(_, marks) if self.is_of_sent_log(marks) => {
+                self.saved.0.push((*answered, furthest(self.saved.last(), *marks)));
                 let reported = self.reported.entry(marks.generation).or_default();
                 reported.0.push((*answered, furthest(reported.last(), *marks)));
             }
@@ -79,6 +81,11 @@ impl Known {
     /// The highest position that had been sent by `time`.
     pub fn sent_by(&self, time: Duration) -> Lsn {
         self.sent.before(time).unwrap_or_default()
+    }
+
+    /// The longest history that anyone had been told was durable by `time`.
+    pub fn saved_by(&self, time: Duration) -> Mark {
+        self.saved.before(time).unwrap_or_default().durable
     }
 
     /// The highest horizon that had been asked for by `time`.

@@ -102,7 +102,10 @@ impl Case<'_> {
     fn pages(&mut self, generation: Generation, lsn: Lsn, pages: &[(PageNo, u64)]) {
         let Case { known, event, .. } = *self;
         let floor = known.floor(generation, event.asked);
+        let saved = known.saved_by(event.asked);
+        let is_bare = generation == Generation(0) && lsn <= saved.lsn;
         let what = match lsn {
+            _ if is_bare => "checked, pages at bare durable positions",
             _ if lsn == floor.horizon => "checked, pages at the horizon",
             _ if lsn <= floor.durable.lsn => "checked, pages at durable positions",
             _ => "checked, pages above durable",
@@ -111,7 +114,8 @@ impl Case<'_> {
         self.demand(lsn >= floor.horizon, Promise::Horizon, "answered below the horizon");
         let sent = lsn <= known.sent_by(event.answered);
         self.demand(sent, Promise::ExactReads, "answered before its position was sent");
-        let exact = known.histories(generation, lsn).into_iter().any(|history| {
+        let histories = if is_bare { vec![saved] } else { known.histories(generation, lsn) };
+        let exact = histories.into_iter().any(|history| {
             let page = |number| fingerprint(&known.model.page(history, number, lsn));
             pages.iter().all(|&(number, print)| page(number) == print)
         });

@@ -37,6 +37,7 @@ impl Story {
         let tip = story.send(saved, 30, 8);
         story.report(Asked::Flush(tip), 2, tip, tip, 10);
         story.read(2, 30, tip, 30);
+        story.read(0, 30, tip, 30);
         Story { first, saved, doomed, tip, ..story }
     }
 
@@ -96,6 +97,7 @@ fn bytes_of_another_position_or_history_are_caught() {
     assert_caught(promise, "wrong bytes", |it| it.read(2, 20, it.tip, 19));
     assert_caught(promise, "wrong bytes", |it| it.read(2, 30, it.doomed, 30));
     assert_caught(promise, "wrong bytes", |it| it.read(3, 30, it.doomed, 30));
+    assert_caught(promise, "wrong bytes", |it| it.read(0, 30, it.doomed, 30));
     assert_caught(promise, "before its position was sent", |it| {
         it.read(2, 31, it.tip, 30);
         it.send(it.tip, 40, 1);
@@ -119,7 +121,7 @@ fn lost_durable_log_is_caught() {
 #[test]
 fn a_replaced_owners_write_that_shows_is_caught() {
     assert_caught(Promise::Fencing, "in a later log", |it| {
-        it.events.truncate(it.events.len() - 3);
+        it.events.truncate(it.events.len() - 4);
         it.report(Asked::Other, 2, it.doomed, it.saved, 10);
     });
     assert_caught(Promise::Fencing, "two histories", |it| {

@@ -32,6 +32,25 @@ async fn durable_pages_are_exact_after_a_kill_a_wipe_and_a_move() {
 }
 
 #[tokio::test]
+async fn a_dead_or_frozen_servers_tenant_is_served_elsewhere_with_all_its_log() {
+    let rig = Rig::start(4).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save_layered().await;
+    let writer = shop.tenant.open_writer(WriterOptions::default()).await.unwrap();
+    for freezes in [false, true] {
+        writer.append_all(&shop.compose(50)).await.unwrap();
+        timeout(PATIENCE, writer.wait_ingested(shop.tip.lsn)).await.unwrap().unwrap();
+        let owner = shop.state().await.server.into();
+        if freezes {
+            rig.cluster.pause(owner).await.unwrap();
+        } else {
+            rig.cluster.kill(owner).await;
+        }
+        shop.assert_exact().await;
+    }
+}
+
+#[tokio::test]
 async fn a_lost_tail_leaves_no_trace_in_the_log_that_replaces_it() {
     let rig = Rig::start(1).await;
     let mut shop = rig.create("shop", 0).await;
