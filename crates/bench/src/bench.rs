@@ -29,7 +29,7 @@ pub struct Options {
     pub seed: Option<i64>,
     /// Multiplies its rates.
     pub scale: f64,
-    /// How many connections to each server carry the reads. `None`: one for each reading thread.
+    /// How many connections to each server carry the reads. `None`: two for each of its cores.
     pub connections: Option<usize>,
     /// Where to leave the figures by second, and the logs and last metrics of a cluster of its own.
     pub diagnostics_dir: Option<PathBuf>,
@@ -82,7 +82,7 @@ fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Result
             let readers = deal(&run, &cores, &options).await?;
             let cluster = Cluster::launch(launch).await?;
             let (url, own) = (cluster.url(), OwnCluster::new(cluster, &run.plan.workload).await?);
-            let stage = Arc::new(Stage::new(run, url, Some(own), cores.writers)?);
+            let stage = Arc::new(Stage::new(run, url, Some(own))?);
             perform(stage, readers, None, &cores, options).await
         }
     });
@@ -99,7 +99,7 @@ fn run_on_given(workload: Workload, options: &Options, given: Given) -> Result<R
         let (run, cores, options) = (run.clone(), cores.clone(), options.clone());
         async move {
             let readers = deal(&run, &cores, &options).await?;
-            let stage = Arc::new(Stage::new(run, given.url, None, cores.writers)?);
+            let stage = Arc::new(Stage::new(run, given.url, None)?);
             guest::arrive(&stage).await?;
             let results = perform(stage.clone(), readers, given.start_at, &cores, options).await?;
             if results.report.passed() && !given.keep_tenants {

@@ -4,6 +4,7 @@
 
 mod ask;
 mod audit;
+mod backlog;
 mod events;
 pub mod guest;
 mod horizon;

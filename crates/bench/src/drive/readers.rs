@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -21,6 +22,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::task::{LocalSet, spawn_local, yield_now};
 
 use super::ask::{Question, ask};
+use super::backlog::Backlog;
 use super::run::{Run, instant_of};
 use super::timer::Timer;
 use crate::Error;
@@ -34,6 +36,8 @@ use crate::workload::Position;
 const SPIN_S: f64 = 200e-6;
 /// A thread that is behind starts this many queries between two looks at its sockets.
 const QUERIES_A_TURN: usize = 32;
+/// By default. With fewer, a server that gives each connection to one thread has idle cores.
+const CONNECTIONS_A_CORE: usize = 2;
 
 /// The threads' work, before they have started.
 pub struct Readers(Vec<Share>);
@@ -59,7 +63,8 @@ impl Readers {
         let mut tenants_on = vec![0; plan.workload.cluster.servers];
         plan.tenants.iter().for_each(|tenant| tenants_on[tenant.first_server] += 1);
         let one_each = connections >= tenants_on.into_iter().max();
-        let connections = connections.unwrap_or(cpus.len());
+        let connections =
+            connections.unwrap_or(cpus.len().max(CONNECTIONS_A_CORE * plan.workload.cluster.cores));
         let (threads, arrivals) = (cpus.len().min(connections), Arrivals::new(plan));
         let share = |thread: usize| {
             let mut sheet = Sheet::default();
@@ -109,7 +114,10 @@ impl Readers {
                     if go.changed().await.is_ok() {
                         spawn_local(reader.clone().publish(ended));
                         let at_first = client.open_connections();
-                        reader.clone().run_queries().await;
+                        let (pacer, other) = (reader.clone(), reader.clone());
+                        spawn_local(async move { other.backlog.serve().await });
+                        // As a task it takes turns with the queries, and cannot outrun them.
+                        spawn_local(pacer.run_queries()).await.expect("pacing does not panic");
                         let connections = at_first.max(client.open_connections());
                         _ = done.send((reader.sheet.take(), connections));
                     }
@@ -141,6 +149,7 @@ struct Reader {
     handles: Vec<Tenant>,
     sheet: RefCell<Sheet>,
     timer: Timer,
+    backlog: Backlog,
     spin_s: f64,
     open_queries: Cell<usize>,
     ended_reads: Cell<u64>,
@@ -173,6 +182,7 @@ impl Reader {
             handles,
             sheet: share.sheet.into(),
             timer: Timer::new().map_err(Error::System)?,
+            backlog: Backlog::default(),
             spin_s: if share.cpus.is_empty() { 0.0 } else { SPIN_S },
             open_queries: Cell::new(0),
             ended_reads: Cell::new(0),
@@ -200,8 +210,16 @@ impl Reader {
             while now() < due {
                 yield_now().await;
             }
-            self.open_queries.update(|open| open + 1);
-            spawn_local(self.clone().query(index, due));
+            let late_s = now() - due;
+            if late_s < self.run.plan.timeout().as_secs_f64() {
+                self.open_queries.update(|open| open + 1);
+                spawn_local(self.clone().query(index, due));
+            } else {
+                self.run
+                    .progress
+                    .note("the tool fell behind", "reads failed before they were sent");
+                self.sheet.borrow_mut().queries[index].late_us = micros(late_s);
+            }
         }
         let cutoff = self.run.time_of(self.run.cutoff_s());
         while self.open_queries.get() > 0 && now() < cutoff {
@@ -228,7 +246,8 @@ impl Reader {
                 .collect();
             let time = due..due + plan.workload.cluster.timeout_ms / 1000.0;
             let question = Question { tenant, lsn, pages: &pages, is_future, time };
-            let (reads, ended) = ask(run, &self.handles[tenant], question).await;
+            let read = pin!(ask(run, &self.handles[tenant], question));
+            let (reads, ended) = self.backlog.admit(read).await;
             self.sheet.borrow_mut().reads[step].copy_from_slice(&reads);
             self.ended_reads.update(|count| count + reads.len() as u64);
             due = ended;

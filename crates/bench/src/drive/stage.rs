@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_client::{Client, ClientOptions, Tenant};
+use tidewell_client::{Client, ClientOptions, ReadConnections, Tenant};
 use tidewell_emulator::Control;
 use tidewell_local::{Cluster, Node};
 
@@ -52,13 +52,14 @@ impl Stage {
         run: Arc<Run>,
         url: String,
         own: Option<OwnCluster>,
-        writers: usize,
     ) -> Result<Stage, Error> {
         let plan = &run.plan;
+        let cores = plan.workload.cluster.cores;
         let options = ClientOptions {
             deadline: PATIENCE,
             work_deadline: PATIENCE,
-            log_connections: writers * 2,
+            read_connections: ReadConnections::PerServer(cores),
+            log_connections: cores,
             seed: plan.seed.named("client").0,
             ..ClientOptions::default()
         };
