@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use tidewell_client::{Client, ClientOptions, ReadConnections, Tenant};
 use tidewell_types::{Lsn, PageNo};
 use tokio::sync::{oneshot, watch};
-use tokio::task::{LocalSet, spawn_local, yield_now};
+use tokio::task::{spawn_local, yield_now};
 
 use super::ask::{Question, ask};
 use super::backlog::Backlog;
@@ -100,28 +100,16 @@ impl Readers {
                 ..ClientOptions::default()
             };
             let client = Client::new(url, options)?;
-            let (run, mut go, ended) = (run.clone(), go.subscribe(), ended.clone());
-            let mut runtime = tokio::runtime::Builder::new_current_thread();
-            let runtime = runtime.enable_all().build().map_err(Error::System)?;
+            let line = Line { ready, go: go.subscribe(), ended: ended.clone(), done };
+            let run = run.clone();
             let work = move || {
                 pin_thread(&share.cpus);
-                LocalSet::new().block_on(&runtime, async {
-                    let reader = match Reader::connect(run, &client, share).await {
-                        Ok(reader) => Rc::new(reader),
-                        Err(error) => return drop(ready.send(Err(error))),
-                    };
-                    _ = ready.send(Ok(()));
-                    if go.changed().await.is_ok() {
-                        spawn_local(reader.clone().publish(ended));
-                        let at_first = client.open_connections();
-                        let (pacer, other) = (reader.clone(), reader.clone());
-                        spawn_local(async move { other.backlog.serve().await });
-                        // As a task it takes turns with the queries, and cannot outrun them.
-                        spawn_local(pacer.run_queries()).await.expect("pacing does not panic");
-                        let connections = at_first.max(client.open_connections());
-                        _ = done.send((reader.sheet.take(), connections));
-                    }
-                });
+                // Queries share one queue with the connections, so pages are used as they arrive.
+                let mut runtime = tokio::runtime::Builder::new_current_thread();
+                match runtime.enable_all().build_local(Default::default()) {
+                    Ok(runtime) => runtime.block_on(read_share(run, client, share, line)),
+                    Err(why) => drop(line.ready.send(Err(Error::System(why)))),
+                }
             };
             thread::Builder::new().name("reader".into()).spawn(work).map_err(Error::System)?;
         }
@@ -142,6 +130,32 @@ impl Connected {
 
 fn lost(_: oneshot::error::RecvError) -> Error {
     Error::System(io::Error::other("a thread that reads has ended"))
+}
+
+/// A reading thread's ends of its channels.
+struct Line {
+    ready: oneshot::Sender<Result<(), Error>>,
+    go: watch::Receiver<bool>,
+    ended: Arc<AtomicU64>,
+    done: oneshot::Sender<(Sheet, usize)>,
+}
+
+async fn read_share(run: Arc<Run>, client: Client, share: Share, mut line: Line) {
+    let reader = match Reader::connect(run, &client, share).await {
+        Ok(reader) => Rc::new(reader),
+        Err(error) => return drop(line.ready.send(Err(error))),
+    };
+    _ = line.ready.send(Ok(()));
+    if line.go.changed().await.is_err() {
+        return;
+    }
+    let (at_first, other) = (client.open_connections(), reader.clone());
+    spawn_local(reader.clone().publish(line.ended));
+    spawn_local(async move { other.backlog.serve().await });
+    // As a task it takes turns with the queries, and cannot outrun them.
+    if spawn_local(reader.clone().run_queries()).await.is_ok() {
+        _ = line.done.send((reader.sheet.take(), at_first.max(client.open_connections())));
+    }
 }
 
 struct Reader {

@@ -48,11 +48,7 @@ impl OwnCluster {
 }
 
 impl Stage {
-    pub fn new(
-        run: Arc<Run>,
-        url: String,
-        own: Option<OwnCluster>,
-    ) -> Result<Stage, Error> {
+    pub fn new(run: Arc<Run>, url: String, own: Option<OwnCluster>) -> Result<Stage, Error> {
         let plan = &run.plan;
         let cores = plan.workload.cluster.cores;
         let options = ClientOptions {
@@ -61,7 +57,6 @@ impl Stage {
             read_connections: ReadConnections::PerServer(cores),
             log_connections: cores,
             seed: plan.seed.named("client").0,
-            ..ClientOptions::default()
         };
         let client = Client::new(&url, options)?;
         let handles = plan.tenants.iter().map(|tenant| client.tenant(&tenant.name)).collect();
