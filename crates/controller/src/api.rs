@@ -95,6 +95,7 @@ async fn tenants(api: Shared) -> Answer<Vec<Route>> {
 
 async fn routes(api: Shared, body: Body) -> Answer<Vec<Route>> {
     let names: Vec<TenantName> = parse(body).await?;
+    api.lifecycle.know(&names).await?;
     let routes = api
         .lifecycle
         .ledger
@@ -103,6 +104,7 @@ async fn routes(api: Shared, body: Body) -> Answer<Vec<Route>> {
 }
 
 async fn route(api: Shared, Named(name): Named) -> Answer<Route> {
+    api.lifecycle.know(std::slice::from_ref(&name)).await?;
     let route = api.lifecycle.ledger.with(|placement| placement.route(&name)).await?;
     Ok(Json(route.ok_or_else(|| no_such_tenant(&name))?))
 }

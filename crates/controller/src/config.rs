@@ -45,6 +45,10 @@ pub struct Timing {
     #[arg(long = "operation-ms", value_name = "MS")]
     #[arg(default_value = "20000", value_parser = milliseconds)]
     pub operation: Duration,
+    /// How long after a deleted tenant's purge it is purged again, for writes that landed late
+    #[arg(long = "second-purge-ms", value_name = "MS")]
+    #[arg(default_value = "300000", value_parser = milliseconds)]
+    pub second_purge: Duration,
 }
 
 fn milliseconds(text: &str) -> Result<Duration, ParseIntError> {

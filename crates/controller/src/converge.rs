@@ -53,6 +53,7 @@ impl Converger {
                     Some(names) => names.into_iter().collect(),
                     None => {
                         self.metrics.failed_over.inc_by(placement.fail_over(now) as u64);
+                        placement.end_rests(now);
                         placement.unfinished().cloned().collect()
                     }
                 };
@@ -67,9 +68,9 @@ impl Converger {
                     continue;
                 };
                 if under_way.get(&name).is_none_or(|(current, _)| *current != call) {
-                    let is_purge = call.action == Action::Purge;
+                    let is_purge = matches!(call.action, Action::Purge { .. });
                     let width = if is_purge { PURGES_PER_SERVER } else { CALLS_PER_SERVER };
-                    let lane = lanes.entry((call.server, is_purge));
+                    let lane = lanes.entry((call.run.server, is_purge));
                     let lane = lane.or_insert_with(|| Arc::new(Semaphore::new(width))).clone();
                     let task = tokio::spawn(self.clone().insist(call.clone(), lane));
                     under_way.insert(name, (call, AbortOnDropHandle::new(task)));
@@ -87,14 +88,17 @@ impl Converger {
             self.metrics.calls.inc();
             let why = match answer {
                 Ok(outcome) => {
-                    return self.ledger.with(|placement| placement.answered(&call, outcome)).await;
+                    return self
+                        .ledger
+                        .with(|placement| placement.answered(&call, outcome, Instant::now()))
+                        .await;
                 }
                 Err(why) => why,
             };
             self.metrics.failed_calls.inc();
             if pause == FIRST_RETRY {
-                let Call { tenant, action, server, .. } = &call;
-                tracing::warn!(%tenant, ?action, %server, "{why}; trying until it works");
+                let Call { tenant, action, run, .. } = &call;
+                tracing::warn!(%tenant, ?action, server = %run.server, "{why}; trying until it works");
             }
             self.ledger.with(|placement| placement.failed(&call, why)).await?;
             sleep(pause).await;

@@ -9,10 +9,11 @@
 //! | `records`, `storage`, `embedded` | what is saved, the interface that saves it, and its `redb` form |
 //! | `health`, `weight`, `roster`, `placement` | every decision, without I/O |
 //! | `ledger` | group commit: nobody learns of a change before it is saved |
-//! | `servers`, `converge`, `probe` | calls to servers, and the loops that make them |
+//! | `servers`, `converge`, `probe`, `census` | calls to servers, and the loops that make them |
 //! | `lifecycle`, `redirect`, `api`, `metrics` | the HTTP API |
 
 mod api;
+mod census;
 mod config;
 mod converge;
 mod embedded;

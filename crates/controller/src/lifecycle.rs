@@ -23,6 +23,11 @@ pub(crate) struct Lifecycle {
 }
 
 impl Lifecycle {
+    /// Holds a request until it can be said whether these tenants exist.
+    pub(crate) async fn know(&self, names: &[TenantName]) -> Result<(), Error> {
+        self.ledger.know(names, Instant::now() + self.timing.hold).await
+    }
+
     /// Answers once the tenant's index is in the store and its owner serves it.
     pub(crate) async fn create(
         &self,
@@ -45,9 +50,14 @@ impl Lifecycle {
     /// Answers once the tombstone is in the store.
     pub(crate) async fn delete(&self, name: &TenantName) -> Result<(), Error> {
         let deadline = Instant::now() + self.timing.operation;
-        self.ledger.with(|placement| placement.delete(name)).await??;
+        self.ledger
+            .wait_for(name, deadline, |placement| Ok(placement.delete(name)?.then_some(())))
+            .await?;
         let buried = self.ledger.wait_for(name, deadline, |placement| {
-            Ok(placement.record(name).filter(|record| record.life != Life::Deleting).map(drop))
+            Ok(placement
+                .record(name)
+                .filter(|record| !matches!(record.life, Life::Deleting(_)))
+                .map(drop))
         });
         buried.await
     }

@@ -38,7 +38,7 @@ impl Metrics {
         }
         for (name, help, value) in [
             ("commits", "Batches of records saved", ledger.commits()),
-            ("calls", "Attaches, detaches and deletes sent", self.calls.get()),
+            ("calls", "Calls made to bring a name to what is wanted", self.calls.get()),
             ("failed_calls", "Those that settled nothing", self.failed_calls.get()),
             ("failed_over_tenants", "Tenants taken from failed servers", self.failed_over.get()),
             ("redirects", "Requests sent on to an owner", self.redirects.get()),

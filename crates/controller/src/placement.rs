@@ -1,24 +1,28 @@
 //! The wanted placement, and every decision about it. Nothing here does I/O or reads a clock.
 //!
-//! - A name's generation never falls, and rises whenever the name is given to another server,
-//!   another run of its server, or another purpose. So an answer that names any generation but the
-//!   record's is late, and changes nothing.
-//! - A name is created again only once its deletion is complete. Before the tombstone is in, a
-//!   create would adopt the old tenant; after it, it would make the purge forgotten.
-//! - The next call for a name follows from its record and the roster alone.
+//! - A name's generation never falls, and rises whenever the tenant is given to another server or
+//!   another run of its server, and when it is created or deleted. So an answer that names any
+//!   generation but the record's is late, and changes nothing.
+//! - A name is created again only once its tombstone is in, or the create would adopt the old tenant.
+//! - The records may be older than the store. So nobody is told that a tenant does not exist until
+//!   the bucket has been listed, and a tombstone's generation rises only to pass the tenant it is for.
 
+mod calls;
 mod failover;
+mod rebuild;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::mem;
 
 use tidewell_protocol::control::{
-    Assignments, Attach, Heartbeat, HeartbeatReply, Intent, Load, Outcome, Register,
+    Assignments, Attach, Heartbeat, HeartbeatReply, Intent, Load, Register,
 };
 use tidewell_protocol::http::{CreateTenant, Migrate, Route};
-use tidewell_types::{Error, Generation, ServerId, TenantName};
+use tidewell_types::{Error, Generation, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
 
+pub(crate) use self::calls::{Action, Call};
 use crate::config::Timing;
 use crate::health::Probed;
 use crate::records::{Life, Records, TenantRecord};
@@ -26,48 +30,38 @@ use crate::roster::{Roster, Run};
 use crate::weight::{IDLE, Weight, weigh};
 
 pub(crate) struct Placement {
+    timing: Timing,
     roster: Roster,
     tenants: BTreeMap<TenantName, TenantRecord>,
     /// The tenants that each server is to own, with their weights.
     owned: HashMap<ServerId, BTreeMap<TenantName, Weight>>,
     /// The names that need calls, each with the last failure of one.
     unfinished: BTreeMap<TenantName, Option<Error>>,
+    /// The names whose last purge must wait, and until when, if that has been set.
+    resting: BTreeMap<TenantName, Option<Instant>>,
     unsaved: BTreeSet<TenantName>,
-}
-
-/// Something to ask of a server, to bring one name nearer to what is wanted.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Call {
-    pub(crate) tenant: TenantName,
-    pub(crate) generation: Generation,
-    pub(crate) action: Action,
-    pub(crate) server: ServerId,
-    pub(crate) url: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Action {
-    Attach(Intent),
-    Detach,
-    Tombstone,
-    Purge,
+    /// Whether every index in the bucket is known to have a record.
+    has_census: bool,
 }
 
 impl Placement {
     pub(crate) fn new(saved: Records, timing: Timing, now: Instant) -> Placement {
         let mut placement = Placement {
+            timing,
             roster: Roster::new(saved.servers, timing, now),
             tenants: BTreeMap::new(),
             owned: HashMap::new(),
             unfinished: BTreeMap::new(),
+            resting: BTreeMap::new(),
             unsaved: BTreeSet::new(),
+            has_census: false,
         };
         saved.tenants.into_iter().for_each(|(name, record)| placement.put(&name, record));
         placement.unsaved.clear();
         placement
     }
 
-    /// Wants the tenant to exist. False if that must wait for the end of a deletion.
+    /// Wants the tenant to exist. False if that must wait for a deletion, or until the name is known.
     pub(crate) fn create(
         &mut self,
         name: &TenantName,
@@ -75,28 +69,31 @@ impl Placement {
         now: Instant,
     ) -> Result<bool, Error> {
         request.server.map(|server| self.roster.check_known(server)).transpose()?;
-        let (generation, former) = match self.tenants.get(name) {
-            Some(record) if record.life != Life::Deleted => return Ok(record.life.is_wanted()),
-            Some(record) => (record.generation, record.former.clone()),
-            None => (Generation(0), Vec::new()),
-        };
         let server = request.server.or_else(|| self.roster.first_owner(now));
         let server = server.ok_or_else(|| Error::unavailable("no server has registered yet"))?;
-        let (life, pin) = (Life::Creating(request.settings), request.server);
-        self.put(name, TenantRecord { life, server, generation: after(generation), pin, former });
+        let record = self.tenants.get(name).cloned().unwrap_or(TenantRecord::blank(server));
+        if record.life != Life::Deleted || !self.knows(name) {
+            return Ok(record.life.is_wanted());
+        }
+        let (life, generation) = (Life::Creating(request.settings), after(record.generation));
+        self.put(name, TenantRecord { life, server, generation, pin: request.server, ..record });
         Ok(true)
     }
 
-    /// Wants the tenant gone.
-    pub(crate) fn delete(&mut self, name: &TenantName) -> Result<(), Error> {
-        if self.tenants.get(name).is_some_and(|record| record.life == Life::Deleting) {
-            return Ok(());
-        }
-        let mut record = self.wanted(name)?.clone();
+    /// Wants the tenant gone. False if that must wait until the name is known.
+    pub(crate) fn delete(&mut self, name: &TenantName) -> Result<bool, Error> {
+        let mut record = match self.tenants.get(name) {
+            Some(TenantRecord { life: Life::Deleting(_), .. }) => return Ok(true),
+            // Deleting is the only way to be rid of an index that cannot be read.
+            Some(record) if self.is_unreadable(name) => record.clone(),
+            _ if !self.knows(name) => return Ok(false),
+            _ => self.wanted(name)?.clone(),
+        };
         release(&mut record);
-        (record.life, record.generation) = (Life::Deleting, after(record.generation));
+        record.life = Life::Deleting(Incarnation(record.generation.0));
+        record.generation = after(record.generation);
         self.put(name, record);
-        Ok(())
+        Ok(true)
     }
 
     /// Fails unless the tenant can move there. Returns the owner to flush first, if there is one.
@@ -132,15 +129,21 @@ impl Placement {
     /// Gives a new run of a server a new generation of everything that the server has.
     pub(crate) fn register(&mut self, run: &Register, now: Instant) -> Result<Assignments, Error> {
         let is_new = self.roster.register(run, now)?;
-        let of_server = self.tenants.iter_mut().filter(|(_, record)| record.server == run.server);
+        let held: HashMap<_, _> =
+            run.holding.iter().map(|it| (&it.tenant, it.generation)).collect();
+        run.holding.iter().for_each(|held| self.believe(run.server, held));
+        let mut owned: Vec<_> = self.owned.get(&run.server).into_iter().flatten().collect();
+        owned.sort_by_key(|&(_, &weight)| Reverse(weight));
         let mut tenants = Vec::new();
-        for (name, record) in of_server.filter(|(_, record)| record.life != Life::Deleted) {
-            if is_new {
+        for (name, _) in owned {
+            let Some(record) = self.tenants.get_mut(name) else { continue };
+            if is_new && held.get(name) != Some(&record.generation) {
                 record.generation = after(record.generation);
                 self.unsaved.insert(name.clone());
             }
-            let (tenant, generation) = (name.clone(), record.generation);
-            tenants.extend(intent(record.life).map(|intent| Attach { tenant, generation, intent }));
+            let (tenant, generation, boot) = (name.clone(), record.generation, run.boot);
+            let attach = |intent| Attach { tenant, generation, boot, intent };
+            tenants.extend(intent(record.life).map(attach));
         }
         Ok(Assignments { tenants })
     }
@@ -177,80 +180,14 @@ impl Placement {
         self.roster.probed(run, probed, now);
     }
 
-    /// Takes work that any server can do away from one that is not well.
-    pub(crate) fn hand_over_if_stuck(&mut self, name: &TenantName, now: Instant) {
-        let Some(record) = self.tenants.get(name) else { return };
-        let anyone_can = match record.life {
-            Life::Creating(_) => record.pin.is_none(),
-            Life::Deleting | Life::Purging => true,
-            Life::Attaching(_) | Life::Attached(_) | Life::Deleted => false,
-        };
-        if anyone_can
-            && !self.roster.is_well(record.server, now)
-            && let Some(server) = self.roster.lightest_taker(now)
-        {
-            let mut record = record.clone();
-            release(&mut record);
-            self.put(name, TenantRecord { server, generation: after(record.generation), ..record });
-        }
-    }
-
-    /// What to ask next for this name. A former owner is told last, and only while it is in touch.
-    pub(crate) fn next_call(&self, name: &TenantName, now: Instant) -> Option<Call> {
-        let record = self.tenants.get(name)?;
-        let call = |action, server, generation| {
-            let url = self.roster.record(server)?.url.clone();
-            Some(Call { tenant: name.clone(), generation, action, server, url })
-        };
-        let own = |action| call(action, record.server, record.generation);
-        let detach = || {
-            let mut former = record.former.iter();
-            let &(server, generation) = former.find(|(id, _)| self.roster.is_in_touch(*id, now))?;
-            call(Action::Detach, server, generation)
-        };
-        match record.life {
-            Life::Creating(_) | Life::Attaching(_) => own(Action::Attach(intent(record.life)?)),
-            Life::Deleting => own(Action::Tombstone),
-            Life::Purging => detach().or_else(|| own(Action::Purge)),
-            Life::Attached(_) | Life::Deleted => detach(),
-        }
-    }
-
-    /// Takes in a server's answer to a call. A detach has no outcome.
-    pub(crate) fn answered(&mut self, call: &Call, outcome: Option<Outcome>) {
-        let Some(mut record) = self.tenants.get(&call.tenant).cloned() else { return };
-        match (call.action, outcome) {
-            (_, None) => record.former.retain(|&former| former != (call.server, call.generation)),
-            _ if record.generation != call.generation => return,
-            (_, Some(Outcome::Superseded { stored })) => reissue(&mut record, stored),
-            (Action::Attach(_), Some(Outcome::Attached { incarnation })) => {
-                record.life = Life::Attached(incarnation);
-            }
-            // The store knows better: these records are older than a deletion.
-            (Action::Attach(_), Some(Outcome::Deleted)) => record.life = Life::Deleted,
-            (Action::Tombstone, Some(Outcome::Deleted)) if record.life == Life::Deleting => {
-                record.life = Life::Purging;
-            }
-            (Action::Purge, Some(Outcome::Deleted)) => record.life = Life::Deleted,
-            _ => return,
-        }
-        self.put(&call.tenant, record);
-    }
-
-    /// Remembers why a call failed, for those who wait on it in vain.
-    pub(crate) fn failed(&mut self, call: &Call, why: Error) {
-        if let Some(failure) = self.unfinished.get_mut(&call.tenant) {
-            *failure = Some(why);
-        }
-    }
-
     /// Says what a name is waiting for.
     pub(crate) fn explain_delay(&self, name: &TenantName) -> Error {
         let state = match self.tenants.get(name).map(|record| (record.life, record.server)) {
             Some((Life::Creating(_), id)) => format!("is still being created on server {id}"),
             Some((Life::Attaching(_), id)) => format!("is still attaching to server {id}"),
             Some((Life::Attached(_), id)) => format!("is not served by server {id} at the moment"),
-            _ => "is still being deleted".into(),
+            Some((Life::Deleting(_), _)) => "is still being deleted".into(),
+            _ => "is still being looked for in the store, through a server".into(),
         };
         Error::unavailable(match self.unfinished.get(name) {
             Some(Some(failure)) => format!("tenant {name} {state} ({failure})"),
@@ -271,7 +208,7 @@ impl Placement {
 
     /// The route, unless the tenant is between owners.
     pub(crate) fn served_route(&self, name: &TenantName) -> Result<Option<Route>, Error> {
-        let served = matches!(self.wanted(name)?.life, Life::Attached(_));
+        let served = self.knows(name) && matches!(self.wanted(name)?.life, Life::Attached(_));
         Ok(self.route(name).filter(|_| served))
     }
 
@@ -307,11 +244,19 @@ impl Placement {
 
     fn wanted(&self, name: &TenantName) -> Result<&TenantRecord, Error> {
         let record = self.tenants.get(name).filter(|record| record.life.is_wanted());
-        record.ok_or_else(|| no_such_tenant(name))
+        record.ok_or_else(|| {
+            if self.knows(name) { no_such_tenant(name) } else { self.explain_delay(name) }
+        })
     }
 
     fn put(&mut self, name: &TenantName, record: TenantRecord) {
-        if matches!(record.life, Life::Attached(_) | Life::Deleted) && record.former.is_empty() {
+        if record.purges != 1 {
+            self.resting.remove(name);
+        } else if self.tenants.get(name).is_none_or(|old| old.purges != 1) {
+            self.resting.insert(name.clone(), None);
+        }
+        let is_settled = matches!(record.life, Life::Attached(_) | Life::Deleted);
+        if is_settled && record.former.is_empty() && !self.needs_purge(name, &record) {
             self.unfinished.remove(name);
         } else {
             self.unfinished.insert(name.clone(), None);
@@ -344,7 +289,7 @@ fn intent(life: Life) -> Option<Intent> {
     match life {
         Life::Creating(settings) => Some(Intent::Create(settings)),
         Life::Attaching(tenant) | Life::Attached(tenant) => Some(Intent::Existing(tenant)),
-        Life::Deleting | Life::Purging | Life::Deleted => None,
+        Life::Deleting(_) | Life::Deleted | Life::Unknown => None,
     }
 }
 

@@ -17,14 +17,16 @@ pub struct Records {
 pub struct TenantRecord {
     /// Where the name is in its life.
     pub life: Life,
-    /// The server that is to own the tenant, or to delete it.
+    /// The server that is to own the tenant, or that last did.
     pub server: ServerId,
-    /// The highest generation handed out. Only the current run of `server` has been given it.
+    /// The highest generation handed out. No run but the current one of `server` may attach with it.
     pub generation: Generation,
     /// The server that a user chose. Rebalancing leaves such a tenant wherever it is.
     pub pin: Option<ServerId>,
     /// Former owners that have yet to be told to let go, each with the generation that it had.
     pub former: Vec<(ServerId, Generation)>,
+    /// How many more times the objects of the name's dead incarnations are to be purged.
+    pub purges: u8,
 }
 
 /// The stages of a name. After `Deleted` it may begin again.
@@ -37,12 +39,20 @@ pub enum Life {
     Attaching(Incarnation),
     /// Its server has it, or has undertaken to attach it and to report a failure.
     Attached(Incarnation),
-    /// Its tombstone may not be in the store yet.
-    Deleting,
-    /// Its tombstone is in, and objects may remain.
-    Purging,
-    /// Nothing is left to do.
+    /// Its tombstone may not be in the store yet. No incarnation above this one is meant.
+    Deleting(Incarnation),
+    /// Its tombstone is in.
     Deleted,
+    /// The store disagrees with what the record said, so its index has to be read.
+    Unknown,
+}
+
+impl TenantRecord {
+    /// The record of a name that nothing is known of.
+    pub(crate) fn blank(server: ServerId) -> TenantRecord {
+        let (life, generation) = (Life::Deleted, Generation(0));
+        TenantRecord { life, server, generation, pin: None, former: Vec::new(), purges: 0 }
+    }
 }
 
 impl Life {

@@ -30,6 +30,8 @@ struct Server {
     record: ServerRecord,
     signs: Signs,
     status: ServerStatus,
+    /// Whether it has told this controller what it holds.
+    has_registered: bool,
 }
 
 /// What a server is to own.
@@ -51,13 +53,13 @@ impl Roster {
     pub(crate) fn new(saved: Vec<(ServerId, ServerRecord)>, timing: Timing, now: Instant) -> Self {
         let (servers, unsaved, burdens) = Default::default();
         let mut roster = Roster { timing, servers, unsaved, burdens };
-        saved.into_iter().for_each(|(id, record)| roster.enter(id, record, now));
+        saved.into_iter().for_each(|(id, record)| roster.enter(id, record, false, now));
         roster
     }
 
-    fn enter(&mut self, id: ServerId, record: ServerRecord, now: Instant) {
+    fn enter(&mut self, id: ServerId, record: ServerRecord, has_registered: bool, now: Instant) {
         let (signs, status) = (Signs::new(&self.timing, now), ServerStatus::default());
-        self.servers.insert(id, Server { record, signs, status });
+        self.servers.insert(id, Server { record, signs, status, has_registered });
     }
 
     /// Makes the sender its server's current run, and says whether it was not that already.
@@ -65,12 +67,13 @@ impl Roster {
     /// A run that was replaced must wait for its replacement to fall silent. Refusing it for ever
     /// would be wrong: the "replacement" may be a late message from a run that died before it.
     pub(crate) fn register(&mut self, message: &Register, now: Instant) -> Result<bool, Error> {
-        let Register { server: id, boot, address, url } = message.clone();
+        let &Register { server: id, boot, ref address, ref url, .. } = message;
         let alive = self.health(id, now) != Health::Silent;
         let mut replaced_boots = Vec::new();
-        if let Some(Server { record, signs, .. }) = self.servers.get_mut(&id) {
+        if let Some(Server { record, signs, has_registered, .. }) = self.servers.get_mut(&id) {
             if record.boot == boot {
                 signs.hear(StoreReach::Untested, now);
+                *has_registered = true;
                 return Ok(false);
             }
             if alive && record.replaced_boots.contains(&boot) {
@@ -81,19 +84,20 @@ impl Roster {
             replaced_boots.push(record.boot);
             replaced_boots.drain(..replaced_boots.len().saturating_sub(REPLACED_BOOTS_KEPT));
         }
+        let (address, url) = (address.clone(), url.clone());
         let record = ServerRecord { boot, replaced_boots, address, url };
-        self.enter(id, record, now);
+        self.enter(id, record, true, now);
         self.unsaved.insert(id);
         Ok(true)
     }
 
-    /// Notes a heartbeat if it comes from a current run, and says whether it does.
+    /// Notes a heartbeat if it comes from a current run, and says whether that has registered here.
     pub(crate) fn hear(&mut self, heartbeat: &Heartbeat, now: Instant) -> bool {
         match self.servers.get_mut(&heartbeat.server) {
             Some(server) if server.record.boot == heartbeat.boot => {
                 server.signs.hear(heartbeat.store, now);
                 server.status = heartbeat.status.clone();
-                true
+                server.has_registered
             }
             _ => false,
         }

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::api::{Api, router};
+use crate::census::take_census;
 use crate::config::{Config, Timing};
 use crate::converge::Converger;
 use crate::embedded::Embedded;
@@ -79,7 +80,11 @@ pub async fn serve(
         }
     };
     let converging = closed.run_until_cancelled(async {
-        tokio::join!(converger.run(), keep_probing(&ledger, &servers, timing.silence))
+        tokio::join!(
+            converger.run(),
+            keep_probing(&ledger, &servers, timing.silence),
+            take_census(&ledger, &servers, timing.silence)
+        )
     });
     let (saving, ..) = tokio::join!(ledger.keep_saving(storage), converging, answering);
     Ok(saving?)

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use reqwest::RequestBuilder;
 use reqwest::redirect::Policy;
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use tidewell_protocol::control::{
-    ATTACH_PATH, Attach, DELETE_PATH, DETACH_PATH, Delete, Detach, Outcome,
+    ATTACH_PATH, Attach, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete, Detach,
+    INSPECT_PATH, Outcome, PURGE_PATH, Subject,
 };
 use tidewell_protocol::http::{ErrorBody, Route, TargetQuery, TenantState};
 use tidewell_types::{Error, ServerId};
@@ -19,7 +20,7 @@ use crate::roster::Run;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
-const PURGE_LIMIT: Duration = Duration::from_secs(600);
+const LISTING_LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub(crate) struct Servers {
@@ -33,32 +34,36 @@ impl Servers {
         Ok(Servers { http: builder.connect_timeout(CONNECT_LIMIT).timeout(CALL_LIMIT).build()? })
     }
 
-    /// Makes a call. Only a detach has no outcome.
+    /// Makes a call. A detach and a purge have no outcome.
     pub(crate) async fn call(&self, call: &Call) -> Result<Option<Outcome>, Error> {
-        let (tenant, generation) = (call.tenant.clone(), call.generation);
-        let post = |path| self.http.post(format!("{}{path}", call.url));
-        let request = match call.action {
+        let Call { tenant, generation, action, run: Run { server, boot, url } } = call.clone();
+        let post = |path| self.http.post(format!("{url}{path}"));
+        let request = match action {
             Action::Attach(intent) => {
-                post(ATTACH_PATH).json(&Attach { tenant, generation, intent })
+                post(ATTACH_PATH).json(&Attach { tenant, generation, boot, intent })
             }
-            Action::Tombstone => {
-                post(DELETE_PATH).json(&Delete { tenant, generation, purge: false })
+            Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
+            Action::Tombstone => post(DELETE_PATH).json(&Delete { tenant, generation }),
+            Action::Purge { .. } => {
+                post(PURGE_PATH).json(&Subject { tenant }).timeout(LISTING_LIMIT)
             }
-            Action::Purge => {
-                let purge = Delete { tenant, generation, purge: true };
-                post(DELETE_PATH).json(&purge).timeout(PURGE_LIMIT)
-            }
-            Action::Detach => {
-                let request = post(DETACH_PATH).json(&Detach { tenant, generation });
-                return send::<IgnoredAny>(call.server, request).await.map(|_| None);
-            }
+            Action::Inspect => post(INSPECT_PATH).json(&Subject { tenant }),
         };
-        match send(call.server, request).await? {
-            Outcome::Attached { .. } if !matches!(call.action, Action::Attach(_)) => {
-                Err(Error::unavailable(format!("server {} answered a delete wrongly", call.server)))
-            }
-            outcome => Ok(Some(outcome)),
-        }
+        let outcome = send(server, request).await?;
+        let fits = match outcome {
+            None => matches!(action, Action::Detach | Action::Purge { .. }),
+            Some(Outcome::Attached { .. }) => matches!(action, Action::Attach(_)),
+            Some(Outcome::Superseded { .. }) => action != Action::Inspect,
+            Some(Outcome::Deleted | Outcome::Found { .. }) => true,
+        };
+        let misfit =
+            || Error::unavailable(format!("server {server} answered {outcome:?} to {action:?}"));
+        fits.then_some(outcome).ok_or_else(misfit)
+    }
+
+    pub(crate) async fn census(&self, run: &Run) -> Result<Census, Error> {
+        send(run.server, self.http.post(format!("{}{CENSUS_PATH}", run.url)).timeout(LISTING_LIMIT))
+            .await
     }
 
     pub(crate) async fn probe(&self, run: &Run, patience: Duration) -> Probed {

@@ -20,6 +20,12 @@ pub const ATTACH_PATH: &str = "/v1/internal/attach";
 pub const DETACH_PATH: &str = "/v1/internal/detach";
 /// On any server: takes [`Delete`], answers [`Outcome`] or a retryable error.
 pub const DELETE_PATH: &str = "/v1/internal/delete";
+/// On any server: takes [`Subject`], and answers `null` once its dead incarnations have no objects.
+pub const PURGE_PATH: &str = "/v1/internal/purge";
+/// On any server: takes [`Subject`], reads its index, and answers [`Outcome`] or an error.
+pub const INSPECT_PATH: &str = "/v1/internal/inspect";
+/// On any server: takes nothing, lists the bucket's indexes, and answers [`Census`] or an error.
+pub const CENSUS_PATH: &str = "/v1/internal/census";
 /// On a tenant's owner: takes [`PublishHeat`], answers `null` or an error.
 pub const PUBLISH_HEAT_PATH: &str = "/v1/internal/publish-heat";
 /// On any server: takes [`Warm`], answers `null` within [`WARM_LIMIT`], or an error.
@@ -28,10 +34,10 @@ pub const WARM_PATH: &str = "/v1/internal/warm";
 /// A server answers a [`Warm`] by this time, with as much as it has got by then.
 pub const WARM_LIMIT: Duration = Duration::from_secs(20);
 
-/// Sent by a server that has started, until it is answered.
+/// Sent by a server that has started, or whose controller has, until it is answered.
 ///
-/// The controller raises the generation of every tenant of that server, since a restart is an
-/// attach.
+/// For a new run the controller raises the generation of every tenant of that server, since a
+/// restart is an attach.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Register {
     /// The server.
@@ -42,6 +48,20 @@ pub struct Register {
     pub address: String,
     /// Its base URL for HTTP.
     pub url: String,
+    /// The tenants that it is serving, from which a controller mends records that are old or gone.
+    #[serde(default)]
+    pub holding: Vec<Held>,
+}
+
+/// An attachment that a server has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Held {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// Which tenant of that name.
+    pub incarnation: Incarnation,
+    /// The attachment's generation.
+    pub generation: Generation,
 }
 
 /// Every tenant that a server should have. It keeps trying each until it has an [`Outcome`].
@@ -124,7 +144,7 @@ pub struct Lost {
 /// Answers a [`Heartbeat`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
-    /// Whether the controller knows this run of the server. If not, the server registers again.
+    /// Whether this run has registered with this controller. If not, it registers again.
     pub registered: bool,
     /// Whether to try the store before the next heartbeat, because another server has lost it.
     pub try_store: bool,
@@ -137,6 +157,8 @@ pub struct Attach {
     pub tenant: TenantName,
     /// The generation to attach with. It is given to one run of one server only.
     pub generation: Generation,
+    /// That run, as in [`Register`]. Any other refuses.
+    pub boot: u64,
     /// What the index is expected to hold.
     pub intent: Intent,
 }
@@ -167,8 +189,22 @@ pub struct Delete {
     pub tenant: TenantName,
     /// The tombstone's generation.
     pub generation: Generation,
-    /// Whether to answer only once the objects are gone too, not as soon as the tombstone is in.
-    pub purge: bool,
+}
+
+/// Names the tenant that a request is about.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subject {
+    /// The tenant.
+    pub tenant: TenantName,
+}
+
+/// Every name that has an index in the bucket.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Census {
+    /// Those that are tenants.
+    pub living: Vec<TenantName>,
+    /// Those that are tombstones.
+    pub deleted: Vec<TenantName>,
 }
 
 /// Tells a tenant's owner to publish now which of its data is hot. Nothing depends on its success.
@@ -188,7 +224,7 @@ pub struct Warm {
     pub incarnation: Incarnation,
 }
 
-/// How the index settled an [`Attach`] or a [`Delete`].
+/// How the index settled an [`Attach`] or a [`Delete`], or what an inspection found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "outcome", rename_all = "snake_case")]
 pub enum Outcome {
@@ -199,6 +235,13 @@ pub enum Outcome {
     },
     /// The index is a tombstone, or belongs to another incarnation than the one asked for.
     Deleted,
+    /// An inspection found this tenant, or a delete did and was too low to replace it.
+    Found {
+        /// Which tenant of that name.
+        incarnation: Incarnation,
+        /// The generation in the index.
+        stored: Generation,
+    },
     /// The index already has this generation or a higher one.
     Superseded {
         /// The generation in the index.

@@ -11,6 +11,7 @@
 //! `docs/formats.md` has the keys and the bytes.
 
 mod attach;
+mod census;
 mod clock;
 mod commit;
 mod deleter;
@@ -28,6 +29,7 @@ mod tombstone;
 mod upload;
 
 pub use attach::{AttachError, Expect, attach};
+pub use census::{census, identify};
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
 pub use deleter::{Deleter, Deletion};
 pub use heat::{HeatMap, HeatNotWritten, HeatVersion, MOST_ZONES, Zone, read_heat, write_heat};
@@ -42,5 +44,5 @@ pub use store::{
 };
 pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index};
 pub use sweep::{SweepError, Sweeper, Swept};
-pub use tombstone::{Tombstone, delete_tenant, purge};
+pub use tombstone::{Tombstone, delete_tenant, purge, purge_dead};
 pub use upload::{Upload, UploadError, Uploaded};

@@ -96,6 +96,16 @@ pub async fn purge(store: &Store, tombstone: &Tombstone) {
     store.delete(Some(tenant), &dead.collect::<Vec<_>>()).await;
 }
 
+/// Purges whatever the name's index shows to be dead, even if the name has been created again.
+pub async fn purge_dead(store: &Store, tenant: &TenantName) {
+    let generation = match (IndexKey { store, tenant }).read().await {
+        Found::Whole(_, Decoded::Tombstone { generation, .. }) => generation,
+        Found::Whole(_, Decoded::Live(root)) => Generation(root.head.namespace.incarnation.0),
+        Found::Missing | Found::Unreadable(..) => return,
+    };
+    purge(store, &Tombstone { tenant: tenant.clone(), generation }).await;
+}
+
 /// Repeats a listing until it is whole.
 async fn insist<T, F: Future<Output = Result<T, Failure>>>(
     store: &Store,

@@ -10,8 +10,8 @@ use std::time::Duration;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::control::{
-    Assignments, Attach, HEARTBEAT_PATH, Heartbeat, HeartbeatReply, Intent, Lost, REGISTER_PATH,
-    Register,
+    Assignments, Attach, HEARTBEAT_PATH, Heartbeat, HeartbeatReply, Held, Intent, Lost,
+    REGISTER_PATH, Register,
 };
 use tidewell_remote::Expect;
 use tidewell_tenant::{AttachFailure, Loss, Tenant};
@@ -37,7 +37,7 @@ pub struct Membership {
 /// Begins an attach that the controller has asked for.
 pub fn attach(
     server: &Server,
-    Attach { tenant, generation, intent }: Attach,
+    Attach { tenant, generation, intent, .. }: Attach,
 ) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<> {
     let expect = match intent {
         Intent::Create(settings) => Expect::Create(settings),
@@ -98,8 +98,19 @@ impl Membership {
     }
 
     async fn register(&self) -> reqwest::Result<()> {
-        let Assignments { tenants } =
-            self.post(REGISTER_PATH, &self.identity, REGISTER_LIMIT).await?;
+        let held = |tenant: Tenant| Held {
+            tenant: tenant.namespace().tenant.clone(),
+            incarnation: tenant.namespace().incarnation,
+            generation: tenant.generation(),
+        };
+        let host = self.server.host.clone();
+        let holding = host.tenants().into_iter().map(held).collect();
+        let register = Register { holding, ..self.identity.clone() };
+        let Assignments { tenants } = self.post(REGISTER_PATH, &register, REGISTER_LIMIT).await?;
+        if !register.holding.is_empty() {
+            // The controller may have taken this server's word for what it owns.
+            self.server.background.spawn(async move { host.check_every_owner().await });
+        }
         tracing::info!(tenants = tenants.len(), "registered with the controller");
         tenants.into_iter().for_each(|assignment| drop(attach(&self.server, assignment)));
         let _ = self.server.registered.set(());

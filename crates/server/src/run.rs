@@ -93,6 +93,7 @@ async fn serve(
         boot: RandomState::new().hash_one(std::process::id()),
         address: config.advertise.clone().unwrap_or_else(|| address.to_string()),
         url: config.advertise_url.clone().unwrap_or_else(|| format!("http://{http_address}")),
+        holding: Vec::new(),
     };
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
     let mut options = StoreOptions::new(identity.boot).with_open_files(open_files);
@@ -140,9 +141,9 @@ fn assemble(
     store: Store,
     background: &Runtime,
     open_files: u64,
-    seed: u64,
+    boot: u64,
 ) -> Result<Arc<Server>, StartError> {
-    let tenants = config.tenants(background.metrics().num_workers(), seed);
+    let tenants = config.tenants(background.metrics().num_workers(), boot);
     let background = background.handle().clone();
     let cache = config.residency(&tenants, open_files);
     let residency = Residency::open(&cache, store.clone(), background.clone())
@@ -156,7 +157,7 @@ fn assemble(
     host.register_metrics(&mut metrics);
     let (waiting, registered) = (Meter::default(), SetOnce::new());
     metrics.register_collector(Box::new(Gauges(host.clone(), waiting.clone())));
-    Ok(Arc::new(Server { config, host, store, background, metrics, waiting, registered }))
+    Ok(Arc::new(Server { config, boot, host, store, background, metrics, waiting, registered }))
 }
 
 fn lock_directory(directory: &Path) -> Result<File, StartError> {

@@ -17,6 +17,8 @@ use crate::config::Config;
 
 pub struct Server {
     pub config: Config,
+    /// Tells this run of the server from every other.
+    pub boot: u64,
     pub host: Arc<Host>,
     pub store: Store,
     pub background: Handle,

@@ -216,8 +216,17 @@ impl Host {
     /// that is cut off from the controller would learn of a new owner only at its next commit.
     pub async fn check_owners(&self) {
         let writing = self.tenants().into_iter().filter(|tenant| tenant.undurable_bytes() > 0);
+        Self::check_owners_of(writing.collect()).await;
+    }
+
+    /// The same for every tenant, since a controller that has lost its records cannot say.
+    pub async fn check_every_owner(&self) {
+        Self::check_owners_of(self.tenants()).await;
+    }
+
+    async fn check_owners_of(tenants: Vec<Tenant>) {
         let checks: Vec<_> =
-            writing.map(|it| async move { drop(it.0.check_owner().await) }).collect();
+            tenants.into_iter().map(|it| async move { drop(it.0.check_owner().await) }).collect();
         stream::iter(checks).buffer_unordered(CONCURRENT_OWNER_CHECKS).collect::<()>().await;
     }
 

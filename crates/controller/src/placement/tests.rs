@@ -1,11 +1,12 @@
 mod failover;
+mod rebuild;
 
 use std::time::Duration;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
-use tidewell_protocol::control::{Lost, StoreReach};
-use tidewell_types::{ErrorCode, Incarnation};
+use tidewell_protocol::control::{Census, Lost, Outcome, StoreReach};
+use tidewell_types::ErrorCode;
 
 use super::*;
 
@@ -17,6 +18,7 @@ const TIMING: Timing = Timing {
     hold: HOUR,
     handover: HOUR,
     operation: HOUR,
+    second_purge: HOUR,
 };
 
 /// A placement, a clock, and the latest boot of each server.
@@ -32,12 +34,13 @@ impl World {
         let placement = Placement::new(Records::default(), TIMING, now);
         let mut world = World { placement, now, boots: vec![0; servers as usize] };
         (0..servers).for_each(|server| _ = world.register(server, 100).unwrap());
+        world.placement.accept_census(&Census::default(), ServerId(0));
         world
     }
 
     fn register(&mut self, server: u32, boot: u64) -> Result<Vec<Attach>, Error> {
         let (address, url) = (String::new(), format!("http://{server}"));
-        let run = Register { server: ServerId(server), boot, address, url };
+        let run = Register { server: ServerId(server), boot, address, url, holding: vec![] };
         let assignments = self.placement.register(&run, self.now)?;
         self.boots[server as usize] = boot;
         Ok(assignments.tenants)
@@ -66,7 +69,11 @@ impl World {
 
     fn attach(&mut self, name: &TenantName) -> Call {
         let call = self.next_call(name).unwrap();
-        self.placement.answered(&call, Some(Outcome::Attached { incarnation: Incarnation(1) }));
+        self.placement.answered(
+            &call,
+            Some(Outcome::Attached { incarnation: Incarnation(1) }),
+            self.now,
+        );
         call
     }
 }
@@ -83,7 +90,7 @@ fn tenants_go_to_the_least_loaded_live_server() {
     assert!(world.heartbeat(0, 100, vec![]) && world.heartbeat(2, 100, vec![]));
     let owners = ["a", "b", "c"].map(|tenant| {
         world.create(&name(tenant), None);
-        world.attach(&name(tenant)).server.0
+        world.attach(&name(tenant)).run.server.0
     });
     assert_eq!(owners, [2, 0, 2]);
 }
@@ -96,7 +103,7 @@ fn a_create_leaves_a_silent_server_unless_it_is_pinned_there() {
     world.now += SILENCE;
     world.heartbeat(1, 100, vec![]);
     let mut whither = |tenant| {
-        world.next_call(&name(tenant)).map(|call| (call.server.0, call.generation.0)).unwrap()
+        world.next_call(&name(tenant)).map(|call| (call.run.server.0, call.generation.0)).unwrap()
     };
     assert_eq!([whither("free"), whither("pinned")], [(1, 2), (0, 1)]);
 }
@@ -160,7 +167,7 @@ fn a_former_owner_is_told_when_it_comes_back() {
     assert_eq!(world.next_call(&name("a")), None);
     world.heartbeat(0, 100, vec![]);
     let call = world.next_call(&name("a")).unwrap();
-    assert_eq!((call.action, call.server.0, call.generation.0), (Action::Detach, 0, 1));
+    assert_eq!((call.action, call.run.server.0, call.generation.0), (Action::Detach, 0, 1));
 }
 
 #[derive(Clone, Debug)]
@@ -205,12 +212,24 @@ struct Bucket {
 }
 
 impl Bucket {
+    fn found(&self) -> Option<Outcome> {
+        self.tenant.map(|incarnation| Outcome::Found { incarnation, stored: self.generation })
+    }
+
     fn run(&mut self, call: &Call) -> Option<Outcome> {
         let attach = match call.action {
             Action::Detach => return None,
+            Action::Purge { .. } => {
+                self.objects.retain(|&incarnation| Some(incarnation) == self.tenant);
+                return None;
+            }
+            Action::Inspect => return Some(self.found().unwrap_or(Outcome::Deleted)),
             Action::Attach(intent) => Some(intent),
-            Action::Tombstone | Action::Purge => None,
+            Action::Tombstone => None,
         };
+        if attach.is_none() && call.generation <= self.generation {
+            return Some(self.found().unwrap_or(Outcome::Deleted));
+        }
         if call.generation < self.generation {
             return Some(Outcome::Superseded { stored: self.generation });
         }
@@ -223,9 +242,6 @@ impl Bucket {
         };
         self.generation = call.generation;
         self.objects.extend(self.tenant);
-        if call.action == Action::Purge {
-            self.objects.clear();
-        }
         Some(self.tenant.map_or(Outcome::Deleted, |incarnation| Outcome::Attached { incarnation }))
     }
 }
@@ -259,14 +275,17 @@ proptest! {
                         tenant: attach.tenant,
                         generation: attach.generation,
                         action: Action::Attach(attach.intent),
-                        server: ServerId(server),
-                        url: String::new(),
+                        run: Run { server: ServerId(server), boot, url: String::new() },
                     });
                 }
                 Event::RestartController => {
                     let mut latest = saved.clone();
                     latest.tenants.drain(..latest.tenants.len().saturating_sub(1));
                     world.placement = Placement::new(latest, TIMING, world.now);
+                    world.placement.accept_census(&Census::default(), ServerId(0));
+                    for (server, boot) in (0..).zip(world.boots.clone()) {
+                        world.register(server, boot).unwrap();
+                    }
                 }
                 Event::OnlyHear(server) => {
                     world.now += SILENCE;
@@ -278,7 +297,7 @@ proptest! {
                     let call = &sent[sent.len() - 1 - call.index(sent.len()).pow(2) / sent.len()];
                     let outcome = bucket.run(call);
                     if answer {
-                        world.placement.answered(call, outcome);
+                        world.placement.answered(call, outcome, world.now);
                     }
                 }
                 Event::Create | Event::Delete | Event::Land { .. } => {}
@@ -287,9 +306,11 @@ proptest! {
             saved.tenants.extend(changed.tenants);
             saved.servers.extend(changed.servers);
 
-            if let Some(call) = given.as_ref().filter(|call| call.action != Action::Detach) {
-                let run = (call.server, world.boots[call.server.0 as usize]);
-                let holder = (run, matches!(call.action, Action::Attach(_)));
+            let writes = |call: &&Call| matches!(call.action, Action::Attach(_) | Action::Tombstone);
+            if let Some(call) = given.as_ref().filter(writes) {
+                // Any server may write a tombstone, but none in a generation that one attaches with.
+                let run = (call.run.server, world.boots[call.run.server.0 as usize]);
+                let holder = Some(run).filter(|_| call.action != Action::Tombstone);
                 prop_assert_eq!(*holders.entry(call.generation).or_insert(holder), holder);
             }
             sent.extend(given);
@@ -302,7 +323,7 @@ proptest! {
         (0..3).for_each(|server| _ = world.heartbeat(server, world.boots[server as usize], vec![]));
         for _ in 0..10 {
             if let Some(call) = world.next_call(&tenant) {
-                world.placement.answered(&call, bucket.run(&call));
+                world.placement.answered(&call, bucket.run(&call), world.now);
             }
         }
         prop_assert_eq!(world.placement.unfinished().len(), 0);

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
-use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH};
+use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH, PURGE_PATH};
 
 use crate::rig::{BRIEF, Rig, TIMELESS, attached, state};
 
@@ -58,18 +58,15 @@ async fn a_delete_is_answered_at_the_tombstone_and_its_purge_survives_a_restart(
     rig.create(&mut server).await;
     let deleting = rig.start("DELETE", TENANT, Value::Null);
     let tombstone = server.expect(DELETE_PATH, Some(2)).await;
-    assert_eq!(tombstone.body["purge"], false);
     assert_eq!(rig.get(TENANT).await.status, 404);
     assert!(!deleting.is_finished());
     tombstone.answer(deleted());
     assert_eq!(deleting.await.unwrap().status, 200);
 
     server.expect(DETACH_PATH, Some(1)).await.answer(Value::Null);
-    let _interrupted = server.expect(DELETE_PATH, Some(2)).await;
+    let _interrupted = server.expect(PURGE_PATH, None).await;
     rig.restart().await;
-    let purge = server.expect(DELETE_PATH, Some(2)).await;
-    assert_eq!(purge.body["purge"], true);
-    purge.answer(deleted());
+    server.expect(PURGE_PATH, None).await.answer(Value::Null);
     rig.converged().await;
     assert_eq!(rig.ask("DELETE", TENANT, Value::Null).await.status, 404);
 }
@@ -89,10 +86,21 @@ async fn a_create_that_races_a_delete_neither_revives_nor_adopts_the_old_tenant(
     assert_eq!(rig.get("/v1/tenants").await.body, json!([]));
     tombstone.answer(deleted());
     assert_eq!(deleting.await.unwrap().status, 200);
-    server.expect(DETACH_PATH, Some(1)).await.answer(Value::Null);
-    server.expect(DELETE_PATH, Some(2)).await.answer(deleted());
-    server.attaches(3, 3).await;
-    server.tells_state(3).await;
+    // The create does not wait for the purge, which is never answered, so they come in any order.
+    let (mut purges, mut has_answered) = (Vec::new(), false);
+    while purges.is_empty() || !has_answered {
+        let request = server.requests.recv().await.unwrap();
+        match (&*request.path, request.body["generation"].as_u64()) {
+            (DETACH_PATH, Some(1)) => request.answer(Value::Null),
+            (ATTACH_PATH, Some(3)) => request.answer(attached(3)),
+            (PURGE_PATH, None) => purges.push(request),
+            (TENANT, None) => {
+                request.answer(state("a", 0, 3));
+                has_answered = true;
+            }
+            other => panic!("{other:?} was not expected"),
+        }
+    }
     assert_eq!(second.await.unwrap().status, 200);
     assert_eq!(rig.get("/v1/tenants/a/pages/0?lsn=0&incarnation=1").await.status, 404);
 }

@@ -7,12 +7,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use axum::extract::State;
 use axum::http::{StatusCode, Uri};
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewell_controller::{Embedded, Records, RunError, Storage, StorageError, Timing, serve};
-use tidewell_protocol::control::{ATTACH_PATH, REGISTER_PATH};
+use tidewell_protocol::control::{ATTACH_PATH, CENSUS_PATH, Census, REGISTER_PATH};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -20,8 +20,14 @@ use tokio_util::sync::CancellationToken;
 
 const HOUR: Duration = Duration::from_secs(3600);
 /// Nothing happens by the clock, unless a test shortens one of these.
-pub const TIMELESS: Timing =
-    Timing { silence: HOUR, failover: HOUR, hold: HOUR, handover: HOUR, operation: HOUR };
+pub const TIMELESS: Timing = Timing {
+    silence: HOUR,
+    failover: HOUR,
+    hold: HOUR,
+    handover: HOUR,
+    operation: HOUR,
+    second_purge: HOUR,
+};
 pub const BRIEF: Duration = Duration::from_millis(50);
 
 /// If set, the next save is announced here, hangs until the test lets go, and fails.
@@ -145,8 +151,11 @@ impl Rig {
         let (sender, requests) = mpsc::channel(1024);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let router =
-            Router::new().route("/healthz", get("ok")).fallback(pass_to_test).with_state(sender);
+        let router = Router::new()
+            .route("/healthz", get("ok"))
+            .route(CENSUS_PATH, post(Json(Census::default())))
+            .fallback(pass_to_test)
+            .with_state(sender);
         tokio::spawn(axum::serve(listener, router).into_future());
         let server = Server { id, url, requests };
         assert_eq!(self.register(&server, 1).await.unwrap().status, 200);

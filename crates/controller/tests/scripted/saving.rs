@@ -40,7 +40,7 @@ async fn a_registration_is_remembered_across_a_restart() {
     rig.create(&mut server).await;
     for (boot, generation) in [(2, 2), (2, 2), (3, 3)] {
         let assigned = rig.register(&server, boot).await.unwrap().body;
-        let expected = json!({"tenant": "a", "generation": generation, "intent": {"existing": 1}});
+        let expected = json!({"tenant": "a", "generation": generation, "boot": boot, "intent": {"existing": 1}});
         assert_eq!(assigned["tenants"], json!([expected]));
         rig.restart().await;
     }

@@ -6,11 +6,13 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use tidewell_protocol::control::{Attach, Delete, Detach, Outcome, PublishHeat, WARM_LIMIT, Warm};
+use tidewell_protocol::control::{
+    Attach, Census, Delete, Detach, Outcome, PublishHeat, Subject, WARM_LIMIT, Warm,
+};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
-use tidewell_remote::{AttachError, delete_tenant, purge};
+use tidewell_remote::{AttachError, delete_tenant, identify, purge_dead};
 use tidewell_tenant::AttachFailure;
-use tidewell_types::Error;
+use tidewell_types::{Error, TenantName};
 
 use crate::membership;
 use crate::server::Server;
@@ -22,6 +24,9 @@ type Shared = State<Arc<Server>>;
 
 pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
     let request: Attach = parse_body(body, SMALL_BODY_BYTES).await?;
+    if request.boot != server.boot {
+        return Err(Error::unavailable("that attach is for another run of this server").into());
+    }
     server.wait_until_registered(START_LIMIT).await?;
     Ok(Json(match membership::attach(&server, request).await {
         Ok(tenant) => Outcome::Attached { incarnation: tenant.namespace().incarnation },
@@ -52,14 +57,39 @@ pub async fn warm(State(server): Shared, body: Body) -> Result<Json<()>, Refusal
 pub async fn delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
     let request: Delete = parse_body(body, SMALL_BODY_BYTES).await?;
     server.wait_until_registered(START_LIMIT).await?;
-    let tombstone = match delete_tenant(&server.store, &request.tenant, request.generation).await {
-        Ok(tombstone) => tombstone,
-        Err(AttachError::Superseded { stored }) => return Ok(Json(Outcome::Superseded { stored })),
+    match delete_tenant(&server.store, &request.tenant, request.generation).await {
+        Ok(_) => server.host.detach(&request.tenant, request.generation).await,
+        // The controller must learn which tenant is in the way: it may be a later one of the name.
+        Err(AttachError::Superseded { stored }) => {
+            let found = find(&server, &request.tenant).await.ok().flatten();
+            return Ok(Json(found.unwrap_or(Outcome::Superseded { stored })));
+        }
         Err(error) => return Err(Error::unavailable(error).into()),
-    };
-    server.host.detach(&request.tenant, request.generation).await;
-    if request.purge {
-        purge(&server.store, &tombstone).await;
     }
     Ok(Json(Outcome::Deleted))
+}
+
+pub async fn purge(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
+    let Subject { tenant } = parse_body(body, SMALL_BODY_BYTES).await?;
+    purge_dead(&server.store, &tenant).await;
+    Ok(Json(()))
+}
+
+pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
+    let Subject { tenant } = parse_body(body, SMALL_BODY_BYTES).await?;
+    Ok(Json(find(&server, &tenant).await?.unwrap_or(Outcome::Deleted)))
+}
+
+pub async fn census(State(server): Shared) -> Result<Json<Census>, Refusal> {
+    let names = tidewell_remote::census(&server.store).await.map_err(Error::unavailable)?;
+    let mut census = Census::default();
+    for (name, is_deleted) in names {
+        if is_deleted { census.deleted.push(name) } else { census.living.push(name) }
+    }
+    Ok(Json(census))
+}
+
+async fn find(server: &Server, tenant: &TenantName) -> Result<Option<Outcome>, Error> {
+    let found = identify(&server.store, tenant).await.map_err(Error::corrupt)?;
+    Ok(found.map(|(incarnation, stored)| Outcome::Found { incarnation, stored }))
 }

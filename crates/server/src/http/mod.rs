@@ -15,7 +15,8 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use tidewell_protocol::control::{
-    ATTACH_PATH, DELETE_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, WARM_PATH,
+    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, INSPECT_PATH, PUBLISH_HEAT_PATH,
+    PURGE_PATH, WARM_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
@@ -47,6 +48,9 @@ pub fn router(server: Arc<Server>) -> Router {
         .route(DELETE_PATH, post(control::delete))
         .route(PUBLISH_HEAT_PATH, post(control::publish_heat))
         .route(WARM_PATH, post(control::warm))
+        .route(PURGE_PATH, post(control::purge))
+        .route(INSPECT_PATH, post(control::inspect))
+        .route(CENSUS_PATH, post(control::census))
         .route("/v1/status", get(status))
         .route("/v1/compaction", put(set_compaction))
         .route("/healthz", get("ok\n"))

@@ -86,7 +86,9 @@ async fn a_controller_that_lost_its_records_takes_a_tenant_over_with_its_data() 
     shell.text("append a --page 7 --patch hello").await;
     cluster.wipe(Node::Controller).await.unwrap();
     cluster.start(Node::Controller).await.unwrap();
-    assert_eq!(shell.json("tenant create a").await["generation"], 3);
+    let found = shell.json("tenant show a --timeout 2m").await;
+    assert_eq!(shell.json("tenant create a").await, found);
+    assert_eq!(found["incarnation"], 1);
     assert!(shell.bytes("get a 7").await.starts_with(b"hello\0"));
 }
 

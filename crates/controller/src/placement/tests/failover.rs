@@ -162,5 +162,5 @@ fn a_server_that_comes_back_is_given_nothing_and_told_what_it_lost() {
     assert_eq!(world.attach(&name("0-0")).generation, Generation(2));
     assert!(world.register(0, 7).unwrap().is_empty());
     let call = world.next_call(&name("0-0")).unwrap();
-    assert_eq!((call.action, call.server.0, call.generation.0), (Action::Detach, 0, 1));
+    assert_eq!((call.action, call.run.server.0, call.generation.0), (Action::Detach, 0, 1));
 }

@@ -1,0 +1,57 @@
+//! Has the bucket listed once, by any server, so that no tenant there is without a record.
+
+use std::time::Duration;
+
+use tidewell_protocol::control::Census;
+use tidewell_types::Error;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::ledger::Ledger;
+use crate::roster::Run;
+use crate::servers::Servers;
+
+const RETRY: Duration = Duration::from_millis(50);
+
+/// Tries one server after another until it works. Servers are given `silence` to claim their tenants.
+pub(crate) async fn take_census(
+    ledger: &Ledger,
+    servers: &Servers,
+    silence: Duration,
+) -> Result<(), Error> {
+    let claims_end = Instant::now() + silence;
+    for attempt in 0.. {
+        let lister = ledger.with(|placement| {
+            let well: Vec<_> = placement.roster().takers(Instant::now()).collect();
+            placement.roster().run(*well.get(attempt % well.len().max(1))?)
+        });
+        if let Some(lister) = lister.await?
+            && let Some(census) = list(ledger, servers, &lister).await?
+        {
+            let unknown = ledger.with(|placement| placement.unaccounted(&census).len()).await?;
+            if unknown > 0 {
+                tracing::warn!(names = unknown, "the bucket has indexes that the records lack");
+                sleep_until(claims_end).await;
+            }
+            ledger.with(|placement| placement.accept_census(&census, lister.server)).await?;
+            ledger.wake_everybody();
+            break;
+        }
+        sleep(RETRY).await;
+    }
+    Ok(())
+}
+
+/// A large bucket takes long to list, so it is the lister's health that ends the wait.
+async fn list(ledger: &Ledger, servers: &Servers, lister: &Run) -> Result<Option<Census>, Error> {
+    let unwell = async {
+        while ledger.with(|it| it.roster().is_well(lister.server, Instant::now())).await? {
+            sleep(RETRY).await;
+        }
+        Ok(None)
+    };
+    tokio::select! {
+        biased;
+        census = servers.census(lister) => Ok(census.ok()),
+        unwell = unwell => unwell,
+    }
+}

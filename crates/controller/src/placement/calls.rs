@@ -1,0 +1,151 @@
+//! What to ask of servers next, and what their answers mean.
+//!
+//! The next call for a name follows from its record and the roster alone.
+
+use tidewell_protocol::control::{Intent, Outcome};
+use tidewell_types::{Error, Generation, Incarnation, TenantName};
+use tokio::time::Instant;
+
+use super::{Placement, after, intent, reissue, release};
+use crate::records::{Life, TenantRecord};
+use crate::roster::Run;
+
+/// One purge follows the tombstone. Another, much later, finds the writes that were still under way.
+const PURGES: u8 = 2;
+
+/// Something to ask of a server, to bring one name nearer to what is wanted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Call {
+    pub(crate) tenant: TenantName,
+    pub(crate) generation: Generation,
+    pub(crate) action: Action,
+    pub(crate) run: Run,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Action {
+    Attach(Intent),
+    Detach,
+    Tombstone,
+    Purge { left: u8 },
+    Inspect,
+}
+
+impl Placement {
+    /// Takes a create away from a server that is not well, unless the user chose that server.
+    pub(crate) fn hand_over_if_stuck(&mut self, name: &TenantName, now: Instant) {
+        if let Some(record @ TenantRecord { life: Life::Creating(_), pin: None, .. }) =
+            self.record(name)
+            && !self.roster.is_well(record.server, now)
+            && let Some(server) = self.roster.lightest_taker(now)
+        {
+            let mut record = record.clone();
+            release(&mut record);
+            self.put(name, TenantRecord { server, generation: after(record.generation), ..record });
+        }
+    }
+
+    /// Lets the second purges begin whose time has come.
+    pub(crate) fn end_rests(&mut self, now: Instant) {
+        let until = now + self.timing.second_purge;
+        for (name, _) in self.resting.extract_if(.., |_, due| *due.get_or_insert(until) <= now) {
+            self.unfinished.entry(name).or_default();
+        }
+    }
+
+    pub(super) fn needs_purge(&self, name: &TenantName, record: &TenantRecord) -> bool {
+        record.purges > 0 && !self.resting.contains_key(name)
+    }
+
+    /// What to ask next for this name. A former owner is told late, and only while it is in touch.
+    pub(crate) fn next_call(&self, name: &TenantName, now: Instant) -> Option<Call> {
+        let record = self.tenants.get(name)?;
+        let call = |action, server, generation| {
+            Some(Call { tenant: name.clone(), generation, action, run: self.roster.run(server)? })
+        };
+        let of_anyone = |action| {
+            let own = Some(record.server).filter(|&id| self.roster.is_well(id, now));
+            let server = own.or_else(|| self.roster.takers(now).next()).unwrap_or(record.server);
+            call(action, server, record.generation)
+        };
+        match record.life {
+            Life::Creating(_) | Life::Attaching(_) => {
+                call(Action::Attach(intent(record.life)?), record.server, record.generation)
+            }
+            Life::Deleting(_) => of_anyone(Action::Tombstone),
+            Life::Unknown => of_anyone(Action::Inspect),
+            Life::Attached(_) | Life::Deleted => {
+                match record.former.iter().find(|(id, _)| self.roster.is_in_touch(*id, now)) {
+                    Some(&(server, generation)) => call(Action::Detach, server, generation),
+                    None if self.needs_purge(name, record) => {
+                        of_anyone(Action::Purge { left: record.purges })
+                    }
+                    None => None,
+                }
+            }
+        }
+    }
+
+    /// Takes in a server's answer to a call. A detach and a purge have no outcome.
+    pub(crate) fn answered(&mut self, call: &Call, outcome: Option<Outcome>, now: Instant) {
+        let Some(mut record) = self.tenants.get(&call.tenant).cloned() else { return };
+        match (call.action, record.life, outcome) {
+            (Action::Detach, ..) => {
+                record.former.retain(|&former| former != (call.run.server, call.generation));
+            }
+            _ if record.generation != call.generation => return,
+            (Action::Purge { left }, ..) if left == record.purges => record.purges -= 1,
+
+            (Action::Attach(_), life, Some(outcome)) if life.is_wanted() => match outcome {
+                Outcome::Attached { incarnation } => record.life = Life::Attached(incarnation),
+                Outcome::Superseded { stored } => reissue(&mut record, stored),
+                // The record is older than a deletion, and perhaps than a later create.
+                Outcome::Deleted | Outcome::Found { .. } => record.life = Life::Unknown,
+            },
+
+            (Action::Tombstone, Life::Deleting(meant), Some(outcome)) => match outcome {
+                Outcome::Found { incarnation, stored } if incarnation > meant => {
+                    self.revive(&mut record, incarnation, stored, now);
+                }
+                Outcome::Found { stored, .. } | Outcome::Superseded { stored } => {
+                    reissue(&mut record, stored);
+                }
+                Outcome::Deleted => (record.life, record.purges) = (Life::Deleted, PURGES),
+                Outcome::Attached { .. } => return,
+            },
+
+            (Action::Inspect, Life::Unknown, Some(Outcome::Found { incarnation, stored })) => {
+                self.revive(&mut record, incarnation, stored, now);
+            }
+            (Action::Inspect, Life::Unknown, Some(Outcome::Deleted)) => {
+                (record.life, record.purges) = (Life::Deleted, PURGES);
+            }
+            _ => return,
+        }
+        self.put(&call.tenant, record);
+    }
+
+    /// Gives an owner to a tenant that the store has and the records had not.
+    fn revive(
+        &self,
+        record: &mut TenantRecord,
+        found: Incarnation,
+        stored: Generation,
+        now: Instant,
+    ) {
+        if record.generation > Generation(0) {
+            // The name has been deleted since the record was true, and nobody may have purged it.
+            record.purges = PURGES;
+        }
+        (record.life, record.pin) = (Life::Attaching(found), None);
+        record.server = self.roster.first_owner(now).unwrap_or(record.server);
+        reissue(record, stored);
+    }
+
+    /// Remembers why a call failed, for those who wait on it in vain.
+    pub(crate) fn failed(&mut self, call: &Call, why: Error) {
+        if let Some(failure) = self.unfinished.get_mut(&call.tenant) {
+            *failure = Some(why);
+        }
+    }
+}

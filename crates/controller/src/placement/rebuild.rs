@@ -1,0 +1,64 @@
+//! Mends records that were lost or rolled back, from what servers hold and what the bucket has.
+//!
+//! A controller cannot tell that its records are old, so every one that starts does this. With good
+//! records it changes nothing. A tenant that a server holds stays there in its generation, and its
+//! clients notice nothing. Any other is looked up in the store and attached anew.
+
+use tidewell_protocol::control::{Census, Held};
+use tidewell_types::{ErrorCode, ServerId, TenantName};
+
+use super::{Placement, release};
+use crate::records::{Life, TenantRecord};
+
+impl Placement {
+    /// Whether the record, or the lack of one, can be trusted to say if the tenant exists.
+    pub(crate) fn knows(&self, name: &TenantName) -> bool {
+        match self.record(name).map(|record| record.life) {
+            None | Some(Life::Deleted) => self.has_census,
+            Some(life) => life != Life::Unknown,
+        }
+    }
+
+    pub(super) fn is_unreadable(&self, name: &TenantName) -> bool {
+        let failure = self.unfinished.get(name).and_then(Option::as_ref);
+        self.record(name).is_some_and(|record| record.life == Life::Unknown)
+            && failure.is_some_and(|failure| failure.code == ErrorCode::Corrupt)
+    }
+
+    /// Takes a server's word for a tenant, unless the record is as new.
+    pub(super) fn believe(&mut self, server: ServerId, held: &Held) {
+        let &Held { ref tenant, incarnation, generation } = held;
+        let mut record = self.record(tenant).cloned().unwrap_or(TenantRecord::blank(server));
+        let is_doomed = matches!(record.life, Life::Deleting(meant) if incarnation <= meant);
+        let is_its_own = record.server == server && record.life.is_wanted();
+        if generation > record.generation && !is_doomed {
+            if !is_its_own {
+                release(&mut record);
+            }
+            (record.life, record.server) = (Life::Attached(incarnation), server);
+            record.generation = generation;
+        } else if is_its_own || record.former.contains(&(server, generation)) {
+            return;
+        } else {
+            record.former.push((server, generation));
+        }
+        self.put(tenant, record);
+    }
+
+    /// The names in the bucket that the records do not account for.
+    pub(crate) fn unaccounted<'a>(&self, census: &'a Census) -> Vec<&'a TenantName> {
+        let life = |name| self.record(name).map(|record| record.life);
+        let living =
+            census.living.iter().filter(|name| matches!(life(name), None | Some(Life::Deleted)));
+        living.chain(census.deleted.iter().filter(|name| life(name).is_none())).collect()
+    }
+
+    /// Has those names looked up through `lister`, and trusts the records from now on.
+    pub(crate) fn accept_census(&mut self, census: &Census, lister: ServerId) {
+        for name in self.unaccounted(census) {
+            let record = self.record(name).cloned().unwrap_or(TenantRecord::blank(lister));
+            self.put(name, TenantRecord { life: Life::Unknown, ..record });
+        }
+        self.has_census = true;
+    }
+}

@@ -1,0 +1,143 @@
+use tidewell_protocol::control::Held;
+
+use super::*;
+
+impl World {
+    /// Starts the controller again on these records.
+    fn restore(&mut self, backup: Records) {
+        self.placement = Placement::new(backup, TIMING, self.now);
+    }
+
+    /// Registers a server's present run, which holds `a` in this incarnation and generation.
+    fn claim(&mut self, server: u32, (incarnation, generation): (u64, u64)) -> Vec<Attach> {
+        let (incarnation, generation) = (Incarnation(incarnation), Generation(generation));
+        let run = Register {
+            server: ServerId(server),
+            boot: self.boots[server as usize],
+            address: String::new(),
+            url: String::new(),
+            holding: vec![Held { tenant: name("a"), incarnation, generation }],
+        };
+        self.placement.register(&run, self.now).unwrap().tenants
+    }
+
+    fn converge(&mut self, bucket: &mut Bucket) {
+        while let Some(call) = self.next_call(&name("a")) {
+            self.placement.answered(&call, bucket.run(&call), self.now);
+        }
+    }
+
+    fn take_census(&mut self, bucket: &Bucket) {
+        let mut census = Census::default();
+        if bucket.tenant.is_some() { &mut census.living } else { &mut census.deleted }
+            .push(name("a"));
+        self.placement.accept_census(&census, ServerId(0));
+    }
+}
+
+#[test]
+fn a_tenant_stays_with_the_holder_of_its_highest_generation_whoever_speaks_first() {
+    for claims in [[(0, 4), (1, 9)], [(1, 9), (0, 4)]] {
+        let mut world = World::new(2);
+        world.restore(Records::default());
+        claims.into_iter().for_each(|(server, held)| _ = world.claim(server, (1, held)));
+        let route = world.placement.served_route(&name("a")).unwrap().unwrap();
+        assert_eq!((route.server.0, route.generation.0), (1, 9));
+        let call = world.next_call(&name("a")).unwrap();
+        assert_eq!((call.action, call.run.server.0, call.generation.0), (Action::Detach, 0, 4));
+    }
+}
+
+#[test]
+fn a_server_that_registers_again_with_good_records_changes_nothing() {
+    let mut world = World::new(1);
+    world.create(&name("a"), None);
+    world.attach(&name("a"));
+    let saved = world.placement.take_changed();
+    world.restore(saved);
+    assert!(!world.heartbeat(0, 100, vec![]));
+    assert_eq!(world.claim(0, (1, 1))[0].generation, Generation(1));
+    assert!(world.heartbeat(0, 100, vec![]));
+    assert_eq!(world.placement.take_changed(), Records::default());
+}
+
+#[test]
+fn nobody_is_told_that_a_tenant_does_not_exist_before_the_bucket_is_listed() {
+    let mut world = World::new(1);
+    world.restore(Records::default());
+    world.register(0, 100).unwrap();
+    assert_eq!(world.placement.served_route(&name("b")), Ok(None));
+    assert_eq!(world.placement.delete(&name("b")), Ok(false));
+    assert!(!world.create(&name("b"), None));
+    world.take_census(&Bucket::default());
+    assert_eq!(world.placement.served_route(&name("b")).unwrap_err().code, ErrorCode::NoSuchTenant);
+}
+
+#[test]
+fn a_name_is_created_again_before_its_purges_and_both_are_still_made() {
+    let (mut world, mut bucket, tenant) = (World::new(1), Bucket::default(), name("a"));
+    world.create(&tenant, None);
+    world.converge(&mut bucket);
+    world.placement.delete(&tenant).unwrap();
+    let tombstone = world.next_call(&tenant).unwrap();
+    world.placement.answered(&tombstone, bucket.run(&tombstone), world.now);
+    assert!(world.create(&tenant, None));
+    world.converge(&mut bucket);
+    assert_eq!(bucket.objects, [Incarnation(3)].into());
+
+    bucket.objects.insert(Incarnation(1));
+    for objects in [2, 1] {
+        world.placement.end_rests(world.now);
+        assert_eq!(world.placement.unfinished().len(), 2 - objects);
+        world.converge(&mut bucket);
+        assert_eq!(bucket.objects.len(), objects);
+        world.now += TIMING.second_purge;
+        world.heartbeat(0, 100, vec![]);
+    }
+}
+
+/// A tenant is created, moved, deleted and created again, and a backup is taken at every step.
+#[test]
+fn a_backup_of_any_age_leads_back_to_the_tenant_that_the_store_has() {
+    for (age, is_held) in (0..20).flat_map(|age| [(age, false), (age, true)]) {
+        let (mut world, mut bucket, tenant) = (World::new(2), Bucket::default(), name("a"));
+        let servers = world.placement.take_changed().servers;
+        let mut backups = vec![None];
+        for step in 0..4 {
+            let server = ServerId(1);
+            match step {
+                1 => world.placement.migrate(&tenant, &Migrate { server, force: false }).unwrap(),
+                2 => assert!(world.placement.delete(&tenant).unwrap()),
+                _ => assert!(world.create(&tenant, Some(0))),
+            }
+            while let Some(call) = world.next_call(&tenant) {
+                backups.push(world.placement.record(&tenant).cloned());
+                world.placement.answered(&call, bucket.run(&call), world.now);
+            }
+            backups.push(world.placement.record(&tenant).cloned());
+        }
+        let Some(backup) = backups.get(age).cloned() else { continue };
+        let living = bucket.tenant.unwrap();
+        let tenants = backup.into_iter().map(|record| (tenant.clone(), record)).collect();
+        world.restore(Records { tenants, servers });
+
+        // Restarts raise generations, which must not lift a tombstone over the new tenant.
+        let mut assigned = Vec::new();
+        (200..210).for_each(|boot| assigned = world.register(1, boot).unwrap());
+        assigned.extend(match is_held {
+            true => world.claim(0, (living.0, bucket.generation.0)),
+            false => world.register(0, 200).unwrap(),
+        });
+        for Attach { tenant, generation, intent, .. } in assigned {
+            let run = world.placement.roster.run(world.placement.record(&tenant).unwrap().server);
+            let call =
+                Call { tenant, generation, action: Action::Attach(intent), run: run.unwrap() };
+            world.placement.answered(&call, bucket.run(&call), world.now);
+        }
+        world.take_census(&bucket);
+        world.converge(&mut bucket);
+        let route = world.placement.served_route(&tenant).unwrap().unwrap();
+        assert_eq!((bucket.tenant, route.incarnation), (Some(living), living), "backup {age}");
+        assert_eq!(route.generation, bucket.generation, "backup {age}");
+    }
+}
