@@ -6,6 +6,7 @@ use std::time::Duration;
 use reqwest::Method;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_protocol::http::{Compaction, CreateTenant, Migrate, Route, ServerInfo, ServerStatus};
+use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 
 use crate::http::{Call, Http, parse_url};
@@ -37,10 +38,13 @@ pub struct Client {
 }
 
 impl Client {
-    /// A client of the cluster whose controller has this base URL. Nothing is sent yet.
-    pub fn new(controller_url: &str, options: ClientOptions) -> Result<Self, Error> {
-        let http = Http::new(&parse_url(controller_url)?)?;
-        let router = Router::new(controller_url.to_owned(), http, Pools::new(&options));
+    /// A client of the cluster whose controllers have these base URLs, with commas between them.
+    /// Nothing is sent yet.
+    pub fn new(controller_urls: &str, options: ClientOptions) -> Result<Self, Error> {
+        let controllers: Peers = controller_urls.parse()?;
+        let urls = controllers.urls().iter().map(|url| parse_url(url));
+        let http = Http::new(&urls.collect::<Result<Vec<_>, _>>()?)?;
+        let router = Router::new(controllers, http, Pools::new(&options));
         Ok(Client { context: Context::new(router, &options) })
     }
 
@@ -80,9 +84,12 @@ impl Client {
         let attempts = AtomicU32::new(0);
         let attempt = || {
             attempts.fetch_add(1, Relaxed);
-            router.http.follow::<IgnoredAny>(&call, &router.controller)
+            router.controllers.ask::<IgnoredAny>(&call)
         };
-        match backoff.retry(&router.controller, self.context.deadline_of(&call), attempt).await {
+        match backoff
+            .retry(&router.controllers.name, self.context.deadline_of(&call), attempt)
+            .await
+        {
             // An earlier attempt may have succeeded and lost its answer.
             Err(error) if error.code == ErrorCode::NoSuchTenant && attempts.into_inner() > 1 => {}
             outcome => drop(outcome?),
@@ -121,8 +128,8 @@ impl Client {
 
     async fn ask_controller<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
         let Context { router, backoff, .. } = &self.context;
-        let attempt = || router.http.follow(&call, &router.controller);
-        backoff.retry(&router.controller, self.context.deadline_of(&call), attempt).await
+        let attempt = || router.controllers.ask(&call);
+        backoff.retry(&router.controllers.name, self.context.deadline_of(&call), attempt).await
     }
 
     /// Finds the server anew for each attempt, because it may come back on another port.

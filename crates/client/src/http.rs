@@ -46,14 +46,14 @@ pub(crate) fn parse_url(text: &str) -> Result<Url, Error> {
 pub(crate) struct Http(reqwest::Client);
 
 impl Http {
-    /// Loads the machine's CA certificates, which it may lack, only if `controller` needs them.
-    pub fn new(controller: &Url) -> Result<Self, Error> {
+    /// Loads the machine's CA certificates, which it may lack, only if a controller needs them.
+    pub fn new(controllers: &[Url]) -> Result<Self, Error> {
         let builder = reqwest::Client::builder()
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIMEOUT)
             .no_proxy();
-        let builder =
-            if controller.scheme() == "http" { builder.tls_certs_only([]) } else { builder };
+        let is_plain = controllers.iter().all(|url| url.scheme() == "http");
+        let builder = if is_plain { builder.tls_certs_only([]) } else { builder };
         builder.build().map(Http).map_err(|why| Error::invalid(format!("HTTP cannot start: {why}")))
     }
 

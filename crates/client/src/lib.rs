@@ -34,6 +34,7 @@
 mod backoff;
 mod client;
 mod connection;
+mod controllers;
 mod http;
 mod operator;
 mod options;

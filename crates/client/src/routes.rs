@@ -14,11 +14,13 @@ use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use reqwest::Method;
 use tidewell_protocol::http::Route;
+use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, Generation, TenantName};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::controllers::Controllers;
 use crate::http::{Call, Http};
 use crate::pool::{Lane, Pool, Pools};
 
@@ -145,7 +147,7 @@ impl Whereabouts {
 /// A client's routes.
 #[derive(Debug)]
 pub(crate) struct Router {
-    pub controller: String,
+    pub controllers: Controllers,
     pub http: Http,
     pub pools: Pools,
     tenants: Mutex<HashMap<TenantName, Arc<Whereabouts>>>,
@@ -165,8 +167,9 @@ struct Lookup {
 }
 
 impl Router {
-    pub fn new(controller: String, http: Http, pools: Pools) -> Self {
-        Router { controller, http, pools, tenants: Mutex::default(), lookups: Mutex::default() }
+    pub fn new(controllers: Peers, http: Http, pools: Pools) -> Self {
+        let controllers = Controllers::new(controllers, http.clone());
+        Router { controllers, http, pools, tenants: Mutex::default(), lookups: Mutex::default() }
     }
 
     pub fn whereabouts(&self, name: &TenantName) -> Arc<Whereabouts> {
@@ -251,9 +254,9 @@ impl Router {
         let names: Vec<_> = tenants.keys().cloned().collect();
         for names in names.chunks(LOOKUP_TENANTS) {
             let call = Call::new(Method::POST, "/v1/routes").with_body(&names);
-            let answer = timeout(LOOKUP_TIMEOUT, self.http.follow(&call, &self.controller)).await;
+            let answer = timeout(LOOKUP_TIMEOUT, self.controllers.ask(&call)).await;
             let routes: Vec<Route> = answer.map_err(|_| {
-                Error::unavailable(format!("the controller at {} is silent", self.controller))
+                Error::unavailable(format!("the controller at {} is silent", self.controllers.name))
             })??;
             for route in routes {
                 if let Some(tenant) = tenants.remove(&route.tenant) {

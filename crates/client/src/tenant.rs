@@ -127,7 +127,7 @@ impl Tenant {
     pub(crate) async fn look_up(&self, deadline: Instant) -> Result<Arc<Owner>, Error> {
         let Context { router, backoff, .. } = &self.context;
         let attempt = || router.look_up(&self.whereabouts);
-        let owner = backoff.retry(&router.controller, deadline, attempt).await?;
+        let owner = backoff.retry(&router.controllers.name, deadline, attempt).await?;
         self.bind(&owner)?;
         Ok(owner)
     }

@@ -1,10 +1,10 @@
-//! The controller's HTTP paths. Every refusal, of a bad path, name or body too, is a JSON error.
+//! The leader's HTTP paths. Every refusal, of a bad path, name or body too, is a JSON error.
 
 use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header::{CONTENT_TYPE, LOCATION};
+use axum::http::header::LOCATION;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post, put};
@@ -27,9 +27,10 @@ use crate::redirect::locate;
 
 /// Enough to ask for the routes of 100,000 tenants with the longest names.
 const MOST_BODY_BYTES: usize = 8 << 20;
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(crate) struct Api {
+    /// The base URL of this controller.
+    pub(crate) url: String,
     pub(crate) lifecycle: Lifecycle,
     pub(crate) metrics: Arc<Metrics>,
 }
@@ -39,9 +40,8 @@ type Answer<T> = Result<Json<T>, Refusal>;
 
 pub(crate) fn router(api: Api) -> Router {
     Router::new()
-        .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(ready))
-        .route("/metrics", get(metrics))
+        .route("/v1/leader", get(leader))
         .route(REGISTER_PATH, post(register))
         .route(HEARTBEAT_PATH, post(heartbeat))
         .route("/v1/servers", get(servers))
@@ -60,8 +60,8 @@ async fn ready(api: Shared) -> Result<&'static str, Refusal> {
     Ok(api.lifecycle.ledger.with(|_| "ready\n").await?)
 }
 
-async fn metrics(api: Shared) -> Result<impl IntoResponse, Refusal> {
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], api.metrics.render(&api.lifecycle.ledger).await?))
+async fn leader(api: Shared) -> Answer<Value> {
+    Ok(Json(api.lifecycle.ledger.with(|_| json!({ "url": api.url })).await?))
 }
 
 async fn register(api: Shared, body: Body) -> Answer<Assignments> {
@@ -128,15 +128,22 @@ async fn redirect(
     uri: Uri,
     body: Body,
 ) -> Result<Response, Refusal> {
-    // A client that is answered while it still sends may see a broken pipe, and not the answer.
-    let mut body = body.into_data_stream();
-    while let Some(Ok(_)) = body.next().await {}
-
+    discard(body).await;
     let Lifecycle { ledger, timing, .. } = &api.lifecycle;
     let location = locate(ledger, &name, &uri, timing.hold).await?;
     api.metrics.redirects.inc();
+    Ok(moved_to(location))
+}
+
+pub(crate) fn moved_to(location: String) -> Response {
     let moved = Refusal::from(Error::moved(format!("follow the redirect (curl -L) to {location}")));
-    Ok(([(LOCATION, location)], moved).into_response())
+    ([(LOCATION, location)], moved).into_response()
+}
+
+/// A client that is answered while it still sends may see a broken pipe, and not the answer.
+pub(crate) async fn discard(body: Body) {
+    let mut body = body.into_data_stream();
+    while let Some(Ok(_)) = body.next().await {}
 }
 
 async fn unknown(method: Method, uri: Uri) -> Refusal {

@@ -5,12 +5,23 @@ use std::num::ParseIntError;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tidewell_protocol::peers::Peers;
+
 /// The controller's settings.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Config {
-    /// The directory of its database
+    /// The directory of its database, if it is the only controller
     #[arg(long)]
-    pub dir: PathBuf,
+    pub dir: Option<PathBuf>,
+    /// The base URLs of etcd's members, with commas between them, to use in place of --dir
+    #[arg(long, value_name = "URLS")]
+    pub etcd: Option<Peers>,
+    /// What this cluster's keys in etcd start with
+    #[arg(long, default_value = "/tidewell")]
+    pub etcd_prefix: String,
+    /// How long the leader may be out of touch with etcd before another controller takes over
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(2..))]
+    pub lease_seconds: u32,
     /// The address to listen on
     #[arg(long, default_value = "127.0.0.1:7400")]
     pub listen: SocketAddr,

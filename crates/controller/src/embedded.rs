@@ -8,8 +8,9 @@ use async_trait::async_trait;
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use tidewell_types::ServerId;
 
+use crate::lease::Lease;
 use crate::records::Records;
-use crate::storage::{Storage, StorageError};
+use crate::storage::{Standing, Storage, StorageError};
 
 const TENANTS: TableDefinition<&str, &[u8]> = TableDefinition::new("tenants");
 const SERVERS: TableDefinition<u32, &[u8]> = TableDefinition::new("servers");
@@ -49,6 +50,13 @@ impl Embedded {
 
 #[async_trait]
 impl Storage for Embedded {
+    /// The lock on the file has decided that already.
+    async fn campaign(&mut self, _: &str) -> Result<Standing, StorageError> {
+        Ok(Standing::Leader(Lease::ENDLESS))
+    }
+
+    async fn resign(&mut self) {}
+
     async fn load(&mut self) -> Result<Records, StorageError> {
         self.blocking(load).await
     }

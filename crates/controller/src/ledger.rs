@@ -4,6 +4,7 @@
 //! is saved. So no generation is ever heard of that a restart could hand out again. A change takes
 //! effect in memory at once and is saved even if its caller goes away; while one batch is being
 //! saved, the next collects. Records are replaced by key, so a batch is never larger than the whole.
+//! Nothing at all is returned once the lease has run out.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::lease::Lease;
 use crate::placement::Placement;
 use crate::records::{Records, ServerRecord, TenantRecord};
 use crate::storage::{Storage, StorageError};
@@ -32,6 +34,7 @@ pub(crate) struct Ledger {
     stirred: Notify,
     bells: Vec<Notify>,
     waiters: Semaphore,
+    lease: Lease,
     closed: CancellationToken,
 }
 
@@ -47,7 +50,7 @@ struct State {
 
 impl Ledger {
     /// Once `closed` is cancelled, nothing more is saved and every wait fails.
-    pub(crate) fn new(placement: Placement, closed: CancellationToken) -> Ledger {
+    pub(crate) fn new(placement: Placement, lease: Lease, closed: CancellationToken) -> Ledger {
         let (tenants, servers, stirred) = Default::default();
         Ledger {
             state: Mutex::new(State { placement, tenants, servers, open_batch: 1, stirred }),
@@ -56,6 +59,7 @@ impl Ledger {
             stirred: Notify::new(),
             bells: (0..BELLS).map(|_| Notify::new()).collect(),
             waiters: Semaphore::new(MOST_WAITERS),
+            lease,
             closed,
         }
     }
@@ -65,7 +69,7 @@ impl Ledger {
         let (result, batch) = self.apply(work);
         let mut saved = self.saved.subscribe();
         match self.closed.run_until_cancelled(saved.wait_for(|&saved| saved >= batch)).await {
-            Some(Ok(_)) => Ok(result),
+            Some(Ok(_)) if self.lease.holds() => Ok(result),
             _ => Err(stopping()),
         }
     }
@@ -117,7 +121,7 @@ impl Ledger {
     }
 
     /// Saves batches until the ledger is closed. A failure closes it: memory is ahead for good.
-    pub(crate) async fn keep_saving(&self, mut storage: impl Storage) -> Result<(), StorageError> {
+    pub(crate) async fn keep_saving(&self, storage: &mut dyn Storage) -> Result<(), StorageError> {
         let _close = self.closed.drop_guard_ref();
         while self.closed.run_until_cancelled(self.batch_opened.notified()).await.is_some() {
             if let Some((number, batch)) = self.seal_batch() {
@@ -164,5 +168,5 @@ impl Ledger {
 }
 
 fn stopping() -> Error {
-    Error::unavailable("the controller is stopping")
+    Error::unavailable("this controller has stopped leading")
 }

@@ -6,18 +6,23 @@
 //!
 //! | Module | Owns |
 //! |---|---|
-//! | `records`, `storage`, `embedded` | what is saved, the interface that saves it, and its `redb` form |
+//! | `records`, `storage`, `embedded`, `etcd` | what is saved, the interface that saves it, and its two forms |
+//! | `lease`, `candidate` | which controller leads, and what it does during a term |
 //! | `health`, `weight`, `roster`, `placement` | every decision, without I/O |
 //! | `ledger` | group commit: nobody learns of a change before it is saved |
 //! | `servers`, `converge`, `probe`, `census` | calls to servers, and the loops that make them |
-//! | `lifecycle`, `redirect`, `api`, `metrics` | the HTTP API |
+//! | `lifecycle`, `redirect`, `api`, `front`, `metrics` | the HTTP API |
 
 mod api;
+mod candidate;
 mod census;
 mod config;
 mod converge;
 mod embedded;
+mod etcd;
+mod front;
 mod health;
+mod lease;
 mod ledger;
 mod lifecycle;
 mod metrics;
@@ -33,6 +38,8 @@ mod weight;
 
 pub use config::{Config, Timing};
 pub use embedded::Embedded;
+pub use etcd::Etcd;
+pub use lease::Lease;
 pub use records::{Life, Records, ServerRecord, TenantRecord};
 pub use run::{RunError, run, serve};
-pub use storage::{Storage, StorageError};
+pub use storage::{Standing, Storage, StorageError};

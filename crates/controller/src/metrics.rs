@@ -4,10 +4,12 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use tidewell_protocol::http::Health;
 use tidewell_types::Error;
 use tokio::time::Instant;
 
 use crate::ledger::Ledger;
+use crate::placement::Placement;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -19,25 +21,29 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub(crate) async fn render(&self, ledger: &Ledger) -> Result<String, Error> {
-        let counts = ledger.with(|placement| {
+    pub(crate) async fn render(&self, ledger: Option<&Ledger>) -> Result<String, Error> {
+        let count = |placement: &mut Placement| {
             (placement.roster().describe(Instant::now()), placement.unfinished().len())
-        });
-        let (servers, unfinished) = counts.await?;
+        };
+        let (servers, unfinished) = match ledger {
+            Some(ledger) => ledger.with(count).await?,
+            None => Default::default(),
+        };
         let tenants: u64 = servers.iter().map(|server| server.tenants).sum();
-        let alive = servers.iter().filter(|server| server.alive).count();
+        let alive = servers.iter().filter(|server| server.health == Health::Well).count();
 
         let mut registry = Registry::with_prefix("tidewell_controller");
         for (name, help, value) in [
+            ("leader", "Whether it leads; if not, the other gauges are 0", ledger.is_some().into()),
             ("servers", "Servers that have ever registered", servers.len() as i64),
-            ("live_servers", "Servers that were heard lately", alive as i64),
+            ("live_servers", "Servers that are well", alive as i64),
             ("tenants", "Tenants that exist or are being created", tenants as i64),
             ("unfinished_tenants", "Tenants that are not yet as wanted", unfinished as i64),
         ] {
             registry.register(name, help, ConstGauge::new(value));
         }
         for (name, help, value) in [
-            ("commits", "Batches of records saved", ledger.commits()),
+            ("commits", "Batches of records saved in this term", ledger.map_or(0, Ledger::commits)),
             ("calls", "Calls made to bring a name to what is wanted", self.calls.get()),
             ("failed_calls", "Those that settled nothing", self.failed_calls.get()),
             ("failed_over_tenants", "Tenants taken from failed servers", self.failed_over.get()),

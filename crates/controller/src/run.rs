@@ -1,4 +1,4 @@
-//! Starts the controller's three activities (saving, converging, answering) and stops them together.
+//! Starts a controller and stops it.
 
 use std::io;
 use std::net::SocketAddr;
@@ -8,19 +8,15 @@ use std::time::Duration;
 use axum::serve::ListenerExt;
 use tidewell_protocol::serving::listen;
 use tokio::net::TcpListener;
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::api::{Api, router};
-use crate::census::take_census;
+use crate::candidate::Candidate;
 use crate::config::{Config, Timing};
-use crate::converge::Converger;
 use crate::embedded::Embedded;
-use crate::ledger::Ledger;
-use crate::lifecycle::Lifecycle;
-use crate::metrics::Metrics;
-use crate::placement::Placement;
-use crate::probe::keep_probing;
+use crate::etcd::Etcd;
+use crate::front::{Front, Role, router};
 use crate::servers::Servers;
 use crate::storage::{Storage, StorageError};
 
@@ -33,6 +29,9 @@ pub enum RunError {
     /// Its records cannot be kept.
     #[error(transparent)]
     Storage(#[from] StorageError),
+    /// It was given no place for its records, or two.
+    #[error("give the controller either --dir or --etcd")]
+    NoStorage,
     /// Its address cannot be had.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
@@ -41,51 +40,51 @@ pub enum RunError {
     Http(reqwest::Error),
 }
 
-/// Runs a controller on its embedded database until `shutdown`. `on_ready` gets its base URL.
+/// Runs a controller until `shutdown`. `on_ready` gets its base URL.
 pub async fn run(
     config: Config,
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
-    let storage = Embedded::open(&config.dir)?;
+    let storage: Box<dyn Storage> = match (config.etcd, &config.dir) {
+        (Some(members), None) => {
+            let etcd = Etcd::new(members, &config.etcd_prefix, config.lease_seconds);
+            Box::new(etcd.map_err(RunError::Http)?)
+        }
+        (None, Some(dir)) => Box::new(Embedded::open(dir)?),
+        _ => return Err(RunError::NoStorage),
+    };
     let (listener, address) =
         listen(config.listen).map_err(|why| RunError::Listen(config.listen, why))?;
-    on_ready(&config.advertise_url.unwrap_or_else(|| format!("http://{address}")));
-    serve(storage, listener, config.timing, shutdown).await
+    let url = config.advertise_url.unwrap_or_else(|| format!("http://{address}"));
+    on_ready(&url);
+    serve(storage, listener, url, config.timing, shutdown).await
 }
 
-/// Runs a controller on any storage until `shutdown`, or until the storage fails.
+/// Runs a controller, which others reach at `url`, until `shutdown` or until the storage fails.
 pub async fn serve(
-    mut storage: impl Storage,
+    mut storage: Box<dyn Storage>,
     listener: TcpListener,
+    url: String,
     timing: Timing,
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
-    let closed = shutdown.child_token();
-    let placement = Placement::new(storage.load().await?, timing, Instant::now());
-    let ledger = Arc::new(Ledger::new(placement, closed.clone()));
-    let servers = Servers::new().map_err(RunError::Http)?;
-    let metrics = Arc::<Metrics>::default();
+    let (role, metrics) =
+        (watch::Sender::new(Role::Undecided("it is starting".into())), Arc::default());
+    let front = Front { role: role.subscribe(), metrics: Arc::clone(&metrics) };
+    let (servers, stopped) = (Servers::new().map_err(RunError::Http)?, shutdown.child_token());
+    let url = url.trim_end_matches('/').to_owned();
+    let candidate = Candidate { url, timing, servers, metrics, role, stopped: stopped.clone() };
 
-    let converger =
-        Converger { ledger: ledger.clone(), servers: servers.clone(), metrics: metrics.clone() };
-    let lifecycle = Lifecycle { ledger: ledger.clone(), servers: servers.clone(), timing };
     let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
-    let http = axum::serve(listener, router(Api { lifecycle, metrics }))
-        .with_graceful_shutdown(closed.clone().cancelled_owned());
+    let http = axum::serve(listener, router(front))
+        .with_graceful_shutdown(stopped.clone().cancelled_owned());
     let answering = async {
         tokio::select! {
             _ = http => {}
-            () = async { closed.cancelled().await; sleep(FAREWELL).await } => {}
+            () = async { stopped.cancelled().await; sleep(FAREWELL).await } => {}
         }
     };
-    let converging = closed.run_until_cancelled(async {
-        tokio::join!(
-            converger.run(),
-            keep_probing(&ledger, &servers, timing.silence),
-            take_census(&ledger, &servers, timing.silence)
-        )
-    });
-    let (saving, ..) = tokio::join!(ledger.keep_saving(storage), converging, answering);
-    Ok(saving?)
+    let (standing, ()) = tokio::join!(candidate.keep_standing(&mut *storage), answering);
+    Ok(standing?)
 }

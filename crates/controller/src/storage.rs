@@ -1,22 +1,39 @@
-//! The interface between the controller and whatever keeps its records.
+//! The interface between a controller and whatever keeps its records and makes it the leader.
 
 use std::path::PathBuf;
 
 use async_trait::async_trait;
 
+use crate::lease::Lease;
 use crate::records::Records;
 
-/// Keeps records for one controller at a time.
+/// Keeps records, and lets one controller at a time use them.
 #[async_trait]
 pub trait Storage: Send + 'static {
-    /// Every record. Called once, first.
+    /// Tries once to make the controller at `url` the leader.
+    async fn campaign(&mut self, url: &str) -> Result<Standing, StorageError>;
+
+    /// Lets another lead at once, as far as that is possible.
+    async fn resign(&mut self);
+
+    /// Every record. Called once after each campaign that is won.
     async fn load(&mut self) -> Result<Records, StorageError>;
 
-    /// Durably replaces these records. After a failure the controller stops.
+    /// Durably replaces these records, unless another controller has led since. After a failure
+    /// this one no longer leads.
     ///
     /// Only each single record needs to be atomic, provided that no server's is saved before all
     /// the tenants' are: a run that counts as registered must have had its generations raised.
     async fn save(&mut self, records: Records) -> Result<(), StorageError>;
+}
+
+/// How a campaign ended.
+#[derive(Debug)]
+pub enum Standing {
+    /// This controller leads, while this holds.
+    Leader(Lease),
+    /// The controller at this base URL does.
+    FollowerOf(String),
 }
 
 /// Why records cannot be kept.
@@ -25,7 +42,7 @@ pub enum StorageError {
     /// Another controller has them.
     #[error("another controller is using {}; stop it, or choose another directory", .0.display())]
     InUse(PathBuf),
-    /// They cannot be read or written.
+    /// They cannot be read or written, and waiting will not help.
     #[error("the controller's database at {location} failed: {why}")]
     Failed {
         /// Where they are.
@@ -33,4 +50,7 @@ pub enum StorageError {
         /// What went wrong.
         why: Box<dyn std::error::Error + Send + Sync>,
     },
+    /// They are out of reach, or another controller leads. A new campaign may succeed.
+    #[error("{0}")]
+    Interrupted(String),
 }

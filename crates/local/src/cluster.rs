@@ -48,6 +48,9 @@ impl Cluster {
     pub async fn launch(options: Options) -> Result<Cluster, LaunchError> {
         fs::create_dir_all(&options.dir).map_err(file_error(&options.dir))?;
         let mut launches = vec![(Node::Controller, &options.controller)];
+        launches.extend(
+            (1..options.controllers).map(|it| (Node::OtherController(it), &options.controller)),
+        );
         if let Store::Emulator { .. } = options.store {
             launches.push((Node::Emulator, &options.emulator));
         }
@@ -178,9 +181,10 @@ impl Cluster {
         self.running(node).ok().map(|process| process.pid())
     }
 
-    /// The controller's base URL, which is all that a client needs.
+    /// The controllers' base URLs with commas between them, which is all that a client needs.
     pub fn url(&self) -> String {
-        self.url_of(Node::Controller)
+        let controllers = self.nodes().filter(|node| node.is_controller());
+        controllers.map(|node| self.url_of(node)).collect::<Vec<_>>().join(",")
     }
 
     /// A node's base URL.
@@ -230,10 +234,16 @@ impl Cluster {
         let mut command = Command::new(&self.options.executable);
         match node {
             Node::Emulator => _ = command.args(["emulator", "--listen", &listen]),
-            Node::Controller => _ = command.args(["controller", "--listen", &listen]),
+            Node::Controller | Node::OtherController(_) => {
+                _ = command.args(["controller", "--listen", &listen])
+            }
             Node::Server(id) => self.add_server_arguments(id, &mut command),
         }
-        command.arg("--dir").arg(self.dir_of(node)).args(&slot.launch.args);
+        match &self.options.etcd {
+            Some(etcd) if node.is_controller() => command.args(["--etcd", etcd]),
+            _ => command.arg("--dir").arg(self.dir_of(node)),
+        };
+        command.args(&slot.launch.args);
         command.env(PARENT_VARIABLE, std::process::id().to_string());
         command.envs(slot.launch.open_files.map(|limit| (OPEN_FILES_VARIABLE, limit.to_string())));
         command.envs(slot.launch.env.clone());

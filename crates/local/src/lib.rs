@@ -17,6 +17,7 @@
 mod child;
 mod cluster;
 mod error;
+mod etcd;
 mod options;
 mod port;
 mod process;
@@ -24,4 +25,5 @@ mod process;
 pub use child::prepare_process;
 pub use cluster::Cluster;
 pub use error::LaunchError;
+pub use etcd::Etcd;
 pub use options::{Launch, Logs, Node, Options, Store};

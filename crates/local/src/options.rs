@@ -6,15 +6,24 @@ use std::time::Duration;
 
 use tidewell_types::ServerId;
 
-/// One process of a cluster. As text it is `emulator`, `controller` or `server-N`.
+/// One process of a cluster. As text it is `emulator`, `controller`, `controller-N` or `server-N`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Node {
     /// The object-store emulator.
     Emulator,
     /// The controller.
     Controller,
+    /// A further controller, numbered from 1. Which of them all leads is up to etcd.
+    OtherController(u32),
     /// The page server with this number.
     Server(u32),
+}
+
+impl Node {
+    /// Whether it is one of the controllers.
+    pub fn is_controller(self) -> bool {
+        matches!(self, Node::Controller | Node::OtherController(_))
+    }
 }
 
 impl From<ServerId> for Node {
@@ -28,6 +37,7 @@ impl fmt::Display for Node {
         match self {
             Node::Emulator => f.write_str("emulator"),
             Node::Controller => f.write_str("controller"),
+            Node::OtherController(number) => write!(f, "controller-{number}"),
             Node::Server(number) => write!(f, "server-{number}"),
         }
     }
@@ -83,6 +93,10 @@ pub struct Options {
     pub port: u16,
     /// Where objects go.
     pub store: Store,
+    /// The URLs of the etcd that keeps the controllers' records. `None`: a database in `dir`.
+    pub etcd: Option<String>,
+    /// How many controllers there are. More than one need `etcd`.
+    pub controllers: u32,
     /// Where logs go.
     pub logs: Logs,
     /// Each server's memory budget. `None` leaves it to the server.
@@ -93,7 +107,7 @@ pub struct Options {
     pub patience: Duration,
     /// The emulator, if there is one.
     pub emulator: Launch,
-    /// The controller.
+    /// Each controller.
     pub controller: Launch,
     /// One element for each server, numbered from 0.
     pub servers: Vec<Launch>,
@@ -107,6 +121,8 @@ impl Options {
             dir: dir.into(),
             port: 0,
             store: Store::Emulator { dir: None },
+            etcd: None,
+            controllers: 1,
             logs: Logs::Files,
             memory_mb: None,
             disk_mb: None,

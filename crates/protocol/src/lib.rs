@@ -2,6 +2,7 @@
 
 pub mod control;
 pub mod http;
+pub mod peers;
 #[cfg(feature = "serving")]
 pub mod serving;
 pub mod wire;

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tidewell_protocol::peers::Peers;
 use tidewell_types::ServerId;
 
 const MB: u64 = 1_000_000;
@@ -17,9 +18,9 @@ pub struct Config {
     /// The directory of its cache, which may be erased whenever it is not running
     #[arg(long)]
     pub dir: PathBuf,
-    /// The controller's base URL
+    /// The controllers' base URLs, with commas between them
     #[arg(long, default_value = "http://127.0.0.1:7400")]
-    pub controller: String,
+    pub controller: Peers,
     /// The bucket, as s3://BUCKET[/PREFIX]; the AWS_* variables say how to reach it
     #[arg(long)]
     pub store: String,

@@ -24,7 +24,8 @@ use crate::vitals::{LoadMeter, StoreWatch};
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 const HEARTBEAT_LIMIT: Duration = Duration::from_secs(2);
 const REGISTER_RETRY: Duration = Duration::from_millis(200);
-const REGISTER_LIMIT: Duration = Duration::from_secs(10);
+/// A frozen controller must be given up on before its successor gives up on this server.
+const REGISTER_LIMIT: Duration = Duration::from_secs(3);
 /// This bounds how long a replaced owner goes on taking log that will never be saved.
 const OWNER_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
@@ -138,7 +139,11 @@ impl Membership {
         body: &impl Serialize,
         limit: Duration,
     ) -> reqwest::Result<Reply> {
-        let url = format!("{}{path}", self.server.config.controller.trim_end_matches('/'));
-        self.http.post(url).json(body).timeout(limit).send().await?.error_for_status()?.json().await
+        let controllers = &self.server.config.controller;
+        let controller = controllers.current();
+        // One that does not lead redirects to the one that does.
+        let request = self.http.post(format!("{controller}{path}")).json(body).timeout(limit);
+        let reply = async { request.send().await?.error_for_status()?.json().await };
+        reply.await.inspect_err(|_| controllers.pass_over(controller))
     }
 }

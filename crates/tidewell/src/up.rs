@@ -29,6 +29,9 @@ pub struct Args {
     /// Use this bucket, configured by the AWS_* variables, and start no emulator
     #[arg(long, value_name = "s3://BUCKET")]
     store: Option<String>,
+    /// Keep the controller's records in this etcd, and not in DIR
+    #[arg(long, value_name = "URL")]
+    etcd: Option<String>,
     /// Each server's memory budget
     #[arg(long)]
     memory_mb: Option<u64>,
@@ -37,10 +40,11 @@ pub struct Args {
     disk_mb: Option<u64>,
 }
 
-pub async fn run(Args { dir, servers, port, store, memory_mb, disk_mb }: Args) -> Result<()> {
+pub async fn run(Args { dir, servers, port, store, etcd, memory_mb, disk_mb }: Args) -> Result<()> {
     let shutdown = shutdown_token()?;
     let mut options = Options::new(std::env::current_exe()?, &dir, servers);
     (options.port, options.memory_mb, options.disk_mb) = (port, memory_mb, disk_mb);
+    options.etcd = etcd;
     if let Some(url) = store {
         options.store = Store::Bucket { url, env: Vec::new() };
     }

@@ -71,7 +71,7 @@ impl Servers {
         for node in self.cluster.nodes().collect::<Vec<_>>() {
             let holds = match node {
                 Node::Server(server) => Some(self.holds[server as usize].lock().await),
-                Node::Emulator | Node::Controller => None,
+                Node::Emulator | Node::Controller | Node::OtherController(_) => None,
             };
             if holds.as_ref().is_none_or(|holds| holds.down == 0)
                 && self.cluster.pid(node).is_none()

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH, PURGE_PATH};
 
-use crate::rig::{BRIEF, Rig, TIMELESS, attached, state};
+use super::rig::{BRIEF, Rig, TIMELESS, attached, state};
 
 const TENANT: &str = "/v1/tenants/a";
 const MIGRATE: &str = "/v1/tenants/a/migrate";

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{HEARTBEAT_PATH, REGISTER_PATH};
 
-use crate::rig::{BRIEF, Rig, TIMELESS};
+use super::rig::{BRIEF, Rig, TIMELESS};
 
 #[tokio::test]
 async fn a_redirect_keeps_the_query_and_never_lowers_its_generation() {

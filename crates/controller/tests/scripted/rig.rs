@@ -10,13 +10,14 @@ use axum::http::{StatusCode, Uri};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use tempfile::TempDir;
-use tidewell_controller::{Embedded, Records, RunError, Storage, StorageError, Timing, serve};
+use tidewell_controller::{Records, RunError, Standing, Storage, StorageError, Timing, serve};
 use tidewell_protocol::control::{ATTACH_PATH, CENSUS_PATH, Census, REGISTER_PATH};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
+
+use crate::Backend;
 
 const HOUR: Duration = Duration::from_secs(3600);
 /// Nothing happens by the clock, unless a test shortens one of these.
@@ -33,10 +34,18 @@ pub const BRIEF: Duration = Duration::from_millis(50);
 /// If set, the next save is announced here, hangs until the test lets go, and fails.
 type Gate = Arc<Mutex<Option<oneshot::Sender<oneshot::Sender<()>>>>>;
 
-struct Gated(Embedded, Gate);
+struct Gated(Box<dyn Storage>, Gate);
 
 #[async_trait]
 impl Storage for Gated {
+    async fn campaign(&mut self, url: &str) -> Result<Standing, StorageError> {
+        self.0.campaign(url).await
+    }
+
+    async fn resign(&mut self) {
+        self.0.resign().await;
+    }
+
     async fn load(&mut self) -> Result<Records, StorageError> {
         self.0.load().await
     }
@@ -54,7 +63,7 @@ impl Storage for Gated {
 }
 
 pub struct Rig {
-    pub dir: TempDir,
+    pub backend: Backend,
     pub address: SocketAddr,
     timing: Timing,
     gate: Gate,
@@ -75,9 +84,9 @@ impl Rig {
             .no_proxy()
             .tls_certs_only([])
             .redirect(reqwest::redirect::Policy::none());
-        let (dir, address) = (TempDir::new().unwrap(), ([127, 0, 0, 1], 0).into());
+        let (backend, address) = (Backend::new().await, ([127, 0, 0, 1], 0).into());
         let (http, gate) = (http.build().unwrap(), Gate::default());
-        let mut rig = Rig { dir, address, timing, gate, http, running: None };
+        let mut rig = Rig { backend, address, timing, gate, http, running: None };
         rig.restart().await;
         rig
     }
@@ -91,12 +100,14 @@ impl Rig {
 
     pub async fn restart(&mut self) {
         self.stop().await.unwrap();
-        let storage = Gated(Embedded::open(self.dir.path()).unwrap(), self.gate.clone());
+        let storage = Box::new(Gated(self.backend.open(), self.gate.clone()));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         self.address = listener.local_addr().unwrap();
         let shutdown = CancellationToken::new();
-        let task = tokio::spawn(serve(storage, listener, self.timing, shutdown.clone()));
+        let url = format!("http://{}", self.address);
+        let task = tokio::spawn(serve(storage, listener, url, self.timing, shutdown.clone()));
         self.running = Some((shutdown, task));
+        while self.get("/readyz").await.status != 200 {}
     }
 
     /// The result arrives once the next save hangs. Dropping what it holds fails that save.

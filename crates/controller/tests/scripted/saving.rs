@@ -2,10 +2,10 @@
 
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tidewell_controller::{Embedded, RunError, StorageError};
+use tidewell_controller::RunError;
 use tidewell_protocol::control::ATTACH_PATH;
 
-use crate::rig::{Rig, TIMELESS, attached, state};
+use super::rig::{Rig, TIMELESS, attached, state};
 
 #[tokio::test]
 async fn nobody_hears_of_a_generation_that_could_not_be_saved() {
@@ -65,10 +65,4 @@ async fn concurrent_creates_share_commits_and_are_all_kept() {
     rig.restart().await;
     assert_eq!(rig.metric("tenants").await, TENANTS);
     assert_eq!(rig.metric("unfinished_tenants").await, 0);
-}
-
-#[tokio::test]
-async fn a_second_controller_on_one_directory_is_refused() {
-    let rig = Rig::new(TIMELESS).await;
-    assert!(matches!(Embedded::open(rig.dir.path()), Err(StorageError::InUse(_))));
 }

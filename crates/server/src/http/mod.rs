@@ -66,7 +66,7 @@ async fn redirect_moved(State(server): Shared, request: Request, next: Next) -> 
     let mut response = next.run(request).await;
     if response.status() == StatusCode::TEMPORARY_REDIRECT {
         // The query stays whole: without its incarnation it could reach a later tenant of the name.
-        let controller = server.config.controller.trim_end_matches('/');
+        let controller = server.config.controller.current();
         let path = uri.path_and_query().map_or("", |path| path.as_str());
         if let Ok(location) = HeaderValue::from_str(&format!("{controller}{path}")) {
             response.headers_mut().insert(LOCATION, location);

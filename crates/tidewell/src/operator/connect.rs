@@ -14,7 +14,7 @@ const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(clap::Args)]
 pub struct Connect {
-    /// The controller's base URL
+    /// The controllers' base URLs, with commas between them
     #[arg(long, global = true, env = "TIDEWELL_URL", default_value = "http://127.0.0.1:7400")]
     pub url: String,
     /// How long to keep trying [default: 5s for a question, 10m for work]

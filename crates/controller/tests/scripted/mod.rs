@@ -1,6 +1,8 @@
 //! The controller's promises, with the test deciding when and how each server answers.
+//!
+//! They are tried on each kind of storage, which the test binary supplies as `Backend`.
 
 mod lifecycle;
 mod requests;
-mod rig;
+pub mod rig;
 mod saving;

@@ -1,0 +1,59 @@
+//! Finds a controller that works. One that does not lead redirects to the one that does.
+
+use std::time::Duration;
+
+use reqwest::Method;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use tidewell_protocol::peers::Peers;
+use tidewell_types::{Error, ErrorCode};
+use tokio::time::{sleep, timeout};
+
+use crate::http::{Call, Http};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(crate) struct Controllers {
+    /// For messages.
+    pub name: String,
+    peers: Peers,
+    http: Http,
+}
+
+impl Controllers {
+    pub fn new(peers: Peers, http: Http) -> Self {
+        Controllers { name: peers.to_string(), peers, http }
+    }
+
+    /// Makes one attempt. If that finds nobody, the next goes to another controller.
+    pub async fn ask<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+        let controller = self.peers.current();
+        let answer = tokio::select! {
+            biased;
+            answer = self.http.follow(call, controller) => answer,
+            silent = self.silence(controller), if self.peers.urls().len() > 1 => Err(silent),
+        };
+        if answer
+            .as_ref()
+            .is_err_and(|it| matches!(it.code, ErrorCode::Unavailable | ErrorCode::Moved))
+        {
+            self.peers.pass_over(controller);
+        }
+        answer
+    }
+
+    /// A call may rightly take long, so a frozen leader is found by asking it something quick.
+    async fn silence(&self, controller: &str) -> Error {
+        let quick = Call::new(Method::GET, "/v1/leader");
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            if timeout(CHECK_TIMEOUT, self.http.follow::<IgnoredAny>(&quick, controller))
+                .await
+                .is_err()
+            {
+                return Error::unavailable(format!("the controller at {controller} is silent"));
+            }
+        }
+    }
+}

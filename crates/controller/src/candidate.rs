@@ -1,0 +1,108 @@
+//! Stands for election again and again, and does a leader's work during each term that it wins.
+//!
+//! Nothing but counters survives from one term to the next. Each begins by loading the records.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::api::{Api, router};
+use crate::census::take_census;
+use crate::config::Timing;
+use crate::converge::Converger;
+use crate::front::Role;
+use crate::lease::Lease;
+use crate::ledger::Ledger;
+use crate::lifecycle::Lifecycle;
+use crate::metrics::Metrics;
+use crate::placement::Placement;
+use crate::probe::keep_probing;
+use crate::servers::Servers;
+use crate::storage::{Standing, Storage, StorageError};
+
+const CAMPAIGN_PAUSE: Duration = Duration::from_millis(200);
+
+pub(crate) struct Candidate {
+    pub(crate) url: String,
+    pub(crate) timing: Timing,
+    pub(crate) servers: Servers,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) role: watch::Sender<Role>,
+    pub(crate) stopped: CancellationToken,
+}
+
+impl Candidate {
+    /// Runs until it is stopped. A storage that has failed for good stops it.
+    pub(crate) async fn keep_standing(self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        let _stop = self.stopped.drop_guard_ref();
+        while !self.stopped.is_cancelled() {
+            match self.stand(storage).await {
+                Ok(()) => {}
+                Err(StorageError::Interrupted(why)) => self.wait_because(why),
+                Err(failure) => return Err(failure),
+            }
+            self.stopped.run_until_cancelled(sleep(CAMPAIGN_PAUSE)).await;
+        }
+        Ok(())
+    }
+
+    async fn stand(&self, storage: &mut dyn Storage) -> Result<(), StorageError> {
+        match storage.campaign(&self.url).await? {
+            Standing::Leader(lease) => {
+                let term = self.lead(storage, lease).await;
+                self.role.send_replace(Role::Undecided("this one has stopped leading".into()));
+                storage.resign().await;
+                tracing::info!("no longer leading");
+                return term;
+            }
+            Standing::FollowerOf(leader) if leader == self.url => {
+                self.wait_because("this one's last lease has yet to run out".into());
+            }
+            Standing::FollowerOf(leader) => _ = self.role.send_replace(Role::Following(leader)),
+        }
+        Ok(())
+    }
+
+    fn wait_because(&self, why: String) {
+        if !matches!(self.role.send_replace(Role::Undecided(why.clone())), Role::Undecided(_)) {
+            tracing::warn!("no controller is known to lead: {why}");
+        }
+    }
+
+    async fn lead(&self, storage: &mut dyn Storage, lease: Lease) -> Result<(), StorageError> {
+        self.role.send_replace(Role::Undecided("this one is loading its records".into()));
+        let (timing, servers, closed) = (self.timing, &self.servers, self.stopped.child_token());
+        let records = storage.load().await?;
+        tracing::info!(tenants = records.tenants.len(), servers = records.servers.len(), "leading");
+        let placement = Placement::new(records, timing, Instant::now());
+        let ledger = Arc::new(Ledger::new(placement, lease.clone(), closed.clone()));
+
+        let lifecycle = Lifecycle { ledger: ledger.clone(), servers: servers.clone(), timing };
+        let api = router(Api { url: self.url.clone(), lifecycle, metrics: self.metrics.clone() });
+        self.role.send_replace(Role::Leading { api, ledger: ledger.clone() });
+
+        let converger = Converger {
+            ledger: ledger.clone(),
+            servers: servers.clone(),
+            metrics: self.metrics.clone(),
+        };
+        let working = closed.run_until_cancelled(async {
+            let _close = closed.drop_guard_ref();
+            tokio::try_join!(
+                converger.run(),
+                keep_probing(&ledger, servers, timing.silence),
+                take_census(&ledger, servers, timing.silence),
+            )
+        });
+        let term = async { tokio::join!(ledger.keep_saving(storage), working).0 };
+        let _close = closed.drop_guard_ref();
+        tokio::select! {
+            biased;
+            saved = term => saved,
+            () = lease.ended() => Err(StorageError::Interrupted("the lease ran out".into())),
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The controller on etcd.
+
+mod scripted;
+
+use serde_json::json;
+use tempfile::TempDir;
+use tidewell_controller::{Etcd, Life, Records, Standing, Storage, StorageError, TenantRecord};
+use tidewell_types::{Generation, ServerId};
+
+use self::scripted::rig::{Rig, TIMELESS};
+
+/// Longer than any test, so that a busy machine ends no term.
+const LEASE_SECONDS: u32 = 3600;
+
+struct Backend {
+    etcd: tidewell_local::Etcd,
+    _dir: TempDir,
+}
+
+impl Backend {
+    async fn new() -> Backend {
+        let dir = TempDir::new().unwrap();
+        Backend { etcd: tidewell_local::Etcd::launch(dir.path(), 1).await.unwrap(), _dir: dir }
+    }
+
+    fn open(&self) -> Box<dyn Storage> {
+        Box::new(Etcd::new(self.etcd.urls().parse().unwrap(), "/test", LEASE_SECONDS).unwrap())
+    }
+
+    /// Does to the leader what the end of its lease would, without its knowing.
+    async fn depose(&self) {
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let request = http.post(format!("{}/v3/kv/deleterange", self.etcd.urls()));
+        // "/test/leader"
+        request
+            .json(&json!({"key": "L3Rlc3QvbGVhZGVy"}))
+            .send()
+            .await
+            .unwrap()
+            .error_for_status()
+            .unwrap();
+    }
+}
+
+async fn campaign(storage: &mut dyn Storage, url: &str) -> Standing {
+    loop {
+        if let Ok(standing) = storage.campaign(url).await {
+            return standing;
+        }
+    }
+}
+
+fn records(count: u32, generation: u64) -> Records {
+    let (life, server, generation) = (Life::Deleted, ServerId(0), Generation(generation));
+    let record = TenantRecord { life, server, generation, pin: None, former: vec![], purges: 0 };
+    let tenants = (0..count).map(|it| (format!("t{it:05}").parse().unwrap(), record.clone()));
+    Records { tenants: tenants.collect(), servers: vec![] }
+}
+
+#[tokio::test]
+async fn a_former_leader_saves_nothing_and_its_successor_finds_all_that_it_had_saved() {
+    let backend = Backend::new().await;
+    let (mut old, mut new) = (backend.open(), backend.open());
+    assert!(matches!(campaign(&mut *old, "old").await, Standing::Leader(_)));
+    assert!(matches!(campaign(&mut *new, "new").await, Standing::FollowerOf(url) if url == "old"));
+    // More than one transaction holds, and more than one page of a listing.
+    old.save(records(5001, 1)).await.unwrap();
+
+    backend.depose().await;
+    assert!(matches!(campaign(&mut *new, "new").await, Standing::Leader(_)));
+    assert!(matches!(old.save(records(1, 2)).await, Err(StorageError::Interrupted(_))));
+    old.resign().await;
+    assert_eq!(new.load().await.unwrap(), records(5001, 1));
+    new.save(records(1, 3)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_leader_that_was_replaced_redirects_to_its_successor_and_can_lead_again() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    let mut rival = rig.backend.open();
+    while !matches!(campaign(&mut *rival, "http://rival").await, Standing::Leader(_)) {
+        rig.backend.depose().await;
+    }
+    let path = "/v1/tenants/a/route?x=1";
+    while rig.get(path).await.location != Some(format!("http://rival{path}")) {}
+    assert_eq!((rig.metric("leader").await, rig.get("/readyz").await.status), (0, 200));
+
+    rival.resign().await;
+    while rig.get(path).await.status != 200 {}
+    assert_eq!(rig.get("/v1/leader").await.body["url"], format!("http://{}", rig.address));
+}

@@ -1,0 +1,67 @@
+//! Several addresses of one service, of which any that works will do.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tidewell_types::Error;
+
+/// Base URLs, written with commas between them. Clones agree on which one is in use.
+#[derive(Clone, Debug)]
+pub struct Peers {
+    urls: Arc<[String]>,
+    current: Arc<AtomicUsize>,
+}
+
+impl Peers {
+    /// All of them, of which there is at least one.
+    pub fn urls(&self) -> &[String] {
+        &self.urls
+    }
+
+    /// The one to try.
+    pub fn current(&self) -> &str {
+        &self.urls[self.current.load(Relaxed)]
+    }
+
+    /// Goes on to the next, unless somebody else who found `failed` wanting has done so.
+    pub fn pass_over(&self, failed: &str) {
+        let next = |at: usize| (self.urls[at] == failed).then(|| (at + 1) % self.urls.len());
+        _ = self.current.fetch_update(Relaxed, Relaxed, next);
+    }
+}
+
+impl FromStr for Peers {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Peers, Error> {
+        let url = |url: &str| match url.trim().split_once("://") {
+            Some(("http" | "https", rest)) if !rest.is_empty() => {
+                Ok(url.trim().trim_end_matches('/').to_owned())
+            }
+            _ => Err(Error::invalid(format!("{url:?} is not a URL like http://HOST:PORT"))),
+        };
+        let urls = text.split(',').map(url).collect::<Result<_, _>>()?;
+        Ok(Peers { urls, current: Arc::default() })
+    }
+}
+
+impl fmt::Display for Peers {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.urls.join(","))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_who_find_one_peer_down_skip_only_that_one() {
+        let peers: Peers = "http://a/, http://b,http://c".parse().unwrap();
+        (0..2).for_each(|_| peers.clone().pass_over("http://a"));
+        assert_eq!(peers.current(), "http://b");
+        assert!(["", "a:1", "http://a,"].iter().all(|text| text.parse::<Peers>().is_err()));
+    }
+}
