@@ -13,3 +13,4 @@ mod random;
 mod reads;
 mod server;
 mod threads;
+mod warming;

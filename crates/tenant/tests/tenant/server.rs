@@ -153,7 +153,11 @@ impl Server {
 
     /// Another server on the same bucket.
     pub fn neighbour(&self) -> Server {
-        Server::start(&self.bucket, self.setup.clone(), self.setup.directory())
+        self.neighbour_with(self.setup.clone())
+    }
+
+    pub fn neighbour_with(&self, setup: Setup) -> Server {
+        Server::start(&self.bucket, setup.clone(), setup.directory())
     }
 
     fn start(bucket: &TestBucket, setup: Setup, directory: Arc<TempDir>) -> Server {
