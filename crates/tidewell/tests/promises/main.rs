@@ -12,3 +12,4 @@ mod names;
 mod outage;
 mod positions;
 mod rig;
+mod warming;
