@@ -1,11 +1,12 @@
 //! What is hot passes from each owner to the next, cheaply, and is never more than a hint.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewell_remote::testing::{Kind, Logged};
 use tidewell_remote::{ScrubOptions, delete_tenant, keys, purge, read_heat, scrub};
 use tidewell_types::{ErrorCode, Generation, Lsn, PageNo};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, refusal};
 use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, simulate, simulate_for};
@@ -129,6 +130,24 @@ fn only_the_hot_extents_of_a_large_layer_are_fetched() {
             subject.try_check(PageNo(page), subject.tip()).await.unwrap();
         }
         assert!(!second.bucket.take_log().iter().any(is_layer_read));
+    });
+}
+
+#[test]
+fn a_prefetch_takes_at_most_half_the_link() {
+    simulate(async {
+        let first =
+            Server::new(Setup { disk_bytes: 200 << 20, buffer_bytes: 1, ..Setup::manual() });
+        let mut subject = Checked::create(&first, "t").await;
+        subject.fill(0..4000).await;
+        subject.flush().await;
+        make_hot(&subject, &[0, 1024, 2048, 3072]).await;
+
+        let began = Instant::now();
+        let (second, _) = take_over(&subject, &first).await;
+        let bytes = second.host.usage().disk_bytes as f64;
+        let link = second.store.options().link_bytes_per_second as f64;
+        assert!(bytes > 10e6 && bytes / began.elapsed().as_secs_f64() <= link / 2.0);
     });
 }
 
@@ -372,13 +391,13 @@ fn a_reader_does_not_wait_for_a_prefetch_of_its_own_layer() {
         make_hot(&subject, &[0]).await;
         let second = first.neighbour();
         subject.reattach(&second).await;
-        let is_first = std::sync::atomic::AtomicBool::new(true);
-        let download = second.bucket.hold(move |request| {
-            is_layer_read(request) && is_first.swap(false, std::sync::atomic::Ordering::SeqCst)
-        });
+        let is_first = AtomicBool::new(true);
+        let download = second
+            .bucket
+            .hold(move |request| is_layer_read(request) && is_first.swap(false, Ordering::SeqCst));
         drop(subject.tenant.prefetch());
         download.caught(1).await;
-        let asked = tokio::time::Instant::now();
+        let asked = Instant::now();
         subject.try_check(PageNo(0), subject.tip()).await.unwrap();
         assert!(asked.elapsed() < SECOND, "it waited for the prefetch to time out");
     });
