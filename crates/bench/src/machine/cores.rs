@@ -76,7 +76,7 @@ impl Cores {
             servers: of_servers.chunks(each).map(Vec::from).collect(),
             readers: of_readers.chunks(1).map(Vec::from).collect(),
             others: others.into(),
-            writers: (others.len() / 2).clamp(2, MOST_WRITERS),
+            writers: others.len().clamp(2, MOST_WRITERS),
         }
     }
 }
