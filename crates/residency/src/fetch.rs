@@ -1,6 +1,6 @@
 //! Gets bytes from the store, in the cheapest of three ways.
 //!
-//! - A lone reader asks for just its own range.
+//! - A lone reader asks for just its own range, and a scan for a window at a time.
 //! - An extent whose ranged reads have cost as much as it would is downloaded, if it may stay.
 //! - A crowd on one layer gets a single download of all its blocks, in a fixed number of parts.
 //!
@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
+use quick_cache::sync::Cache;
 use tidewell_layer::{Layer, LayerId};
 use tidewell_remote::{Priority, Store};
 use tokio::runtime::Handle;
@@ -23,6 +24,7 @@ use crate::crowd::{Crowds, Member};
 use crate::error::Error;
 use crate::extent::{EXTENT_BYTES, Extent, SMALL_BYTES};
 use crate::flight::Flights;
+use crate::heat::Pattern;
 use crate::ledger::Whereabouts;
 use crate::metrics::Metrics;
 use crate::shelf::{Arrival, Shelf};
@@ -35,6 +37,9 @@ const GATHER_STEP: Duration = Duration::from_millis(2);
 const GATHER_STEPS: usize = 10;
 /// An extent this small is fetched whole even if it cannot stay: its table and blocks come at once.
 const TINY_BYTES: u64 = 64 << 10;
+/// How far a scan reads ahead in an extent that is not worth keeping.
+const WINDOW_BYTES: u64 = 512 << 10;
+const WINDOW_OVERLAP_BYTES: u64 = 16 << 10;
 
 /// The duty to download one extent and to tell its readers how that went.
 struct Claim {
@@ -49,6 +54,8 @@ pub struct Fetcher {
     shelf: Arc<Shelf>,
     crowds: Crowds,
     ranges: Flights<(LayerId, Range<u64>), Bytes>,
+    /// What scans have read ahead, unchecked.
+    windows: Cache<(LayerId, Range<u64>), Bytes>,
     /// Bytes of extents that are on their way from the store to the disk.
     buffers: Arc<Semaphore>,
     buffer_bytes: usize,
@@ -72,6 +79,7 @@ impl Fetcher {
             shelf,
             crowds: Crowds::default(),
             ranges: Flights::default(),
+            windows: Cache::new(buffer_bytes / 4 / WINDOW_BYTES as usize),
             buffers: Arc::new(Semaphore::new(buffer_bytes)),
             buffer_bytes,
             download_parts: download_parts.max(1),
@@ -94,10 +102,11 @@ impl Fetcher {
         layer: &Arc<Layer>,
         extent: &Extent,
         range: Range<u64>,
-        scanning: bool,
+        pattern: Pattern,
     ) -> Option<Result<Bytes, Error>> {
         // A scan keeps many reads waiting too, but they would use a download of one extent only.
-        let member = if scanning { None } else { self.join_crowd(layer) };
+        let member = if pattern == Pattern::Random { self.join_crowd(layer) } else { None };
+        let scanning = pattern == Pattern::Scan;
         if let Some(until) = self.crowds.paused_until(layer.id) {
             sleep_until(until).await;
         }
@@ -113,6 +122,7 @@ impl Fetcher {
                 let data = data.await.unwrap_or_else(|_| Err(Error::interrupted()));
                 Some(data.map(|data| extent.slice(&data, &range)))
             }
+            Whereabouts::Store if scanning => Some(self.read_ahead(layer, extent, range).await),
             Whereabouts::Arriving(_) | Whereabouts::Store => {
                 Some(self.fetch_range(layer, range, Priority::Reader).await)
             }
@@ -137,6 +147,28 @@ impl Fetcher {
             }
         };
         self.ranges.join(key, &self.background, request).await
+    }
+
+    /// Gets `range` out of a window that the next reads of a scan will share.
+    async fn read_ahead(
+        &self,
+        layer: &Arc<Layer>,
+        extent: &Extent,
+        range: Range<u64>,
+    ) -> Result<Bytes, Error> {
+        let start = extent.range.start.max(range.start - range.start % WINDOW_BYTES);
+        // Windows overlap a little, so that a block is whole in the one where it starts.
+        let end = extent.range.end.min(start + WINDOW_BYTES + WINDOW_OVERLAP_BYTES).max(range.end);
+        let key = (layer.id, start..end);
+        let window = match self.windows.get(&key) {
+            Some(window) => window,
+            None => {
+                let window = self.fetch_range(layer, start..end, Priority::Reader).await?;
+                self.windows.insert(key, window.clone());
+                window
+            }
+        };
+        Ok(window.slice((range.start - start) as usize..(range.end - start) as usize))
     }
 
     /// Waits a few milliseconds, which are little beside a request, while a crowd is forming.

@@ -26,14 +26,12 @@ use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 
 use crate::extent::{Extent, ExtentFile, ExtentKey, footprint};
-use crate::heat::{Age, Heat};
+use crate::heat::{Age, Heat, Pattern, Rent};
 
 /// How many extents are compared to choose one to evict.
 const SAMPLE: usize = 32;
 /// How many extents that are not here have their reads counted.
 const MAX_GHOSTS: usize = 1 << 16;
-/// A request costs about as much time as transferring this much.
-const REQUEST_WORTH_BYTES: u64 = 2 << 20;
 
 /// `A` lets readers wait for a download.
 enum State<A> {
@@ -55,7 +53,7 @@ struct Entry<A> {
 #[derive(Default)]
 struct Ghost {
     heat: Heat,
-    misses: u32,
+    rent: Rent,
 }
 
 /// Where a reader can get an extent's bytes.
@@ -132,19 +130,17 @@ impl<A: Clone> Ledger<A> {
         }
     }
 
-    /// Counts a read at `offset` in the layer, and says whether it continues a scan.
-    pub fn note_read(&mut self, extent: &Extent, offset: u64) -> bool {
+    /// Counts a read at `offset` in the layer.
+    pub fn note_read(&mut self, extent: &Extent, offset: u64) -> Pattern {
         self.now.tick(self.entries.len());
-        let now = self.now;
-        let heat = match self.entries.get_mut(&extent.key) {
-            Some(entry) => &mut entry.heat,
-            None => {
-                let ghost = self.ghost(extent.key);
-                ghost.misses = ghost.misses.saturating_add(1);
-                &mut ghost.heat
-            }
-        };
-        heat.note_read(now, offset - extent.range.start, extent.bytes())
+        let (now, offset) = (self.now, offset - extent.range.start);
+        if let Some(entry) = self.entries.get_mut(&extent.key) {
+            return entry.heat.note_read(now, offset, extent.bytes());
+        }
+        let ghost = self.ghost(extent.key);
+        let pattern = ghost.heat.note_read(now, offset, extent.bytes());
+        ghost.rent.note_read(now, pattern);
+        pattern
     }
 
     /// Makes an extent the first to be evicted, unless it is read again.
@@ -156,18 +152,20 @@ impl<A: Clone> Ledger<A> {
 
     /// Whether ranged reads of an extent have cost as much as a download would, and it would stay.
     pub fn deserves_download(&mut self, extent: &Extent) -> bool {
-        match self.ghosts.get(&extent.key) {
-            Some(ghost) if u64::from(ghost.misses) * REQUEST_WORTH_BYTES >= extent.bytes() => {
-                self.admits(ghost.heat, extent.bytes())
-            }
-            _ => false,
-        }
+        let (key, bytes, now) = (extent.key, extent.bytes(), self.now);
+        self.ghosts.get(&key).is_some_and(|ghost| ghost.rent.pays_for(bytes))
+            && self.admits(bytes, |ledger, other, other_bytes| {
+                let Ghost { heat, rent } = &mut ledger.ghosts[&key];
+                heat.outweighs(now, bytes, other, other_bytes) || rent.outpaces(now, other)
+            })
     }
 
     /// Whether an extent that is in memory is worth room on the disk.
     pub fn deserves_room(&mut self, key: ExtentKey) -> bool {
-        let entry = &self.entries[&key];
-        self.admits(entry.heat, entry.bytes)
+        let Entry { heat, bytes, .. } = self.entries[&key];
+        self.admits(bytes, |ledger, other, other_bytes| {
+            heat.outweighs(ledger.now, bytes, other, other_bytes)
+        })
     }
 
     /// Whether there is room for `bytes` that are worth nothing yet: it is free, or has gone cold.
@@ -306,16 +304,14 @@ impl<A: Clone> Ledger<A> {
         self.forget(file.key);
     }
 
-    fn admits(&mut self, heat: Heat, bytes: u64) -> bool {
+    /// Whether there is room for `bytes`, or else they `beat` the extent that would make room.
+    fn admits(&mut self, bytes: u64, beat: impl FnOnce(&mut Self, &Heat, u64) -> bool) -> bool {
         if self.used_bytes + self.arriving_bytes + footprint(bytes) <= self.budget_bytes {
             return true;
         }
-        let now = self.now;
+        let other = self.least_worthy().map(|(_, entry)| (entry.heat, entry.bytes));
         footprint(bytes) <= self.budget_bytes
-            && self.least_worthy().is_some_and(|(_, victim)| {
-                victim.heat.is_cold(now)
-                    || heat.displaces(now, bytes, victim.heat.worth(now, victim.bytes))
-            })
+            && other.is_some_and(|(heat, other_bytes)| beat(self, &heat, other_bytes))
     }
 
     fn evict_least_worthy(&mut self) -> Option<Removal> {
@@ -342,7 +338,7 @@ impl<A: Clone> Ledger<A> {
 
     fn forget(&mut self, key: ExtentKey) {
         if let Some(Entry { heat, .. }) = self.entries.swap_remove(&key)
-            && !heat.is_cold(self.now)
+            && heat.reads(self.now) >= 1.0
         {
             self.ghost(key).heat = heat;
         }

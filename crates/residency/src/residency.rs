@@ -342,16 +342,16 @@ impl Residency {
         priority: Priority,
     ) -> Result<Sourced<Bytes>, Error> {
         let for_reader = matches!(priority, Priority::Reader);
-        let scanning = for_reader && self.shelf.ledger().note_read(&extent, range.start);
+        let pattern = for_reader.then(|| self.shelf.ledger().note_read(&extent, range.start));
         let mut waited_on_store = false;
         loop {
             let whereabouts = self.shelf.ledger().whereabouts(extent.key);
             let near = match whereabouts {
                 Whereabouts::Memory(data) => Some(extent.slice(&data, &range)),
                 Whereabouts::Disk(file) => self.shelf.read(file, extent.within(&range)).await.ok(),
-                Whereabouts::Arriving(_) | Whereabouts::Store if for_reader => {
+                Whereabouts::Arriving(_) | Whereabouts::Store if let Some(pattern) = pattern => {
                     waited_on_store = true;
-                    let fetch = self.fetcher.fetch(layer, &extent, range.clone(), scanning);
+                    let fetch = self.fetcher.fetch(layer, &extent, range.clone(), pattern);
                     let Some(fetched) = Box::pin(fetch).await else { continue };
                     Some(fetched?)
                 }

@@ -19,7 +19,7 @@ use crate::condense::condense_layer;
 use crate::context::Context;
 use crate::log::{Log, Ready, Stretch};
 use crate::open::OpenLayer;
-use crate::output::{Output, Uploading, Written};
+use crate::output::{Destination, Output, Written};
 
 /// Cutting chains may need the store, and a flush must not.
 const CONDENSE_LIMIT: Duration = Duration::from_secs(1);
@@ -97,7 +97,7 @@ async fn flush(attachment: Arc<Attachment>, stretch: Stretch, end: Lsn) -> Resul
 
 async fn write(attachment: &Attachment, layer: &OpenLayer, end: Lsn) -> Written {
     let _turn = attachment.context.flush_turns.acquire().await;
-    let mut output = Output::new(attachment, Uploading::Later);
+    let mut output = Output::new(attachment, Destination::Disk);
     output.reach(PageNo(0)).await;
     for (page, versions) in layer.pages() {
         output.reach(page).await;

@@ -16,13 +16,15 @@ const MAX_RUNS: usize = 1 << 17;
 /// Compressing this much takes a few hundred microseconds; then other tasks get the thread.
 const BYTES_A_TURN: usize = 128 << 10;
 
-/// When the layers are uploaded.
+/// Where the layers go as they are written.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Uploading {
-    /// While they are written, so that they need no room on the disk.
-    AsWritten,
-    /// Afterwards, so that the store is not needed yet. They are pinned meanwhile.
-    Later,
+pub enum Destination {
+    /// Pinned on the disk, to be uploaded afterwards, so that the store is not needed yet.
+    Disk,
+    /// Uploaded, and kept on the disk too if there is room.
+    DiskAndStore,
+    /// Uploaded only, because few reads will want them.
+    Store,
 }
 
 /// A finished stratum, and its new layers according to when they are uploaded.
@@ -35,13 +37,13 @@ pub struct Written {
 struct Current {
     first_page: PageNo,
     writer: LayerWriter,
-    staging: Staging,
+    staging: Option<Staging>,
     upload: Upload,
 }
 
 pub struct Output<'a> {
     attachment: &'a Attachment,
-    uploading: Uploading,
+    destination: Destination,
     layer_bytes: u64,
     current: Option<Current>,
     bytes_this_turn: usize,
@@ -51,10 +53,10 @@ pub struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    pub fn new(attachment: &'a Attachment, uploading: Uploading) -> Self {
+    pub fn new(attachment: &'a Attachment, destination: Destination) -> Self {
         Output {
             attachment,
-            uploading,
+            destination,
             layer_bytes: attachment.layer_bytes(),
             current: None,
             bytes_this_turn: 0,
@@ -75,11 +77,12 @@ impl<'a> Output<'a> {
         }
         self.current.get_or_insert_with(|| {
             let Attachment { context, names, namespace, .. } = self.attachment;
-            let (object, pinned) = (names.next(), self.uploading == Uploading::Later);
+            let (object, pinned) = (names.next(), self.destination == Destination::Disk);
+            let stage = || context.residency.stage(namespace.tenant.clone(), object.id(), pinned);
             Current {
                 first_page: page,
                 writer: LayerWriter::new(object.name().clone(), object.id()),
-                staging: context.residency.stage(namespace.tenant.clone(), object.id(), pinned),
+                staging: (self.destination != Destination::Store).then(stage),
                 upload: context.store.upload(object),
             }
         });
@@ -100,10 +103,12 @@ impl<'a> Output<'a> {
         self.bytes_this_turn = 0;
         let Current { writer, staging, upload, .. } = self.current.as_mut().expect("it has bytes");
         while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
-            if self.uploading == Uploading::AsWritten {
+            if self.destination != Destination::Disk {
                 upload.push(extent.clone()).await;
             }
-            staging.add(extent).await;
+            if let Some(staging) = staging {
+                staging.add(extent).await;
+            }
         }
         tokio::task::yield_now().await;
     }
@@ -127,15 +132,20 @@ impl<'a> Output<'a> {
         self.bytes_this_turn = 0;
         let finished = writer.finish();
         let rest = finished.rest.clone();
-        let staged = staging.finish(finished).await;
-        let layer = staged.layer().clone();
-        self.tiles.push(Tile { first_page, layer: layer.clone() });
-        match self.uploading {
-            Uploading::AsWritten => {
-                upload.push(rest).await;
-                self.uploaded.push(upload.finish(layer).await);
+        let layer = match staging {
+            None => Arc::new(finished.layer),
+            Some(staging) => {
+                let staged = staging.finish(finished).await;
+                let layer = staged.layer().clone();
+                if self.destination == Destination::Disk {
+                    self.tiles.push(Tile { first_page, layer });
+                    return self.waiting.push((staged, upload));
+                }
+                layer
             }
-            Uploading::Later => self.waiting.push((staged, upload)),
-        }
+        };
+        self.tiles.push(Tile { first_page, layer: layer.clone() });
+        upload.push(rest).await;
+        self.uploaded.push(upload.finish(layer).await);
     }
 }

@@ -8,12 +8,13 @@ use tidewell_types::{PAGE_BYTES, PageNo};
 
 use super::scan::{Reading, Scan, layers_of};
 use crate::attachment::Attachment;
-use crate::output::{Output, Uploading, Written};
+use crate::output::{Destination, Output, Written};
 use crate::read::apply_record;
 
 pub async fn write_images(
     attachment: &Attachment,
     reading: Reading<'_>,
+    destination: Destination,
     base: Option<&Stratum>,
     deltas: &[Stratum],
 ) -> Result<Written, Error> {
@@ -24,7 +25,7 @@ pub async fn write_images(
         None => vec![(PageNo(0)..=PageNo(u64::MAX), None)],
     };
     let mut changes = Scan::open(reading, layers_of(deltas)).await?;
-    let mut output = Output::new(attachment, Uploading::AsWritten);
+    let mut output = Output::new(attachment, destination);
     let mut contents = Box::new([0; PAGE_BYTES]);
 
     for (pages, old_layer) in spans {

@@ -10,7 +10,7 @@ use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
 use super::scan::{Reading, Scan, layers_of};
 use crate::attachment::Attachment;
 use crate::open::LONG_CHAIN;
-use crate::output::{Output, Uploading, Written};
+use crate::output::{Destination, Output, Written};
 use crate::read::{Read, apply_record, read_page};
 use crate::view::View;
 
@@ -21,11 +21,12 @@ pub async fn write_merged(
     attachment: &Attachment,
     view: &View,
     reading: Reading<'_>,
+    destination: Destination,
     deltas: &[&Stratum],
 ) -> Result<Written, Error> {
     let (start, end) = (deltas[0].start(), deltas[deltas.len() - 1].end());
     let mut scan = Scan::open(reading, layers_of(deltas.iter().copied())).await?;
-    let mut output = Output::new(attachment, Uploading::AsWritten);
+    let mut output = Output::new(attachment, destination);
     output.reach(PageNo(0)).await;
     while let Some(page) = scan.next_page() {
         output.reach(page).await;

@@ -21,7 +21,7 @@ use tokio_util::sync::CancellationToken;
 use self::plan::{DEPTH, Plan, plan, plan_above, plan_thorough};
 use self::scan::{Reading, WINDOWS_BYTES};
 use crate::attachment::Attachment;
-use crate::output::Written;
+use crate::output::{Destination, Written};
 use crate::pace::Pacer;
 use crate::view::View;
 
@@ -53,12 +53,15 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
     }
 }
 
-/// Makes images at `tip`, which is durable, and drops all that it can below the horizon.
+/// Makes images at `tip`, which is durable, merges small files, and drops what has expired.
 pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result<(), Error> {
     let _alone = attachment.compacting.lock().await;
     let horizon = attachment.progress().horizon;
-    let next_plan = || plan_thorough(attachment.view.load().index.map().iter(), horizon, tip);
-    while let Some(plan) = next_plan() {
+    let next_step = || {
+        let index = &attachment.view.load().index;
+        plan_thorough(index.map().iter(), horizon, tip, attachment.layer_bytes())
+    };
+    while let Some(plan) = next_step() {
         run(&attachment, plan, None).await?;
     }
     Ok(())
@@ -113,15 +116,18 @@ async fn run(attachment: &Attachment, plan: Plan, pacer: Option<&Pacer>) -> Resu
     // Not the whole view, which would keep open layers in memory for as long as the job runs.
     let view = View { index: attachment.view.load().index.clone(), unsaved: Vec::new() };
     let reading = Reading { context, pacer };
+    let is_past = is_under_an_image(&view, &plan);
+    let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };
     let (written, remove) = match &plan {
         Plan::Collect(strata) => (Ok(None), strata.clone()),
         Plan::Image { base, deltas } => {
-            let images = image::write_images(attachment, reading, base.as_ref(), deltas);
+            let images =
+                image::write_images(attachment, reading, destination, base.as_ref(), deltas);
             (images.await.map(Some), Vec::new())
         }
         Plan::Merge(strata) => {
             let deltas: Vec<_> = plan.inputs().collect();
-            let merged = merge::write_merged(attachment, &view, reading, &deltas);
+            let merged = merge::write_merged(attachment, &view, reading, destination, &deltas);
             (merged.await.map(Some), strata.clone())
         }
     };
@@ -139,7 +145,9 @@ async fn run(attachment: &Attachment, plan: Plan, pacer: Option<&Pacer>) -> Resu
                 uploaded.into_iter().collect::<Result<_, _>>().map_err(Error::unavailable)?;
             let new_bytes = uploaded.iter().map(|uploaded| uploaded.layer().bytes).sum();
             context.metrics.compacted_bytes.inc_by(new_bytes);
-            to_cool = past_layers(&view, &plan, &stratum);
+            if !is_past && stratum.kind() == StratumKind::Image {
+                to_cool = covered_layers(&plan, &stratum);
+            }
             (edit.add, edit.uploaded) = (vec![stratum], uploaded);
         }
     }
@@ -149,21 +157,17 @@ async fn run(attachment: &Attachment, plan: Plan, pacer: Option<&Pacer>) -> Resu
     Ok(())
 }
 
-/// The layers around a job that only reads of the past will need once `output` is committed.
-fn past_layers(view: &View, plan: &Plan, output: &Stratum) -> Vec<Arc<Layer>> {
-    let mut newer = view.index.map().iter().rev().take_while(|it| it.end() >= output.end());
-    let is_covered = newer.any(|stratum| stratum.kind() == StratumKind::Image);
-    let tiles: Vec<&Tile> = match plan {
-        _ if is_covered => output.tiles().iter().collect(),
-        Plan::Image { .. } => plan.inputs().flat_map(Stratum::tiles).collect(),
-        Plan::Collect(_) | Plan::Merge(_) => Vec::new(),
-    };
-    // An image of pages that have not changed may still serve the tip.
-    let newest = view.index.map().iter().rfind(|stratum| stratum.kind() == StratumKind::Image);
-    let serving = if is_covered { newest } else { Some(output) };
-    let serves =
-        |tile: &Tile| serving.is_some_and(|it| it.layer_for(tile.first_page) == &tile.layer);
-    tiles.into_iter().filter(|tile| !serves(tile)).map(|tile| tile.layer.clone()).collect()
+/// Whether only reads of the past will need what `plan` makes.
+fn is_under_an_image(view: &View, plan: &Plan) -> bool {
+    let end = plan.inputs().map(Stratum::end).max();
+    let mut above = view.index.map().iter().rev().take_while(|stratum| Some(stratum.end()) >= end);
+    above.any(|stratum| stratum.kind() == StratumKind::Image)
+}
+
+/// The inputs of `images` that it does not share, and that reads at the tip no longer need.
+fn covered_layers(plan: &Plan, images: &Stratum) -> Vec<Arc<Layer>> {
+    let is_covered = |tile: &&Tile| images.layer_for(tile.first_page) != &tile.layer;
+    plan.inputs().flat_map(Stratum::tiles).filter(is_covered).map(|it| it.layer.clone()).collect()
 }
 
 fn input_bytes(plan: &Plan) -> u64 {

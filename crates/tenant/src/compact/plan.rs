@@ -59,10 +59,17 @@ pub fn plan<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Opti
 }
 
 /// The next job towards images at `tip` and nothing expired, whatever that costs.
-pub fn plan_thorough<'a>(strata: impl Strata<'a>, horizon: Lsn, tip: Lsn) -> Option<Plan> {
+pub fn plan_thorough<'a>(
+    strata: impl Strata<'a>,
+    horizon: Lsn,
+    tip: Lsn,
+    layer_bytes: u64,
+) -> Option<Plan> {
+    let up_to_tip = strata.clone().rev().skip_while(|stratum| stratum.end() > tip);
     collect(strata.clone(), horizon)
         .or_else(|| Interval::expired(strata.clone(), horizon).image())
-        .or_else(|| Interval::top(strata.rev().skip_while(|stratum| stratum.end() > tip)).image())
+        .or_else(|| Interval::top(up_to_tip).image())
+        .or_else(|| merge_small(strata, horizon, layer_bytes))
 }
 
 /// A merge of deltas above `floor`, which can run beside a long job below it.
