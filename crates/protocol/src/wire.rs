@@ -45,6 +45,11 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// Whether it asks for pages.
+    pub fn is_read(&self) -> bool {
+        self.kind == kind::READ
+    }
+
     /// Takes the first frame out of `buffer` if all of it has arrived.
     ///
     /// After an error the frames' boundaries are lost, and the connection must be closed.

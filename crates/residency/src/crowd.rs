@@ -12,8 +12,12 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 /// After a download that the disk had no room for, ranged reads must do for this long.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(10);
 
+/// A scan keeps many reads waiting too, but they share their requests. So each counts for less.
+const READER_SHARES: usize = 8;
+
 #[derive(Default)]
 struct Crowd {
+    /// In shares, of which a reader has [`READER_SHARES`].
     readers: usize,
     no_requests_until: Option<Instant>,
     no_downloads_until: Option<Instant>,
@@ -33,12 +37,14 @@ pub struct Crowds(Mutex<HashMap<LayerId, Crowd>>);
 pub struct Member<'a> {
     crowds: &'a Crowds,
     layer: LayerId,
+    shares: usize,
 }
 
 impl Crowds {
-    pub fn join(&self, layer: LayerId) -> Member<'_> {
-        self.0.lock().entry(layer).or_default().readers += 1;
-        Member { crowds: self, layer }
+    pub fn join(&self, layer: LayerId, scanning: bool) -> Member<'_> {
+        let shares = if scanning { 1 } else { READER_SHARES };
+        self.0.lock().entry(layer).or_default().readers += shares;
+        Member { crowds: self, layer, shares }
     }
 
     pub fn note_failure(&self, layer: LayerId) {
@@ -64,7 +70,7 @@ impl Crowds {
 impl Member<'_> {
     /// How many readers wait for the layer, this one included.
     pub fn readers(&self) -> usize {
-        self.crowds.0.lock()[&self.layer].readers
+        self.crowds.0.lock()[&self.layer].readers.div_ceil(READER_SHARES)
     }
 
     pub fn may_download(&self) -> bool {
@@ -78,7 +84,7 @@ impl Drop for Member<'_> {
     fn drop(&mut self) {
         let mut crowds = self.crowds.0.lock();
         let crowd = crowds.get_mut(&self.layer).expect("a crowd outlives its members");
-        crowd.readers -= 1;
+        crowd.readers -= self.shares;
         if crowd.is_over() {
             crowds.remove(&self.layer);
         }

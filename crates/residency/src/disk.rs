@@ -1,4 +1,4 @@
-//! The files under `layers/`. Every call blocks.
+//! The files under `layers/`. Every call blocks, apart from [`Disk::read_on_ring`].
 //!
 //! Reads and writes bypass the page cache where the file system allows it, so that the server's
 //! memory is its own to budget. No file is trusted: whatever is read is checked by the caller.
@@ -17,6 +17,7 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 
 use crate::extent::{ExtentFile, ExtentKey};
+use crate::ring::{self, Transfer};
 
 /// What direct I/O requires of addresses, offsets and lengths.
 const ALIGNMENT: usize = 4096;
@@ -56,17 +57,32 @@ impl Disk {
         let descriptor = self.descriptors.get_or_insert_with(&file.key, || {
             self.options().read(true).open(self.path(file)).map(Arc::new)
         })?;
-        let start = range.start - range.start % ALIGNMENT as u64;
-        let (skip, wanted) = ((range.start - start) as usize, (range.end - start) as usize);
-        let (mut buffer, aligned) = aligned_buffer(wanted);
+        let (span, mut buffer) = Span::around(range);
         let mut filled = 0;
-        for transfer in buffer[aligned.clone()].chunks_mut(TRANSFER_BYTES) {
-            filled += descriptor.read_at(transfer, start + filled as u64)?;
+        for transfer in buffer[span.target.clone()].chunks_mut(TRANSFER_BYTES) {
+            filled += descriptor.read_at(transfer, span.offset + filled as u64)?;
         }
-        if filled < wanted {
-            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file is cut short"));
+        span.wanted_of(buffer, filled)
+    }
+
+    /// Starts a small read of a file that is open already, if this thread has a ring with room.
+    pub fn read_on_ring(
+        &self,
+        file: &Arc<ExtentFile>,
+        range: Range<u64>,
+    ) -> Option<impl Future<Output = io::Result<Bytes>> + use<>> {
+        if range.end - range.start > TRANSFER_BYTES as u64 || !ring::has_room() {
+            return None;
         }
-        Ok(Bytes::from(buffer).slice(aligned.start + skip..aligned.start + wanted))
+        let descriptor = self.descriptors.get(&file.key)?;
+        let (span, buffer) = Span::around(range);
+        let (offset, target) = (span.offset, span.target.clone());
+        let filled =
+            ring::read(Transfer { descriptor, _file: file.clone(), offset, buffer, target });
+        Some(async move {
+            let (buffer, filled) = filled.await.map_err(|_| Errno::CANCELED)??;
+            span.wanted_of(buffer, filled)
+        })
     }
 
     /// Writes a whole file, or leaves nothing.
@@ -124,9 +140,43 @@ impl Disk {
     }
 }
 
+/// The whole blocks of a file that hold a range, and where they go in a buffer.
+struct Span {
+    offset: u64,
+    target: Range<usize>,
+    /// The range, counted from `offset`.
+    wanted: Range<usize>,
+}
+
+impl Span {
+    fn around(range: Range<u64>) -> (Span, Vec<u8>) {
+        let offset = range.start - range.start % ALIGNMENT as u64;
+        let wanted = (range.start - offset) as usize..(range.end - offset) as usize;
+        let (buffer, target) = aligned_buffer(wanted.end);
+        (Span { offset, target, wanted }, buffer)
+    }
+
+    fn wanted_of(&self, buffer: Vec<u8>, filled: usize) -> io::Result<Bytes> {
+        if filled < self.wanted.end {
+            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file is cut short"));
+        }
+        Ok(Bytes::from(buffer).slice(self.target.clone()).slice(self.wanted.clone()))
+    }
+}
+
 /// Whether an error is about this process, and says nothing against the file.
 pub fn is_transient(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))
+    matches!(
+        Errno::from_io_error(error),
+        Some(
+            Errno::MFILE
+                | Errno::NFILE
+                | Errno::NOMEM
+                | Errno::CANCELED
+                | Errno::INTR
+                | Errno::AGAIN
+        )
+    )
 }
 
 fn directory_of(file: &ExtentFile) -> u8 {

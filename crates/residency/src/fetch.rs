@@ -89,8 +89,8 @@ impl Fetcher {
     }
 
     /// Counts a reader that has to wait for a large layer, and downloads it if that makes a crowd.
-    pub fn join_crowd(self: &Arc<Self>, layer: &Arc<Layer>) -> Option<Member<'_>> {
-        let member = (layer.bytes > SMALL_BYTES).then(|| self.crowds.join(layer.id))?;
+    pub fn join_crowd(self: &Arc<Self>, layer: &Arc<Layer>, scanning: bool) -> Option<Member<'_>> {
+        let member = (layer.bytes > SMALL_BYTES).then(|| self.crowds.join(layer.id, scanning))?;
         self.download_for_crowd(layer, &member);
         Some(member)
     }
@@ -104,9 +104,8 @@ impl Fetcher {
         range: Range<u64>,
         pattern: Pattern,
     ) -> Option<Result<Bytes, Error>> {
-        // A scan keeps many reads waiting too, but they would use a download of one extent only.
-        let member = if pattern == Pattern::Random { self.join_crowd(layer) } else { None };
         let scanning = pattern == Pattern::Scan;
+        let member = self.join_crowd(layer, scanning);
         if let Some(until) = self.crowds.paused_until(layer.id) {
             sleep_until(until).await;
         }

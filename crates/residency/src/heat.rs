@@ -85,6 +85,11 @@ impl Heat {
         self.reads * ((self.last_read.0 - now.0) as f32).exp2()
     }
 
+    /// Whether nobody has read it for several half-lives.
+    pub fn is_cold(&self, now: Age) -> bool {
+        self.reads(now) < 0.25
+    }
+
     /// Reads for each byte. A young extent is judged by its rate so far.
     pub fn worth(&self, now: Age, bytes: u64) -> f32 {
         let exposure = self.born.map_or(1.0, |born| 1.0 - ((born.0 - now.0) as f32).exp2());
@@ -121,7 +126,9 @@ impl Rent {
     }
 
     pub fn pays_for(&self, bytes: u64) -> bool {
-        u64::from(self.requests) * REQUEST_WORTH_BYTES >= bytes
+        // A small extent is fetched in place of the first request, and any other beside it.
+        let enough = u64::from(self.requests) * REQUEST_WORTH_BYTES >= bytes;
+        enough && (bytes <= SMALL_BYTES || self.requests > 2)
     }
 
     /// Whether it ran up several times within the time for which `other` has lain unread. If not,

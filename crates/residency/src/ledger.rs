@@ -170,7 +170,7 @@ impl<A: Clone> Ledger<A> {
 
     /// Whether there is room for `bytes` that are worth nothing yet: it is free, or has gone cold.
     pub fn spares(&mut self, bytes: u64) -> bool {
-        self.admits(Heat::default(), bytes)
+        self.admits(bytes, |ledger, other, _| other.is_cold(ledger.now))
     }
 
     /// Takes note of a file that an earlier run left.
@@ -338,7 +338,7 @@ impl<A: Clone> Ledger<A> {
 
     fn forget(&mut self, key: ExtentKey) {
         if let Some(Entry { heat, .. }) = self.entries.swap_remove(&key)
-            && heat.reads(self.now) >= 1.0
+            && !heat.is_cold(self.now)
         {
             self.ghost(key).heat = heat;
         }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewell_layer::{Block, Layer, LayerId, Table};
 use tidewell_remote::{Priority, Store};
-use tidewell_types::{Malformed, TenantName};
+use tidewell_types::{Lsn, Malformed, TenantName};
 use tokio::runtime::Handle;
 
 use crate::disk::Disk;
@@ -22,7 +22,7 @@ use crate::extent::{Extent, ExtentKey};
 use crate::fetch::Fetcher;
 use crate::flight::Flights;
 use crate::ledger::{Ledger, Whereabouts};
-use crate::memory::{MemoryCache, OpenTable};
+use crate::memory::{MemoryCache, OpenTable, PageSet};
 use crate::meter::Meter;
 use crate::metrics::Metrics;
 use crate::prefetch::Prefetcher;
@@ -31,7 +31,9 @@ use crate::stage::{Stage, Staging};
 
 /// A layer this small is read whole with its table, since that is one I/O either way.
 const ONE_READ_BYTES: u64 = 16 << 10;
-/// One in this many hits in memory warms the file behind it, which then outlasts unread ones.
+/// A larger table takes too long to decode on a thread that answers reads.
+const INLINE_TABLE_BYTES: u32 = 32 << 10;
+/// One in this many hits in memory is counted for the file behind it.
 const HIT_SAMPLE: u32 = 64;
 /// How often a range that fails its checksum is asked of the store again.
 const REFETCHES: usize = 4;
@@ -43,7 +45,7 @@ pub struct Config {
     pub directory: PathBuf,
     /// What its files may take.
     pub disk_bytes: u64,
-    /// What tables and blocks may take in memory at first.
+    /// What tables and blocks may take in memory.
     pub cache_bytes: u64,
     /// What downloads on their way to the disk may take, and as much again for uploads from it.
     pub buffer_bytes: u64,
@@ -75,6 +77,7 @@ pub struct Residency {
     /// The files that were there at the start, until their tenant's index has been seen.
     unreconciled: Mutex<HashMap<TenantName, Vec<ExtentKey>>>,
     started_empty: bool,
+    background: Handle,
     metrics: Metrics,
 }
 
@@ -100,8 +103,14 @@ impl Residency {
         let (disk_bytes, counters) = (config.disk_bytes, metrics.clone());
         let prefetcher =
             Prefetcher::new(store.clone(), shelf.clone(), disk_bytes, buffer_bytes, counters);
-        let fetcher =
-            Fetcher::new(store, shelf.clone(), buffer_bytes, parts, background, metrics.clone());
+        let fetcher = Fetcher::new(
+            store,
+            shelf.clone(),
+            buffer_bytes,
+            parts,
+            background.clone(),
+            metrics.clone(),
+        );
         let stage = Stage {
             shelf: shelf.clone(),
             memory: memory.clone(),
@@ -117,6 +126,7 @@ impl Residency {
             table_loads: Flights::default(),
             started_empty: unreconciled.is_empty(),
             unreconciled: Mutex::new(unreconciled),
+            background,
             metrics,
         }))
     }
@@ -134,9 +144,11 @@ impl Residency {
         if let Some(value) = self.table_at_hand(layer) {
             return Ok(Sourced { value, waited_on_store: false });
         }
-        let _counted = self.fetcher.join_crowd(layer);
+        let _counted = self.fetcher.join_crowd(layer, false);
         let load = || self.clone().load_table(layer.clone(), Priority::Reader);
-        self.table_loads.join(layer.id, &Handle::current(), load).await
+        let is_large = layer.tail_bytes > INLINE_TABLE_BYTES;
+        let runtime = if is_large { self.background.clone() } else { Handle::current() };
+        self.table_loads.join(layer.id, &runtime, load).await
     }
 
     /// A layer's table, for background work, which brings nothing onto the disk.
@@ -152,10 +164,20 @@ impl Residency {
         thread_local!(static HITS: Cell<u32> = const { Cell::new(0) });
         let block = self.memory.block(table, number)?;
         if HITS.replace((HITS.get() + 1) % HIT_SAMPLE) == 0 {
-            let offset = table.span(number..number + 1).start;
-            self.shelf.ledger().note_read(&Extent::at(layer, offset), offset);
+            self.note_use(layer, table, number);
         }
         Some(block)
+    }
+
+    /// Counts a read of a block that was spared by memory, so that its file outlasts unread ones.
+    pub fn note_use(&self, layer: &Layer, table: &Table, number: u32) {
+        let offset = table.span(number..number + 1).start;
+        self.shelf.ledger().note_read(&Extent::at(layer, offset), offset);
+    }
+
+    /// An empty set of finished pages.
+    pub fn page_set(&self, floor: Lsn) -> PageSet {
+        PageSet::new(self.memory.clone(), floor)
     }
 
     /// Consecutive blocks, for a reader. They are kept in memory.
@@ -165,8 +187,19 @@ impl Residency {
         table: &OpenTable,
         numbers: Range<u32>,
     ) -> Result<Sourced<Vec<Block>>, Error> {
+        self.blocks_keeping(layer, table, numbers.clone(), numbers.start).await
+    }
+
+    /// Like [`Residency::blocks`], but keeps only those from `first_kept` on.
+    pub async fn blocks_keeping(
+        &self,
+        layer: &Arc<Layer>,
+        table: &OpenTable,
+        numbers: Range<u32>,
+        first_kept: u32,
+    ) -> Result<Sourced<Vec<Block>>, Error> {
         let blocks = self.read_blocks(layer, table, numbers.clone(), Priority::Reader).await?;
-        for (number, block) in numbers.zip(&blocks.value) {
+        for (number, block) in numbers.zip(&blocks.value).filter(|&(at, _)| at >= first_kept) {
             self.memory.insert_block(table, number, block.clone());
         }
         Ok(blocks)

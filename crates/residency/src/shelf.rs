@@ -76,14 +76,19 @@ impl Shelf {
         file: Arc<ExtentFile>,
         range: Range<u64>,
     ) -> io::Result<Bytes> {
-        let (shelf, key) = (self.clone(), file.key);
-        let turn = self.reads.clone().acquire_owned().await;
-        let read = tokio::task::spawn_blocking(move || {
-            let _turn = turn;
-            shelf.disk.read(&file, range)
-        });
         self.metrics.disk_reads.inc();
-        let read = read.await?;
+        let key = file.key;
+        let read = match self.disk.read_on_ring(&file, range.clone()) {
+            Some(read) => {
+                drop(file);
+                read.await
+            }
+            None => {
+                let (shelf, turn) = (self.clone(), self.reads.clone().acquire_owned().await);
+                let read = move || (shelf.disk.read(&file, range), turn).0;
+                tokio::task::spawn_blocking(read).await?
+            }
+        };
         if let Some(error) = read.as_ref().err().filter(|error| !is_transient(error)) {
             self.drop_damaged(key, error);
         }

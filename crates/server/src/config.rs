@@ -91,7 +91,7 @@ impl Config {
             directory: self.dir.join("layers"),
             // Directories and the file system's own records take a little.
             disk_bytes: disk_bytes.saturating_sub(disk_bytes / 100 + MB / 4),
-            cache_bytes: tenants.shared_memory_bytes,
+            cache_bytes: tenants.cache_memory_bytes,
             buffer_bytes: self.memory_bytes() / 16,
             // The store gets a quarter too, and clients the rest.
             open_files: (open_files / 4) as usize,

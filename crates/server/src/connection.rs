@@ -1,6 +1,7 @@
 //! One connection of the binary protocol.
 //!
-//! Each request is tried at once, on the thread that read it, and most are answered there with no
+//! It starts on the threads for ingest, and moves to a reader's thread with its first read. Each
+//! request is tried at once, on the thread that read it, and most are answered there with no
 //! wake-up. One that has to wait becomes a task, so it holds up no other.
 //!
 //! Everything is bounded. A client that does not take its answers is not read from, and one with
@@ -69,12 +70,21 @@ async fn serve(server: Arc<Server>, mut stream: TcpStream) -> io::Result<()> {
         tasks: JoinSet::new(),
         waiting: Meter::default(),
     };
-    let fatal = match greeting {
-        GREETING => connection.converse().await?,
-        _ => Some(Error::invalid("this port speaks version 1 of Tidewell's binary protocol")),
-    };
-    if let Some(error) = fatal {
-        timeout(FAREWELL_LIMIT, connection.refuse(error)).await??;
+    if greeting != GREETING {
+        let error = Error::invalid("this port speaks version 1 of Tidewell's binary protocol");
+        return connection.refuse(error).await;
+    }
+    if let Some(first_read) = connection.converse(Frame::is_read).await? {
+        let Connection { server, stream, received, outbox, tasks, waiting } = connection;
+        let (stream, threads) = (stream.into_std()?, server.threads.clone());
+        let (reader, _counted) = threads.idlest_reader();
+        let moved = reader.spawn(async move {
+            let stream = TcpStream::from_std(stream)?;
+            let mut connection = Connection { server, stream, received, outbox, tasks, waiting };
+            connection.begin(&first_read);
+            connection.converse(|_| false).await
+        });
+        moved.await??;
     }
     Ok(())
 }
@@ -86,13 +96,13 @@ struct Connection {
     outbox: Outbox,
     /// An answer stays charged until it is in the outbox.
     tasks: JoinSet<(u64, Response, [Charge; 2])>,
-    /// This connection's share of [`Server::waiting`].
+    /// This connection's share of [`Server::waiting_reads`] and [`Server::waiting_log`].
     waiting: Meter,
 }
 
 impl Connection {
-    /// Returns when the client has finished, or with the reason why it cannot be understood.
-    async fn converse(&mut self) -> io::Result<Option<Error>> {
+    /// Returns when the conversation is over, or with a frame that belongs `elsewhere`.
+    async fn converse(&mut self, elsewhere: fn(&Frame) -> bool) -> io::Result<Option<Frame>> {
         let mut client_finished = false;
         loop {
             while self.outbox.bytes() < UNSENT_BYTES {
@@ -102,9 +112,10 @@ impl Connection {
                     continue;
                 }
                 match Frame::split_from(&mut self.received) {
+                    Ok(Some(frame)) if elsewhere(&frame) => return Ok(Some(frame)),
                     Ok(Some(frame)) => self.begin(&frame),
                     Ok(None) => break,
-                    Err(why) => return Ok(Some(Error::invalid(why))),
+                    Err(why) => return self.refuse(Error::invalid(why)).await.map(|()| None),
                 }
             }
             let has_more = self.outbox.bytes() >= UNSENT_BYTES;
@@ -158,28 +169,33 @@ impl Connection {
             return self.outbox.push(id, response);
         }
 
+        let all =
+            if frame.is_read() { &self.server.waiting_reads } else { &self.server.waiting_log };
         // A connection may hold as much as is still free, so floods always leave room for others.
-        let free = self.server.config.waiting_bytes().saturating_sub(self.server.waiting.bytes());
+        let free = self.server.config.waiting_bytes().saturating_sub(all.bytes());
         if self.waiting.bytes() > free {
             let error = Error::overloaded("too many requests are waiting");
             return self.outbox.push(id, refusal(error));
         }
-        let meters = [&self.server.waiting, &self.waiting];
+        let meters = [all, &self.waiting];
         let charges = meters.map(|meter| meter.charge((bytes + TASK_BYTES) as u64));
         let task = async move { (id, answer.await, charges) };
-        let runtime = if is_heavy { &self.server.background } else { &Handle::current() };
+        let runtime = if is_heavy { &self.server.threads.ingest } else { &Handle::current() };
         self.tasks.spawn_on(task, runtime);
     }
 
     /// Says why the connection is closing.
-    async fn refuse(mut self, error: Error) -> io::Result<()> {
+    async fn refuse(&mut self, error: Error) -> io::Result<()> {
         self.outbox.push(CONNECTION_ID, refusal(error));
-        while self.outbox.bytes() > 0 {
-            self.stream.writable().await?;
-            self.outbox.send(&self.stream)?;
-        }
-        // Closing with input unread would reset the connection, and the client might miss this.
-        self.stream.shutdown().await?;
-        tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+        let farewell = async {
+            while self.outbox.bytes() > 0 {
+                self.stream.writable().await?;
+                self.outbox.send(&self.stream)?;
+            }
+            // Closing with input unread would reset the connection, and the client might miss this.
+            self.stream.shutdown().await?;
+            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+        };
+        timeout(FAREWELL_LIMIT, farewell).await?
     }
 }

@@ -47,7 +47,10 @@ pub fn attach(
     // What a server is given as it registers was here before, and its disk has kept what it could.
     if server.registered.initialized() || server.host.started_empty() {
         let attached = server.host.attach(tenant.clone(), generation, expect);
-        server.background.spawn(async { attached.await.map(|tenant| drop(tenant.prefetch())) });
+        server
+            .threads
+            .background
+            .spawn(async { attached.await.map(|tenant| drop(tenant.prefetch())) });
     }
     server.host.attach(tenant, generation, expect)
 }
@@ -91,7 +94,7 @@ impl Membership {
             {
                 let host = self.server.host.clone();
                 let check = async move { host.check_owners().await };
-                owner_check = Some(self.server.background.spawn(check));
+                owner_check = Some(self.server.threads.background.spawn(check));
                 last_sure = Instant::now();
             }
             sleep_until(began + if known { HEARTBEAT_PERIOD } else { REGISTER_RETRY }).await;
@@ -110,7 +113,7 @@ impl Membership {
         let Assignments { tenants } = self.post(REGISTER_PATH, &register, REGISTER_LIMIT).await?;
         if !register.holding.is_empty() {
             // The controller may have taken this server's word for what it owns.
-            self.server.background.spawn(async move { host.check_every_owner().await });
+            self.server.threads.background.spawn(async move { host.check_every_owner().await });
         }
         tracing::info!(tenants = tenants.len(), "registered with the controller");
         tenants.into_iter().for_each(|assignment| drop(attach(&self.server, assignment)));

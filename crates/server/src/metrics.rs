@@ -11,7 +11,7 @@ use tidewell_residency::Meter;
 use tidewell_tenant::Host;
 
 /// The host, and the memory of requests that wait.
-pub struct Gauges(pub Arc<Host>, pub Meter);
+pub struct Gauges(pub Arc<Host>, pub [Meter; 2]);
 
 impl fmt::Debug for Gauges {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -21,14 +21,14 @@ impl fmt::Debug for Gauges {
 
 impl Collector for Gauges {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let usage = self.0.usage();
+        let (usage, waiting_bytes) = (self.0.usage(), self.1.iter().map(Meter::bytes).sum());
         for (name, help, value) in [
             ("attached_tenants", "Tenants being served.", usage.attached_tenants),
             ("undurable_bytes", "Log acknowledged and not yet durable.", usage.undurable_bytes),
             ("log_memory_bytes", "Memory that holds log.", usage.log_memory_bytes),
             ("cache_memory_bytes", "Memory that caches layers.", usage.cache_memory_bytes),
             ("disk_bytes", "Disk that is used or reserved.", usage.disk_bytes),
-            ("waiting_bytes", "Memory for requests that wait, and their answers.", self.1.bytes()),
+            ("waiting_bytes", "Memory for requests that wait, and their answers.", waiting_bytes),
         ] {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;

@@ -18,7 +18,7 @@ use tidewell_residency::{Meter, Residency};
 use tidewell_tenant::Host;
 use tidewell_types::SyntheticRedo;
 use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
@@ -28,8 +28,8 @@ use crate::http::router;
 use crate::membership::Membership;
 use crate::metrics::Gauges;
 use crate::server::Server;
+use crate::threads::Threads;
 
-const BACKGROUND_NICENESS: i32 = 5;
 /// A stopping server tries for this long to save its log, which spares the writers a resend.
 const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
 
@@ -66,27 +66,25 @@ pub fn run(
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
     let _lock = lock_directory(&config.dir)?;
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let foreground = runtime("foreground", cores, 0)?;
-    let background = runtime("background", cores.div_ceil(2).max(2), BACKGROUND_NICENESS)?;
+    let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
+    let (threads, running) = Threads::start(open_files).map_err(StartError::Threads)?;
     // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
     let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
-    let served = own.block_on(serve(config, &foreground, &background, on_ready, shutdown));
-    // A request that the store never answers must not keep the process alive.
+    let served = own.block_on(serve(config, &threads, open_files, on_ready, shutdown));
     own.shutdown_background();
-    foreground.shutdown_background();
-    background.shutdown_timeout(Duration::from_secs(1));
+    running.stop();
     served
 }
 
 async fn serve(
     config: Config,
-    foreground: &Runtime,
-    background: &Runtime,
+    threads: &Threads,
+    open_files: u64,
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
-    let (binary, address) = listen(config.listen, foreground)?;
+    let Threads { ingest, background, .. } = threads;
+    let (binary, address) = listen(config.listen, ingest)?;
     let (http, http_address) = listen(config.http_listen, background)?;
     let identity = Register {
         server: config.id,
@@ -95,7 +93,6 @@ async fn serve(
         url: config.advertise_url.clone().unwrap_or_else(|| format!("http://{http_address}")),
         holding: Vec::new(),
     };
-    let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
     let mut options = StoreOptions::new(identity.boot).with_open_files(open_files);
     options.link_bytes_per_second = config.link_bytes_per_second();
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
@@ -107,12 +104,12 @@ async fn serve(
     });
     let server = {
         let _inside = background.enter();
-        assemble(config, store, background, open_files, identity.boot)?
+        assemble(config, store, threads.clone(), open_files, identity.boot)?
     };
 
     // The cache and the store have a quarter each, which leaves an eighth for HTTP and the rest.
     let connections = (open_files / 8 * 3) as usize;
-    foreground.spawn(accept_connections(server.clone(), binary, connections));
+    ingest.spawn(accept_connections(server.clone(), binary, connections));
     let http = http.tap_io(|stream| _ = stream.set_nodelay(true));
     background.spawn(axum::serve(http, router(server.clone())).into_future());
     on_ready(&identity.url);
@@ -139,12 +136,12 @@ async fn serve(
 fn assemble(
     config: Config,
     store: Store,
-    background: &Runtime,
+    threads: Threads,
     open_files: u64,
     boot: u64,
 ) -> Result<Arc<Server>, StartError> {
+    let background = &threads.background;
     let tenants = config.tenants(background.metrics().num_workers(), boot);
-    let background = background.handle().clone();
     let cache = config.residency(&tenants, open_files);
     let residency = Residency::open(&cache, store.clone(), background.clone())
         .map_err(|why| StartError::Directory(cache.directory, why))?;
@@ -155,9 +152,23 @@ fn assemble(
     let host = Host::start(tenants, store.clone(), residency, redo, background.clone());
     host.keep_publishing_heat();
     host.register_metrics(&mut metrics);
-    let (waiting, registered) = (Meter::default(), SetOnce::new());
-    metrics.register_collector(Box::new(Gauges(host.clone(), waiting.clone())));
-    Ok(Arc::new(Server { config, boot, host, store, background, metrics, waiting, registered }))
+    let (waiting_reads, waiting_log) = (Meter::default(), Meter::default());
+    metrics.register_collector(Box::new(Gauges(
+        host.clone(),
+        [waiting_reads.clone(), waiting_log.clone()],
+    )));
+    let registered = SetOnce::new();
+    Ok(Arc::new(Server {
+        boot,
+        config,
+        host,
+        store,
+        threads,
+        metrics,
+        waiting_reads,
+        waiting_log,
+        registered,
+    }))
 }
 
 fn lock_directory(directory: &Path) -> Result<File, StartError> {
@@ -172,19 +183,7 @@ fn lock_directory(directory: &Path) -> Result<File, StartError> {
     }
 }
 
-fn runtime(name: &str, threads: usize, niceness: i32) -> Result<Runtime, StartError> {
-    let lower_priority = move || {
-        // On Linux a priority belongs to one thread. Threads start threads, so it is not relative.
-        if niceness > 0 {
-            let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), niceness);
-        }
-    };
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(threads).thread_name(name).on_thread_start(lower_priority);
-    builder.enable_all().build().map_err(StartError::Threads)
-}
-
-fn listen(address: SocketAddr, runtime: &Runtime) -> Result<(TcpListener, SocketAddr), StartError> {
+fn listen(address: SocketAddr, runtime: &Handle) -> Result<(TcpListener, SocketAddr), StartError> {
     let _inside = runtime.enter();
     tidewell_protocol::serving::listen(address).map_err(|why| StartError::Listen(address, why))
 }

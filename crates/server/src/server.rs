@@ -9,11 +9,11 @@ use tidewell_remote::Store;
 use tidewell_residency::Meter;
 use tidewell_tenant::{Host, Tenant};
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
-use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
 
 use crate::config::Config;
+use crate::threads::Threads;
 
 pub struct Server {
     pub config: Config,
@@ -21,10 +21,12 @@ pub struct Server {
     pub boot: u64,
     pub host: Arc<Host>,
     pub store: Store,
-    pub background: Handle,
+    pub threads: Threads,
     pub metrics: Registry,
-    /// Memory held by requests that wait.
-    pub waiting: Meter,
+    /// Memory held by reads that wait.
+    pub waiting_reads: Meter,
+    /// The same for the rest. Reads may be waiting for log, so they must not crowd it out.
+    pub waiting_log: Meter,
     /// Set once the store has proved itself and the controller has said which tenants are here.
     pub registered: SetOnce<()>,
 }

@@ -57,6 +57,8 @@ pub struct Attachment {
     pub condensing: tokio::sync::Mutex<()>,
     /// How much of [`Context::upload_memory`] this tenant may hold.
     pub upload_share: Pool,
+    /// Held while kept pages are brought forward.
+    pub retiring: tokio::sync::Mutex<()>,
     pub wake: Wakers,
     pub traffic: TrafficCounter,
     pub ended: CancellationToken,
@@ -83,6 +85,7 @@ impl Attachment {
     pub fn new(context: Arc<Context>, committer: Committer, ended: CancellationToken) -> Self {
         let index = committer.index().clone();
         let (durable, horizon) = (index.durable(), index.horizon());
+        let kept = Some(context.residency.page_set(durable.lsn));
         Attachment {
             upload_share: context.upload_memory.half(),
             context,
@@ -91,12 +94,13 @@ impl Attachment {
             names: committer.names(),
             sweeper: committer.sweeper(),
             heat: Heat::new(&index, &ended),
-            view: ArcSwap::from_pointee(View { index, unsaved: Vec::new() }),
+            view: ArcSwap::from_pointee(View { kept, ..View::of_saved(index) }),
             log: Mutex::new(Log { ingested: durable, ..Log::default() }),
             undurable: Meter::default(),
             committer: tokio::sync::Mutex::new(committer),
             compacting: tokio::sync::Mutex::default(),
             condensing: tokio::sync::Mutex::default(),
+            retiring: tokio::sync::Mutex::default(),
             wake: Wakers::default(),
             traffic: TrafficCounter::default(),
             ended,

@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
+/// Code, threads, connections to the store and the allocator's slack, as measured under load.
+const FIXED_MEMORY_BYTES: u64 = 300_000_000;
+/// Enough for thousands of slow tenants to be flushed by age alone. More does better in the cache.
+const MOST_LOG_MEMORY_BYTES: u64 = 2_800_000_000;
+
 /// Limits and targets. [`Config::for_memory`] gives the defaults.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Memory for log and for cached layers together. The cache gets what the log leaves.
-    pub shared_memory_bytes: u64,
+    /// Memory for cached tables, blocks and pages.
+    pub cache_memory_bytes: u64,
     /// Ingest is held back while the log takes more memory than this.
     pub log_memory_bytes: u64,
     /// Ingest is held back while more log than this is not yet durable.
@@ -35,15 +40,19 @@ impl Config {
     /// The defaults for a process that may use this much memory and this many background threads.
     pub fn for_memory(memory_bytes: u64, threads: usize, seed: u64) -> Config {
         let percent = |share: u64| memory_bytes / 100 * share;
+        // The cache does not borrow what the log leaves unused, because it could not give it back:
+        // what it evicts is scattered, and frees no whole page of the allocator's.
+        let divided = percent(86) - FIXED_MEMORY_BYTES.min(percent(56));
+        let log_memory_bytes = (divided / 20 * 11).min(MOST_LOG_MEMORY_BYTES);
         Config {
-            shared_memory_bytes: percent(60),
-            log_memory_bytes: percent(48),
+            cache_memory_bytes: divided - log_memory_bytes,
+            log_memory_bytes,
             max_undurable_bytes: 3_500_000_000,
             max_undurable_age: Duration::from_secs(60),
             layer_bytes: 64 << 20,
             concurrent_flushes: 4 * threads,
-            upload_memory_bytes: percent(5),
-            compaction_memory_bytes: percent(8),
+            upload_memory_bytes: percent(4),
+            compaction_memory_bytes: percent(6),
             compaction_rate: 60_000_000 * threads as u64,
             compaction_delay: Duration::from_secs(5),
             concurrent_attaches: 512,
@@ -54,7 +63,7 @@ impl Config {
     /// Above this much memory in open layers, the largest are flushed. What remains below the two
     /// hard limits is for flushes in progress.
     pub(crate) fn open_bytes_target(&self) -> u64 {
-        self.log_memory_bytes.min(self.max_undurable_bytes) / 4 * 3
+        self.log_memory_bytes.min(self.max_undurable_bytes) / 5 * 4
     }
 
     /// A quarter of the age that is allowed is left for the upload and the commit.

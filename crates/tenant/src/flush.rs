@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::log::{Log, Ready, Stretch};
 use crate::open::OpenLayer;
 use crate::output::{Destination, Output, Written};
+use crate::tip::retire_a_layer;
 
 /// Cutting chains may need the store, and a flush must not.
 const CONDENSE_LIMIT: Duration = Duration::from_secs(1);
@@ -34,8 +35,10 @@ const MAX_UNSAVED: usize = 8;
 pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
     if let Some(stretch) = log.open.take() {
         let end = log.ingested.lsn;
+        stretch.layer.freeze(end);
         log.chains = stretch.layer.chains();
         drop(attachment.spawn(|attachment| flush(attachment, stretch, end)));
+        drop(attachment.spawn(retire_a_layer));
     }
 }
 

@@ -335,17 +335,17 @@ impl Host {
         }
     }
 
-    /// Gives the cache the memory that the log leaves, and flushes when the log takes too much.
+    /// Keeps the cache within its limit as its tables come and go, and flushes when the log takes
+    /// too much.
     async fn balance_memory(self: Arc<Self>) {
         let Context { config, residency, .. } = &*self.context;
         loop {
             let log_bytes = self.context.log_memory_bytes();
-            residency.set_cache_limit(config.shared_memory_bytes.saturating_sub(log_bytes));
+            residency.set_cache_limit(config.cache_memory_bytes);
             if self.context.layer_memory.bytes() > config.open_bytes_target() {
                 self.freeze_largest();
             }
             if log_bytes == 0 {
-                // Tables still come and go, and blocks get what they leave.
                 let _ = timeout(100 * BALANCE_PERIOD, self.context.log_arrived.notified()).await;
             }
             sleep(BALANCE_PERIOD).await;

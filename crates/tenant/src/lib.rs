@@ -24,6 +24,7 @@ mod read;
 mod retention;
 mod sweep;
 mod tenant;
+mod tip;
 mod traffic;
 mod view;
 

@@ -8,12 +8,13 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tidewell_layer::Version;
 use tidewell_residency::Charge;
-use tidewell_types::{Lsn, PageNo};
+use tidewell_types::{Lsn, Page, PageNo, Redo};
 
 /// A chain of this many records is due to be cut by a base.
 pub const LONG_CHAIN: u32 = 112;
@@ -55,6 +56,7 @@ struct Contents {
 
 pub struct OpenLayer {
     start: Lsn,
+    end: OnceLock<Lsn>,
     contents: RwLock<Contents>,
     /// The versions at which chains have grown long, oldest first.
     cuts: Mutex<VecDeque<(PageNo, Lsn)>>,
@@ -69,12 +71,26 @@ pub struct OpenChain {
 impl OpenLayer {
     pub fn new(start: Lsn, inherited: Chains, memory: Charge) -> OpenLayer {
         let contents = Contents { pages: HashMap::default(), buffers: vec![], inherited, memory };
-        OpenLayer { start, contents: RwLock::new(contents), cuts: Mutex::default() }
+        OpenLayer {
+            start,
+            end: OnceLock::new(),
+            contents: RwLock::new(contents),
+            cuts: Mutex::default(),
+        }
     }
 
     /// It holds changes above this position.
     pub fn start(&self) -> Lsn {
         self.start
+    }
+
+    /// Where it ends, once it is frozen.
+    pub fn end(&self) -> Option<Lsn> {
+        self.end.get().copied()
+    }
+
+    pub fn freeze(&self, end: Lsn) {
+        self.end.get_or_init(|| end);
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -110,13 +126,29 @@ impl OpenLayer {
         !cuts.is_empty()
     }
 
-    /// What a read of `page` at `lsn` needs from this layer, if anything.
-    pub fn chain(&self, page: PageNo, lsn: Lsn) -> Option<OpenChain> {
+    /// What this layer has of `page` above `after` and up to `lsn`, from its last base on.
+    pub fn chain(&self, page: PageNo, after: Lsn, lsn: Lsn) -> Option<OpenChain> {
         let contents = self.contents.read();
         let slots = &contents.pages.get(&page)?.slots;
         let end = slots.partition_point(|slot| slot.placed.lsn <= lsn);
-        let base = slots[..end].iter().rposition(|slot| slot.placed.is_base);
-        (end > 0).then(|| OpenChain { versions: base.unwrap_or(0)..end, has_base: base.is_some() })
+        let is_first = |slot: &Slot| slot.placed.is_base || slot.placed.lsn <= after;
+        let (start, has_base) = match slots[..end].iter().rposition(is_first) {
+            Some(base) if slots[base].placed.lsn > after => (base, true),
+            Some(known) => (known + 1, false),
+            None => (0, false),
+        };
+        (start < end).then_some(OpenChain { versions: start..end, has_base })
+    }
+
+    /// Applies a chain to `out`, and returns the position of its last record.
+    pub fn apply(&self, redo: &dyn Redo, page: PageNo, chain: &OpenChain, out: &mut Page) -> Lsn {
+        let mut last = self.start;
+        let applied = self.visit(page, chain.versions.clone(), |version| {
+            last = version.lsn;
+            redo.apply(version.record, out)
+        });
+        applied.expect("ingest checked these records");
+        last
     }
 
     /// Shows `visit` some of a page's versions, oldest first.

@@ -1,5 +1,7 @@
 //! Builds one page as of one position.
 //!
+//! Near the tip, a kept page and the recent layers are all that it takes. Otherwise:
+//!
 //! 1. Walk down through the tables until a base turns up, noting the chain in each layer.
 //! 2. Get the blocks of all those chains at once.
 //! 3. Apply their records, oldest first.
@@ -7,14 +9,14 @@
 //! So a read that finds nothing on this machine waits twice for the store, however many layers it
 //! needs, and a read that finds everything in memory never yields.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use smallvec::SmallVec;
 use tidewell_layer::{Block, Chain, Layer, Version};
-use tidewell_residency::{Error, OpenTable};
+use tidewell_residency::{Error, KeptPage, OpenTable, PageSet};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
 
 use crate::context::Context;
@@ -24,8 +26,12 @@ use crate::view::{Source, View};
 /// How many tables one read loads at once.
 const CONCURRENT_TABLES: usize = 64;
 
+/// One in this many reads of kept pages is counted for the files that it would have needed.
+const KEPT_SAMPLE: u32 = 251;
+
 /// What one layer contributes.
 enum Step<'a> {
+    Kept(KeptPage),
     Open(&'a OpenLayer, OpenChain),
     File(FileStep<'a>),
 }
@@ -64,22 +70,81 @@ pub async fn read_page(
     lsn: Lsn,
     out: &mut Page,
 ) -> Result<Effort, Error> {
+    let kept = view.kept.as_ref().and_then(|kept| kept.get(page));
+    match kept.filter(|kept| kept.changed_at() <= lsn) {
+        Some(kept) => Ok(Read::from_kept(context, view, page, lsn, kept).apply(out)?.0),
+        None => Box::pin(read_from_layers(context, view, page, lsn, out)).await,
+    }
+}
+
+async fn read_from_layers(
+    context: &Context,
+    view: &View,
+    page: PageNo,
+    lsn: Lsn,
+    out: &mut Page,
+) -> Result<Effort, Error> {
+    let keeper: Option<&PageSet> = view.kept.as_ref().filter(|kept| kept.takes(lsn));
     let mut read = Read::locate(context, view, page, lsn).await?;
-    read.load_blocks().await?;
-    let records = read.apply(out)?;
-    Ok(Effort { layers: read.steps.len(), records, waited_on_store: read.waited_on_store })
+    read.load_blocks(keeper.is_some()).await?;
+    let (effort, changed_at) = read.apply(out)?;
+    if let (Some(keeper), Some(changed_at)) = (keeper, changed_at) {
+        keeper.offer(page, lsn, KeptPage::new(changed_at, out));
+    }
+    Ok(effort)
 }
 
 impl<'a> Read<'a> {
+    fn new(context: &'a Context, page: PageNo, lsn: Lsn) -> Read<'a> {
+        let steps = Vec::with_capacity(4);
+        Read { context, page, lsn, steps, found_base: false, waited_on_store: false }
+    }
+
+    fn from_kept(
+        context: &'a Context,
+        view: &'a View,
+        page: PageNo,
+        lsn: Lsn,
+        kept: KeptPage,
+    ) -> Read<'a> {
+        thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
+        if READS.replace((READS.get() + 1) % KEPT_SAMPLE) == 0 {
+            Read::new(context, page, lsn).note_use_of_files(view);
+        }
+        let mut read = Read { found_base: true, ..Read::new(context, page, lsn) };
+        for layer in view.recent.iter().rev().filter(|layer| layer.start() < lsn) {
+            let Some(chain) = layer.chain(page, kept.changed_at(), lsn) else { continue };
+            let has_base = chain.has_base;
+            read.steps.push(Step::Open(layer, chain));
+            if has_base {
+                return read;
+            }
+        }
+        read.steps.push(Step::Kept(kept));
+        read
+    }
+
+    /// Tells the disk cache which files a kept page rests on, as far as that takes no waiting.
+    fn note_use_of_files(mut self, view: &'a View) {
+        for source in view.sources(self.page, self.lsn) {
+            if self.found_base || !self.consult(source, None) {
+                break;
+            }
+        }
+        for step in &self.steps {
+            if let Step::File(FileStep { layer, table, chain, .. }) = step {
+                self.context.residency.note_use(layer, table, chain.blocks.start);
+            }
+        }
+    }
+
     pub async fn locate(
         context: &'a Context,
         view: &'a View,
         page: PageNo,
         lsn: Lsn,
     ) -> Result<Read<'a>, Error> {
-        let steps = Vec::with_capacity(4);
-        let mut read =
-            Read { context, page, lsn, steps, found_base: false, waited_on_store: false };
+        let mut read = Read::new(context, page, lsn);
         let mut sources = view.sources(page, lsn);
         while !read.found_base {
             let Some(source) = sources.next() else { break };
@@ -94,6 +159,7 @@ impl<'a> Read<'a> {
     /// At most how many records it would apply.
     pub fn records(&self) -> u32 {
         let records = self.steps.iter().map(|step| match step {
+            Step::Kept(_) => 1,
             Step::Open(_, chain) => chain.versions.len() as u32,
             Step::File(step) => step.chain.records,
         });
@@ -104,7 +170,7 @@ impl<'a> Read<'a> {
     fn consult(&mut self, source: Source<'a>, table: Option<Arc<OpenTable>>) -> bool {
         match source {
             Source::Open(layer) => {
-                if let Some(chain) = layer.chain(self.page, self.lsn) {
+                if let Some(chain) = layer.chain(self.page, Lsn(0), self.lsn) {
                     self.found_base = chain.has_base;
                     self.steps.push(Step::Open(layer, chain));
                 }
@@ -141,7 +207,8 @@ impl<'a> Read<'a> {
         Ok(())
     }
 
-    async fn load_blocks(&mut self) -> Result<(), Error> {
+    /// If the page `will_be_kept`, the block of its base is not, since that is the same bytes again.
+    async fn load_blocks(&mut self, will_be_kept: bool) -> Result<(), Error> {
         let residency = &self.context.residency;
         let mut loads = Vec::new();
         for step in &mut self.steps {
@@ -150,8 +217,11 @@ impl<'a> Read<'a> {
             blocks.extend(chain.blocks.clone().map_while(at_hand));
             let missing = chain.blocks.start + blocks.len() as u32..chain.blocks.end;
             if !missing.is_empty() {
+                let first_kept =
+                    chain.blocks.start + u32::from(will_be_kept && chain.base.is_some());
                 loads.push(async move {
-                    let loaded = residency.blocks(layer, table, missing).await?;
+                    let loaded =
+                        residency.blocks_keeping(layer, table, missing, first_kept).await?;
                     blocks.extend(loaded.value);
                     Ok::<_, Error>(loaded.waited_on_store)
                 });
@@ -163,27 +233,33 @@ impl<'a> Read<'a> {
         Ok(())
     }
 
-    /// Returns how many records it applied.
-    fn apply(&self, out: &mut Page) -> Result<u32, Error> {
+    /// Also returns the position of the last record, if there was any.
+    fn apply(&self, out: &mut Page) -> Result<(Effort, Option<Lsn>), Error> {
         if !self.found_base {
             *out = [0; PAGE_BYTES];
         }
-        let mut records = 0;
-        let mut apply = |version: Version| {
-            records += 1;
-            apply_record(&*self.context.redo, version.record, out)
-        };
+        let (redo, mut records, mut changed_at) = (&*self.context.redo, 0, None);
         for step in self.steps.iter().rev() {
             match step {
-                Step::Open(layer, chain) => layer
-                    .visit(self.page, chain.versions.clone(), &mut apply)
-                    .expect("ingest checked these records"),
-                Step::File(step) => step
-                    .visit(self.page, self.lsn, &mut apply)
-                    .map_err(|why| Error::Corrupt(step.layer.object.clone(), why))?,
+                Step::Kept(kept) => {
+                    kept.unpack(out);
+                    records += 1;
+                }
+                Step::Open(layer, chain) => {
+                    changed_at = Some(layer.apply(redo, self.page, chain, out));
+                    records += chain.versions.len() as u32;
+                }
+                Step::File(step) => {
+                    let applied = step.visit(self.page, self.lsn, |version| {
+                        (records, changed_at) = (records + 1, Some(version.lsn));
+                        apply_record(redo, version.record, out)
+                    });
+                    applied.map_err(|why| Error::Corrupt(step.layer.object.clone(), why))?;
+                }
             }
         }
-        Ok(records)
+        let (layers, waited_on_store) = (self.steps.len(), self.waited_on_store);
+        Ok((Effort { layers, records, waited_on_store }, changed_at))
     }
 }
 

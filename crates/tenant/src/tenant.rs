@@ -234,6 +234,7 @@ impl Tenant {
 
     pub(crate) async fn drop_copies(&self) {
         self.0.heat.stop_prefetch().await;
+        self.0.view.rcu(|view| view.without_kept_pages());
         let (residency, view) = (&self.0.context.residency, self.0.view.load_full());
         let evictions: Vec<_> = view.layers().map(|layer| residency.evict(layer)).collect();
         drop(view);

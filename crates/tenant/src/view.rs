@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
 use tidewell_remote::Index;
+use tidewell_residency::PageSet;
 use tidewell_types::{Lsn, PageNo};
 
 use crate::open::OpenLayer;
@@ -40,9 +41,18 @@ pub struct View {
     pub index: Arc<Index>,
     /// Everything above it, oldest first and without gaps.
     pub unsaved: Vec<Unsaved>,
+    /// The end of the log that `kept` may lack, saved or not, oldest first and without gaps.
+    pub recent: Vec<Arc<OpenLayer>>,
+    /// Finished pages, which [`tip`](crate::tip) keeps current.
+    pub kept: Option<PageSet>,
 }
 
 impl View {
+    /// A view of what is durable, which holds no log and uses no kept page.
+    pub fn of_saved(index: Arc<Index>) -> View {
+        View { index, unsaved: Vec::new(), recent: Vec::new(), kept: None }
+    }
+
     /// Where `page` as of `lsn` may have versions: newest first, down to the first image.
     pub fn sources(&self, page: PageNo, lsn: Lsn) -> impl Iterator<Item = Source<'_>> + Send {
         fn file(stratum: &Stratum, page: PageNo) -> Option<Source<'_>> {
@@ -93,8 +103,17 @@ impl View {
 
     pub fn with_open(&self, layer: Arc<OpenLayer>) -> View {
         let mut view = self.clone();
-        view.unsaved.push(Unsaved::InMemory(layer));
+        view.unsaved.push(Unsaved::InMemory(layer.clone()));
+        view.recent.push(layer);
         view
+    }
+
+    pub fn without_oldest_recent(&self) -> View {
+        View { recent: self.recent[1..].to_vec(), ..self.clone() }
+    }
+
+    pub fn without_kept_pages(&self) -> View {
+        View { kept: self.kept.as_ref().map(PageSet::emptied), ..self.clone() }
     }
 
     /// With `stratum` in the place of the open layer that it was made from.
@@ -108,6 +127,6 @@ impl View {
 
     pub fn with_index(&self, index: &Arc<Index>) -> View {
         let unsaved = self.unsaved.iter().filter(|it| it.start() >= index.durable().lsn);
-        View { index: index.clone(), unsaved: unsaved.cloned().collect() }
+        View { index: index.clone(), unsaved: unsaved.cloned().collect(), ..self.clone() }
     }
 }

@@ -3,6 +3,7 @@
 //! Answers go to standard output and everything else to standard error. A failure is one line.
 
 mod advice;
+mod allocator;
 mod bench;
 mod demo;
 mod inspect;
@@ -20,9 +21,6 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser};
 use tracing_subscriber::EnvFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Tidewell's page server: exact pages at any log position, from a disk that is only a cache
 #[derive(Parser)]

@@ -7,6 +7,7 @@ use crate::output::announce_ready;
 use crate::signals::shutdown_token;
 
 pub fn server(config: tidewell_server::Config) -> Result<()> {
+    crate::allocator::fit_to(config.memory_mb);
     Ok(tidewell_server::run(config, announce_ready, shutdown_token()?)?)
 }
 

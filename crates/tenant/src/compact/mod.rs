@@ -114,7 +114,7 @@ async fn run(attachment: &Attachment, plan: Plan, pacer: Option<&Pacer>) -> Resu
     let wanted = (3 * input_bytes(&plan)).clamp(SMALLEST_JOB_MEMORY_BYTES, JOB_MEMORY_BYTES);
     let memory = context.compaction_memory.borrow(wanted).await;
     // Not the whole view, which would keep open layers in memory for as long as the job runs.
-    let view = View { index: attachment.view.load().index.clone(), unsaved: Vec::new() };
+    let view = View::of_saved(attachment.view.load().index.clone());
     let reading = Reading { context, pacer };
     let is_past = is_under_an_image(&view, &plan);
     let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };

@@ -197,7 +197,7 @@ fn every_read_agrees_without_background_compaction() {
 #[test]
 fn every_read_agrees_with_a_tiny_cache_and_a_tiny_disk() {
     let setup = Setup { disk_bytes: 128 << 10, buffer_bytes: 0, ..Setup::roomy() };
-    every_read_agrees(setup.layers_of(32 << 10).with(|it| it.shared_memory_bytes = 96 << 10));
+    every_read_agrees(setup.layers_of(32 << 10).with(|it| it.cache_memory_bytes = 96 << 10));
 }
 
 #[test]

@@ -87,7 +87,7 @@ impl Setup {
 
     pub fn every_limit_at_one() -> Setup {
         let config = Config {
-            shared_memory_bytes: 1,
+            cache_memory_bytes: 1,
             log_memory_bytes: 1,
             max_undurable_bytes: 1,
             layer_bytes: 1,
@@ -118,7 +118,7 @@ impl Setup {
     }
 
     pub fn without_cache(self) -> Setup {
-        self.with(|config| config.shared_memory_bytes = 0)
+        self.with(|config| config.cache_memory_bytes = 0)
     }
 
     pub fn without_disk(self) -> Setup {
@@ -174,7 +174,7 @@ impl Server {
         let cache = residency::Config {
             directory: directory.path().to_owned(),
             disk_bytes: setup.disk_bytes,
-            cache_bytes: setup.config.shared_memory_bytes.min(16 << 20),
+            cache_bytes: setup.config.cache_memory_bytes.min(16 << 20),
             buffer_bytes: setup.buffer_bytes,
             open_files: setup.open_files,
             download_parts: 1,

@@ -68,7 +68,7 @@ async fn keep_disturbing(tenant: Tenant, mut random: Rng) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn every_read_is_exact_while_everything_else_runs_on_other_threads() {
     let setup = Setup { disk_bytes: 1 << 20, ..Setup::roomy() }.layers_of(128 << 10);
-    let mut server = Server::new(setup.with(|config| config.shared_memory_bytes = 512 << 10));
+    let mut server = Server::new(setup.with(|config| config.cache_memory_bytes = 512 << 10));
     let mut checked = Checked::create(&server, "a").await;
     let (log, mut model) = (log(), Model::default());
     log.iter().for_each(|entry| model.push(entry.clone()));

@@ -195,7 +195,7 @@ fn a_merge_across_intervals_reads_no_more_strata_than_any_other_job() {
 #[test]
 fn a_thorough_compaction_collects_then_folds_then_covers_its_tip_and_nothing_above() {
     check(
-        |stack| plan_thorough(stack.strata.iter(), stack.horizon, Lsn(4)),
+        |stack| plan_thorough(stack.strata.iter(), stack.horizon, Lsn(4), 0),
         "collect(5) [900] | 5 5
          image([900] 5) | 5 5
          [900] 5 image([900] 5 5) 5 5
@@ -253,7 +253,7 @@ proptest! {
     #[test]
     fn thorough_planning_always_ends_with_images_at_the_tip_and_nothing_expired(seed: u64) {
         let mut stack = random_stack(seed);
-        exhaust(&mut stack, |stack| plan_thorough(stack.strata.iter(), stack.horizon, stack.tip()));
+        exhaust(&mut stack, |stack| plan_thorough(stack.strata.iter(), stack.horizon, stack.tip(), 64 << 20));
         prop_assert_eq!(stack.top_depth(), 0);
         prop_assert!(stack.strata[1..].iter().all(|stratum| stratum.end() > stack.horizon));
     }

@@ -1,0 +1,126 @@
+//! Reads from the disk through an `io_uring` that belongs to the thread.
+//!
+//! A read that goes to a pool wakes two other threads on its way. Here the thread that wants the
+//! bytes submits the read, together with any others that it has, and sees it complete among its
+//! sockets' events. A thread with no ring, as where the kernel forbids them, uses the pool.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::Arc;
+
+use futures::channel::oneshot;
+use io_uring::{IoUring, opcode, types};
+use slab::Slab;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::Notify;
+
+use crate::extent::ExtentFile;
+
+const DEPTH: usize = 1024;
+
+thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) });
+
+/// Everything that the kernel uses during a read. The ring owns it until the read completes.
+pub struct Transfer {
+    pub descriptor: Arc<File>,
+    /// Keeps the file from being removed.
+    pub _file: Arc<ExtentFile>,
+    pub offset: u64,
+    pub buffer: Vec<u8>,
+    /// The part of `buffer` to fill.
+    pub target: Range<usize>,
+}
+
+/// The buffer, and how much of its target was filled.
+pub type Filled = io::Result<(Vec<u8>, usize)>;
+
+struct Ring {
+    uring: IoUring,
+    /// Not yet given to the kernel, so a read that is dropped at once costs nothing.
+    queue: Vec<(Transfer, oneshot::Sender<Filled>)>,
+    queued: Arc<Notify>,
+    in_flight: Slab<(Transfer, oneshot::Sender<Filled>)>,
+}
+
+/// Gives this thread a ring and serves it for ever. It must run on a runtime of one thread.
+#[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
+pub async fn serve_disk_reads() -> io::Result<()> {
+    let uring = IoUring::new(DEPTH as u32)?;
+    // SAFETY: `uring` keeps its descriptor open beyond this borrow.
+    let descriptor = unsafe { BorrowedFd::borrow_raw(uring.as_raw_fd()) }.try_clone_to_owned()?;
+    // SAFETY: an `OwnedFd` is the same open descriptor for as long as the `AsyncFd` owns it.
+    let completions = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE)? };
+    let queued = Arc::new(Notify::new());
+    RING.set(Some(Ring {
+        uring,
+        queue: Vec::new(),
+        queued: queued.clone(),
+        in_flight: Slab::new(),
+    }));
+    loop {
+        tokio::select! {
+            () = queued.notified() => {}
+            ready = completions.readable() => ready?.clear_ready(),
+        }
+        if RING.with_borrow_mut(|ring| ring.as_mut().is_some_and(Ring::turn)) {
+            tokio::task::yield_now().await;
+            queued.notify_one();
+        }
+    }
+}
+
+/// Whether [`read`] would take a transfer now.
+pub fn has_room() -> bool {
+    RING.with_borrow(|ring| {
+        ring.as_ref().is_some_and(|ring| ring.queue.len() + ring.in_flight.len() < DEPTH)
+    })
+}
+
+/// Queues a read, straight after [`has_room`]. Dropping the receiver is safe.
+pub fn read(transfer: Transfer) -> oneshot::Receiver<Filled> {
+    RING.with_borrow_mut(|ring| {
+        let (ring, (reply, filled)) = (ring.as_mut().expect("it has room"), oneshot::channel());
+        ring.queue.push((transfer, reply));
+        ring.queued.notify_one();
+        filled
+    })
+}
+
+impl Ring {
+    /// Submits what is queued and hands out what has completed. True if the kernel left some.
+    #[expect(unsafe_code, reason = "the kernel writes to a buffer after the call has returned")]
+    fn turn(&mut self) -> bool {
+        for (mut transfer, reply) in self.queue.drain(..).filter(|(_, reply)| !reply.is_canceled())
+        {
+            let descriptor = types::Fd(transfer.descriptor.as_raw_fd());
+            let target = &mut transfer.buffer[transfer.target.clone()];
+            let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
+            let read = read.offset(transfer.offset).build();
+            let read = read.user_data(self.in_flight.insert((transfer, reply)) as u64);
+            // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
+            // until the completion has been seen. A ring that is dropped before then leaks them.
+            unsafe { self.uring.submission().push(&read) }.expect("it is as deep as `in_flight`");
+        }
+        if !self.uring.submission().is_empty() {
+            let _ = self.uring.submit();
+        }
+        for completion in self.uring.completion() {
+            let (transfer, reply) = self.in_flight.remove(completion.user_data() as usize);
+            let _ = reply.send(match usize::try_from(completion.result()) {
+                Ok(filled) => Ok((transfer.buffer, filled)),
+                Err(_) => Err(io::Error::from_raw_os_error(-completion.result())),
+            });
+        }
+        !self.uring.submission().is_empty()
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        self.in_flight.drain().for_each(std::mem::forget);
+    }
+}
