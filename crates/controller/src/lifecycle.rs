@@ -54,10 +54,13 @@ impl Lifecycle {
             .wait_for(name, deadline, |placement| Ok(placement.delete(name)?.then_some(())))
             .await?;
         let buried = self.ledger.wait_for(name, deadline, |placement| {
-            Ok(placement
-                .record(name)
-                .filter(|record| !matches!(record.life, Life::Deleting(_)))
-                .map(drop))
+            match placement.record(name).map(|record| record.life) {
+                None | Some(Life::Deleting(_)) => Ok(None),
+                Some(Life::Attaching(later) | Life::Attached(later)) => Err(Error::conflict(format!(
+                    "{name} is now a later tenant, incarnation {later}; delete again to remove that"
+                ))),
+                Some(_) => Ok(Some(())),
+            }
         });
         buried.await
     }

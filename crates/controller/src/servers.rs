@@ -43,7 +43,9 @@ impl Servers {
                 post(ATTACH_PATH).json(&Attach { tenant, generation, boot, intent })
             }
             Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
-            Action::Tombstone => post(DELETE_PATH).json(&Delete { tenant, generation }),
+            Action::Tombstone(incarnation) => {
+                post(DELETE_PATH).json(&Delete { tenant, incarnation, generation })
+            }
             Action::Purge { .. } => {
                 post(PURGE_PATH).json(&Subject { tenant }).timeout(LISTING_LIMIT)
             }

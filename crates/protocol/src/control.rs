@@ -187,6 +187,8 @@ pub struct Detach {
 pub struct Delete {
     /// The tenant.
     pub tenant: TenantName,
+    /// The latest tenant of that name that is meant. A later one is left alone.
+    pub incarnation: Incarnation,
     /// The tombstone's generation.
     pub generation: Generation,
 }
@@ -235,7 +237,7 @@ pub enum Outcome {
     },
     /// The index is a tombstone, or belongs to another incarnation than the one asked for.
     Deleted,
-    /// An inspection found this tenant, or a delete did and was too low to replace it.
+    /// An inspection found this tenant, or a delete did and was meant for an earlier one.
     Found {
         /// Which tenant of that name.
         incarnation: Incarnation,

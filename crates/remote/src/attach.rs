@@ -22,7 +22,7 @@ pub enum Expect {
     Existing(Incarnation),
 }
 
-/// Why the index refused an attach or a deletion. Trying again will not help.
+/// Why the index refused an attach. Trying again will not help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AttachError {
     /// The index already has this generation or a higher one.

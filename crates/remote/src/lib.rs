@@ -44,5 +44,5 @@ pub use store::{
 };
 pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index};
 pub use sweep::{SweepError, Sweeper, Swept};
-pub use tombstone::{Tombstone, delete_tenant, purge, purge_dead};
+pub use tombstone::{DeleteError, Tombstone, delete_tenant, purge, purge_dead};
 pub use upload::{Upload, UploadError, Uploaded};

@@ -4,9 +4,8 @@
 //! generation is dead for ever, and every later one is above it. A purge can therefore run at any
 //! time, any number of times, on any server.
 
-use tidewell_types::{Generation, TenantName};
+use tidewell_types::{Generation, Incarnation, TenantName};
 
-use crate::attach::AttachError;
 use crate::index::{Decoded, encode_tombstone};
 use crate::keys;
 use crate::store::{Failure, Store, Tries};
@@ -36,35 +35,62 @@ impl Tombstone {
     }
 }
 
-/// Replaces the tenant's index with a tombstone, however long that takes. Repeating it is harmless.
-///
-/// It fails only with [`AttachError::Superseded`], if the tenant lives in this generation or above.
+/// Why a tenant was not deleted. Asking the same again will not help.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DeleteError {
+    /// The tenant lives in the tombstone's generation or a higher one.
+    #[error("the index already has generation {stored}")]
+    Superseded {
+        /// The generation in the index.
+        stored: Generation,
+    },
+    /// The name belongs to a later tenant than was meant, which no generation may bury.
+    #[error("the name now belongs to incarnation {incarnation}, in generation {stored}")]
+    Spared {
+        /// That tenant.
+        incarnation: Incarnation,
+        /// The generation in the index.
+        stored: Generation,
+    },
+}
+
+/// Replaces the index of incarnation `meant`, or of an earlier one, with a tombstone of `generation`,
+/// however long that takes. Repeating it is harmless.
 pub async fn delete_tenant(
     store: &Store,
     tenant: &TenantName,
+    meant: Incarnation,
     generation: Generation,
-) -> Result<Tombstone, AttachError> {
+) -> Result<Tombstone, DeleteError> {
     let (key, body) = (IndexKey { store, tenant }, encode_tombstone(tenant, generation));
     let mut refused = None;
     loop {
         let found = key.read().await;
-        let stored = match &found {
+        let living = match &found {
             Found::Whole(_, Decoded::Tombstone { generation: stored, .. })
                 if *stored >= generation =>
             {
                 return Ok(Tombstone { tenant: tenant.clone(), generation: *stored });
             }
-            Found::Whole(_, decoded) => Some(decoded.generation()),
-            // The objects still show which generations were used, and those must not come again.
+            Found::Whole(_, Decoded::Tombstone { .. }) => None,
+            Found::Whole(_, Decoded::Live(root)) => {
+                Some((root.head.namespace.incarnation, root.head.generation))
+            }
+            // The objects still show whose index it was, and which generations must not come again.
             Found::Missing | Found::Unreadable(..) => {
                 let prefix = keys::objects_of(tenant);
                 let objects = insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver));
                 let names = objects.await.into_iter().filter_map(|o| keys::parse_object(&o.key));
-                names.map(|name| name.generation).max()
+                names.map(|name| (name.namespace.incarnation, name.generation)).max()
             }
         };
-        if let Some(stored) = stored.filter(|stored| *stored >= generation) {
-            return Err(AttachError::Superseded { stored });
+        if let Some((incarnation, stored)) = living {
+            if incarnation > meant {
+                return Err(DeleteError::Spared { incarnation, stored });
+            }
+            if stored >= generation {
+                return Err(DeleteError::Superseded { stored });
+            }
         }
         let condition = found.condition();
         if refused.as_ref() == Some(&condition) {

@@ -26,7 +26,7 @@ pub(crate) struct Call {
 pub(crate) enum Action {
     Attach(Intent),
     Detach,
-    Tombstone,
+    Tombstone(Incarnation),
     Purge { left: u8 },
     Inspect,
 }
@@ -72,7 +72,7 @@ impl Placement {
             Life::Creating(_) | Life::Attaching(_) => {
                 call(Action::Attach(intent(record.life)?), record.server, record.generation)
             }
-            Life::Deleting(_) => of_anyone(Action::Tombstone),
+            Life::Deleting(meant) => of_anyone(Action::Tombstone(meant)),
             Life::Unknown => of_anyone(Action::Inspect),
             Life::Attached(_) | Life::Deleted => {
                 match record.former.iter().find(|(id, _)| self.roster.is_in_touch(*id, now)) {
@@ -103,7 +103,7 @@ impl Placement {
                 Outcome::Deleted | Outcome::Found { .. } => record.life = Life::Unknown,
             },
 
-            (Action::Tombstone, Life::Deleting(meant), Some(outcome)) => match outcome {
+            (Action::Tombstone(_), Life::Deleting(meant), Some(outcome)) => match outcome {
                 Outcome::Found { incarnation, stored } if incarnation > meant => {
                     self.revive(&mut record, incarnation, stored, now);
                 }

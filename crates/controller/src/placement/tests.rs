@@ -225,7 +225,8 @@ impl Bucket {
             }
             Action::Inspect => return Some(self.found().unwrap_or(Outcome::Deleted)),
             Action::Attach(intent) => Some(intent),
-            Action::Tombstone => None,
+            Action::Tombstone(meant) if self.tenant > Some(meant) => return self.found(),
+            Action::Tombstone(_) => None,
         };
         if attach.is_none() && call.generation <= self.generation {
             return Some(self.found().unwrap_or(Outcome::Deleted));
@@ -306,11 +307,11 @@ proptest! {
             saved.tenants.extend(changed.tenants);
             saved.servers.extend(changed.servers);
 
-            let writes = |call: &&Call| matches!(call.action, Action::Attach(_) | Action::Tombstone);
+            let writes = |call: &&Call| matches!(call.action, Action::Attach(_) | Action::Tombstone(_));
             if let Some(call) = given.as_ref().filter(writes) {
                 // Any server may write a tombstone, but none in a generation that one attaches with.
                 let run = (call.run.server, world.boots[call.run.server.0 as usize]);
-                let holder = Some(run).filter(|_| call.action != Action::Tombstone);
+                let holder = Some(run).filter(|_| !matches!(call.action, Action::Tombstone(_)));
                 prop_assert_eq!(*holders.entry(call.generation).or_insert(holder), holder);
             }
             sent.extend(given);

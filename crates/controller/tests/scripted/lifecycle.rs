@@ -168,3 +168,17 @@ async fn a_move_is_finished_after_a_restart_and_can_leave_a_frozen_target() {
     old.tells_state(3).await;
     assert_eq!(returning.await.unwrap().body["generation"], 3);
 }
+
+#[tokio::test]
+async fn a_delete_that_finds_a_later_tenant_spares_it_and_says_so() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    let deleting = rig.start("DELETE", TENANT, Value::Null);
+    server.expect(DELETE_PATH, Some(2)).await.answer(json!({"outcome": "superseded", "stored": 2}));
+    let raised = server.expect(DELETE_PATH, Some(3)).await;
+    assert_eq!(raised.body["incarnation"], 1);
+    raised.answer(json!({"outcome": "found", "incarnation": 4, "stored": 6}));
+    assert_eq!(deleting.await.unwrap().body["code"], "conflict");
+    assert_eq!(server.expect(ATTACH_PATH, Some(7)).await.body["intent"], json!({"existing": 4}));
+}

@@ -54,7 +54,7 @@ async fn a_creation_that_lands_after_the_deletion_does_not_revive_the_tenant() {
     let (held, mut create) =
         (creator.hold(Logged::is_write), pin!(Owner::try_attach(creator.store(), 1)));
     until_caught(&held, &mut create).await;
-    delete_tenant(&bucket.store(), &tenant(), Generation(2)).await.unwrap();
+    delete_tenant(&bucket.store(), &tenant(), Incarnation(1), Generation(2)).await.unwrap();
     held.release();
     assert_eq!(create.await.err(), Some(AttachError::Superseded { stored: Generation(2) }));
     assert_eq!(existing(&bucket, 3).await, Some(AttachError::Deleted { stored: Generation(2) }));

@@ -3,8 +3,8 @@
 use std::sync::mpsc;
 
 use tidewell_remote::testing::{Kind, TestBucket};
-use tidewell_remote::{AttachError, CommitError, Deleter, Edit, delete_tenant, purge};
-use tidewell_types::Generation;
+use tidewell_remote::{CommitError, DeleteError, Deleter, Edit, delete_tenant, purge};
+use tidewell_types::{Generation, Incarnation};
 use tokio_util::sync::CancellationToken;
 
 use crate::owner::{Owner, assert_tidy, hangs, kinds, start_deleter, tenant, until_caught};
@@ -84,16 +84,23 @@ async fn a_purge_that_comes_late_removes_the_old_tenant_and_spares_the_new_one()
     let bucket = TestBucket::new(1);
     let mut old = Owner::attach(bucket.store(), 1).await;
     old.flush(300).await;
-    let tombstone = delete_tenant(&old.store, &tenant(), Generation(2)).await.unwrap();
-    assert_eq!(delete_tenant(&old.store, &tenant(), Generation(2)).await.as_ref(), Ok(&tombstone));
+    let tombstone =
+        delete_tenant(&old.store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
+    assert_eq!(
+        delete_tenant(&old.store, &tenant(), Incarnation(1), Generation(2)).await.as_ref(),
+        Ok(&tombstone)
+    );
     let mut new = Owner::attach(bucket.store(), 10).await;
     assert_eq!((new.durable(), new.committer.index().namespace().incarnation.0), (0, 10));
     new.flush(1).await;
 
     let fenced = CommitError::Fenced { stored: Generation(10), deleted: true };
     assert_eq!(old.commit(Edit::default()).await.unwrap_err(), fenced);
-    let repeated = delete_tenant(&old.store, &tenant(), Generation(2)).await;
-    assert_eq!(repeated, Err(AttachError::Superseded { stored: Generation(10) }));
+    let repeated = delete_tenant(&old.store, &tenant(), Incarnation(1), Generation(2)).await;
+    assert_eq!(
+        repeated,
+        Err(DeleteError::Spared { incarnation: Incarnation(10), stored: Generation(10) })
+    );
     purge(&old.store, &tombstone).await;
     assert_eq!(bucket.keys(), ["indexes/t", "objects/t/10/10-0"]);
 }
@@ -109,9 +116,26 @@ async fn a_tenant_whose_index_is_unreadable_or_gone_can_be_deleted_above_its_obj
         } else {
             bucket.plant("indexes/t", "garbage")
         }
-        let too_low = delete_tenant(&store, &tenant(), Generation(4)).await;
-        assert_eq!(too_low, Err(AttachError::Superseded { stored: Generation(5) }));
-        purge(&store, &delete_tenant(&store, &tenant(), Generation(6)).await.unwrap()).await;
+        let too_low = delete_tenant(&store, &tenant(), Incarnation(5), Generation(4)).await;
+        assert_eq!(too_low, Err(DeleteError::Superseded { stored: Generation(5) }));
+        purge(
+            &store,
+            &delete_tenant(&store, &tenant(), Incarnation(5), Generation(6)).await.unwrap(),
+        )
+        .await;
         assert_eq!(bucket.keys(), ["indexes/t"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_generation_lifts_a_tombstone_over_a_later_tenant_even_if_its_index_is_unreadable() {
+    let bucket = TestBucket::new(1);
+    let (store, name) = (bucket.store(), tenant());
+    Owner::attach(store.clone(), 3).await.flush(1).await;
+    let spared = DeleteError::Spared { incarnation: Incarnation(3), stored: Generation(3) };
+    for index in [bucket.object("indexes/t").unwrap(), "garbage".into()] {
+        bucket.plant("indexes/t", index.clone());
+        assert_eq!(delete_tenant(&store, &name, Incarnation(1), Generation(99)).await, Err(spared));
+        assert_eq!(bucket.object("indexes/t"), Some(index));
     }
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tidewell_remote::testing::{Faults, TestBucket};
 use tidewell_remote::{CommitError, Edit, Priority, Store, delete_tenant, purge, read_index};
-use tidewell_types::{Generation, Lsn};
+use tidewell_types::{Generation, Incarnation, Lsn};
 
 use crate::owner::{Owner, assert_tidy, start_deleter, tenant};
 
@@ -41,7 +41,8 @@ pub async fn live(store: Store, settle: impl Fn() + Send, is_tidy: impl Fn() -> 
         };
         assert_eq!(body, layer.object.to_string());
     }
-    purge(&store, &delete_tenant(&store, &tenant(), Generation(3)).await.unwrap()).await;
+    purge(&store, &delete_tenant(&store, &tenant(), Incarnation(1), Generation(3)).await.unwrap())
+        .await;
     assert!(is_tidy());
 }
 

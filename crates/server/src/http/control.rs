@@ -10,9 +10,9 @@ use tidewell_protocol::control::{
     Attach, Census, Delete, Detach, Outcome, PublishHeat, Subject, WARM_LIMIT, Warm,
 };
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
-use tidewell_remote::{AttachError, delete_tenant, identify, purge_dead};
+use tidewell_remote::{DeleteError, delete_tenant, identify, purge_dead};
 use tidewell_tenant::AttachFailure;
-use tidewell_types::{Error, TenantName};
+use tidewell_types::Error;
 
 use crate::membership;
 use crate::server::Server;
@@ -55,18 +55,16 @@ pub async fn warm(State(server): Shared, body: Body) -> Result<Json<()>, Refusal
 }
 
 pub async fn delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
-    let request: Delete = parse_body(body, SMALL_BODY_BYTES).await?;
+    let Delete { tenant, incarnation, generation } = parse_body(body, SMALL_BODY_BYTES).await?;
     server.wait_until_registered(START_LIMIT).await?;
-    match delete_tenant(&server.store, &request.tenant, request.generation).await {
-        Ok(_) => server.host.detach(&request.tenant, request.generation).await,
-        // The controller must learn which tenant is in the way: it may be a later one of the name.
-        Err(AttachError::Superseded { stored }) => {
-            let found = find(&server, &request.tenant).await.ok().flatten();
-            return Ok(Json(found.unwrap_or(Outcome::Superseded { stored })));
+    Ok(Json(match delete_tenant(&server.store, &tenant, incarnation, generation).await {
+        Ok(_) => {
+            server.host.detach(&tenant, generation).await;
+            Outcome::Deleted
         }
-        Err(error) => return Err(Error::unavailable(error).into()),
-    }
-    Ok(Json(Outcome::Deleted))
+        Err(DeleteError::Superseded { stored }) => Outcome::Superseded { stored },
+        Err(DeleteError::Spared { incarnation, stored }) => Outcome::Found { incarnation, stored },
+    }))
 }
 
 pub async fn purge(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
@@ -77,7 +75,10 @@ pub async fn purge(State(server): Shared, body: Body) -> Result<Json<()>, Refusa
 
 pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
     let Subject { tenant } = parse_body(body, SMALL_BODY_BYTES).await?;
-    Ok(Json(find(&server, &tenant).await?.unwrap_or(Outcome::Deleted)))
+    Ok(Json(match identify(&server.store, &tenant).await.map_err(Error::corrupt)? {
+        Some((incarnation, stored)) => Outcome::Found { incarnation, stored },
+        None => Outcome::Deleted,
+    }))
 }
 
 pub async fn census(State(server): Shared) -> Result<Json<Census>, Refusal> {
@@ -87,9 +88,4 @@ pub async fn census(State(server): Shared) -> Result<Json<Census>, Refusal> {
         if is_deleted { census.deleted.push(name) } else { census.living.push(name) }
     }
     Ok(Json(census))
-}
-
-async fn find(server: &Server, tenant: &TenantName) -> Result<Option<Outcome>, Error> {
-    let found = identify(&server.store, tenant).await.map_err(Error::corrupt)?;
-    Ok(found.map(|(incarnation, stored)| Outcome::Found { incarnation, stored }))
 }

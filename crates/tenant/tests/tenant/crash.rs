@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tidewell_remote::testing::{Hold, Kind, Logged, TestBucket};
 use tidewell_remote::{delete_tenant, purge};
-use tidewell_types::{ErrorCode, Generation, Lsn, PageNo};
+use tidewell_types::{ErrorCode, Generation, Incarnation, Lsn, PageNo};
 use tokio::time::{sleep, timeout};
 
 use crate::checked::{Checked, WAIT};
@@ -232,7 +232,8 @@ fn a_crash_at_any_request_of_deleting_a_busy_tenant_leaks_nothing_and_spares_its
         old.fill(0..3).await;
         let (name, bucket) = (old.tenant.namespace().tenant.clone(), server.bucket.clone());
         let delete = async |server: &Server| {
-            let tombstone = delete_tenant(&server.store, &name, Generation(2)).await.unwrap();
+            let tombstone =
+                delete_tenant(&server.store, &name, Incarnation(1), Generation(2)).await.unwrap();
             server.host.detach(&name, Generation(2)).await;
             purge(&server.store, &tombstone).await;
         };

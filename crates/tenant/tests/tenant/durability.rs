@@ -180,7 +180,9 @@ fn a_tenant_is_not_served_before_its_index_is_stored_nor_after_a_deletion_overta
         let found = server.host.find(&name, None, None, MINUTE).await;
         assert_eq!(refusal(found), ErrorCode::Unavailable);
 
-        delete_tenant(&server.neighbour().store, &name, Generation(2)).await.unwrap();
+        delete_tenant(&server.neighbour().store, &name, Incarnation(1), Generation(2))
+            .await
+            .unwrap();
         creation.release();
         assert!(matches!(attach.await, Err(AttachFailure::Superseded(Generation(2)))));
         Checked::create_in(&server, "a", Generation(3)).await;

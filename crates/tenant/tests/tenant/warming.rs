@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewell_remote::testing::{Kind, Logged};
 use tidewell_remote::{ScrubOptions, delete_tenant, keys, purge, read_heat, scrub};
-use tidewell_types::{ErrorCode, Generation, Lsn, PageNo};
+use tidewell_types::{ErrorCode, Generation, Incarnation, Lsn, PageNo};
 use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, refusal};
@@ -415,7 +415,8 @@ fn a_heat_map_goes_with_its_tenant_even_if_it_lands_late() {
         old.tenant.sweep().await.unwrap();
         assert_eq!(read_heat(&server.store, &namespace).await.unwrap().1.zones.len(), 1);
 
-        let tombstone = delete_tenant(&server.store, name, Generation(2)).await.unwrap();
+        let tombstone =
+            delete_tenant(&server.store, name, Incarnation(1), Generation(2)).await.unwrap();
         server.host.detach(name, Generation(2)).await;
         purge(&server.store, &tombstone).await;
         assert_eq!(bucket.keys(), ["indexes/t"]);
