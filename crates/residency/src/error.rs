@@ -19,6 +19,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// The object that asking again will not get, unless the failure is a passing one.
+    pub fn unreadable(&self) -> Option<&ObjectName> {
+        match self {
+            Error::Unavailable(_) => None,
+            Error::Missing(object) | Error::Corrupt(object, _) => Some(object),
+        }
+    }
+
     pub(crate) fn from_store(object: &ObjectName, error: ReadError) -> Self {
         match error {
             ReadError::Missing { .. } => Error::Missing(object.clone()),

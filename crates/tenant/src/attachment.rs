@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
+use crate::damage::Damage;
 use crate::heat::Heat;
 use crate::log::Log;
 use crate::pace::Pool;
@@ -53,6 +54,7 @@ pub struct Attachment {
     pub committer: tokio::sync::Mutex<Committer>,
     /// Held by the one compaction that may touch the bottom of the history.
     pub compacting: tokio::sync::Mutex<()>,
+    pub damage: Damage,
     /// Held while chains are being cut.
     pub condensing: tokio::sync::Mutex<()>,
     /// How much of [`Context::upload_memory`] this tenant may hold.
@@ -99,6 +101,7 @@ impl Attachment {
             undurable: Meter::default(),
             committer: tokio::sync::Mutex::new(committer),
             compacting: tokio::sync::Mutex::default(),
+            damage: Damage::default(),
             condensing: tokio::sync::Mutex::default(),
             retiring: tokio::sync::Mutex::default(),
             wake: Wakers::default(),

@@ -11,6 +11,7 @@ mod compact;
 mod condense;
 mod config;
 mod context;
+mod damage;
 mod flush;
 mod heat;
 mod host;

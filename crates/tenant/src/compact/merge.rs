@@ -1,18 +1,20 @@
 //! Merges adjacent strata of deltas into one, cutting the chains that this shows to be long.
 //!
 //! Ingest cuts the chains of busy pages. A page that gets a few records in each of many flushes
-//! grows one unnoticed, until they are brought together here.
+//! grows one unnoticed, until they are brought together here. A chain that reaches down into a damaged
+//! layer stays uncut: the merge needs only its own inputs.
 
-use tidewell_layer::{Stratum, Version};
+use tidewell_layer::{ObjectName, Stratum, Version};
 use tidewell_residency::Error;
-use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo};
 
 use super::scan::{Reading, Scan, layers_of};
 use crate::attachment::Attachment;
+use crate::context::Context;
 use crate::open::LONG_CHAIN;
 use crate::output::{Destination, Output, Written};
 use crate::read::{Read, apply_record, read_page};
-use crate::view::View;
+use crate::view::{Source, View};
 
 /// A little longer than ingest allows, so that a chain is not cut just before its next base.
 const MAX_CHAIN: u32 = LONG_CHAIN + 8;
@@ -27,49 +29,92 @@ pub async fn write_merged(
     let (start, end) = (deltas[0].start(), deltas[deltas.len() - 1].end());
     let mut scan = Scan::open(reading, layers_of(deltas.iter().copied())).await?;
     let mut output = Output::new(attachment, destination);
+    let mut beneath = Beneath { context: &attachment.context, view, start, damaged: Vec::new() };
     output.reach(PageNo(0)).await;
     while let Some(page) = scan.next_page() {
         output.reach(page).await;
-        merge_page(attachment, view, start, page, &mut scan, &mut output).await?;
+        merge_page(&mut beneath, page, &mut scan, &mut output).await?;
     }
     Ok(output.finish(start, end).await)
 }
 
 async fn merge_page(
-    Attachment { context, .. }: &Attachment,
-    view: &View,
-    start: Lsn,
+    beneath: &mut Beneath<'_>,
     page: PageNo,
     scan: &mut Scan<'_>,
     output: &mut Output<'_>,
 ) -> Result<(), Error> {
-    let redo = &*context.redo;
-    // The records since the last base, and how many more lie below `start` if there was none.
+    let redo = &*beneath.context.redo;
+    // The records since the last base, and how many more lie beneath the merge if there was none.
     let (mut chain, mut below) = (Records::default(), None);
     while let Some((version, layer)) = scan.next_of(page).await? {
         if redo.is_base(version.record) {
             (chain, below) = (chain.cleared(), None);
         } else if chain.ends.is_empty() {
-            below = Some(Read::locate(context, view, page, start).await?.records());
+            below = Some(beneath.records(page).await?);
         }
         chain.push(version.record);
-        if below.unwrap_or(0) + chain.ends.len() as u32 <= MAX_CHAIN {
-            output.add(version);
-        } else {
-            let mut contents = Box::new([0; PAGE_BYTES]);
-            if below.is_some() {
-                read_page(context, view, page, start, &mut contents).await?;
-            }
+        let base = match below {
+            _ if below.unwrap_or(0) + chain.ends.len() as u32 <= MAX_CHAIN => None,
+            Some(_) => beneath.contents(page).await?,
+            None => Some(Box::new([0; PAGE_BYTES])),
+        };
+        if let Some(mut contents) = base {
             (chain.iter().try_for_each(|record| apply_record(redo, record, &mut contents)))
                 .map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
             let record = &redo.base_of(&contents);
             output.add(Version { record, ..version });
             (chain, below) = (chain.cleared(), None);
             chain.push(record);
+        } else {
+            output.add(version);
         }
         output.drain().await;
     }
     Ok(())
+}
+
+/// The pages as of the start of a merge, as far as they can be read.
+struct Beneath<'a> {
+    context: &'a Context,
+    view: &'a View,
+    start: Lsn,
+    /// Each is asked for once, and not again for every page above it.
+    damaged: Vec<ObjectName>,
+}
+
+impl Beneath<'_> {
+    /// How long the page's chain is, or 0 if that cannot be found out.
+    async fn records(&mut self, page: PageNo) -> Result<u32, Error> {
+        if self.may_need_damaged(page) {
+            return Ok(0);
+        }
+        let read = Read::locate(self.context, self.view, page, self.start).await;
+        Ok(self.unless_damaged(read)?.map_or(0, |read| read.records()))
+    }
+
+    async fn contents(&mut self, page: PageNo) -> Result<Option<Box<Page>>, Error> {
+        if self.may_need_damaged(page) {
+            return Ok(None);
+        }
+        let mut contents = Box::new([0; PAGE_BYTES]);
+        let read = read_page(self.context, self.view, page, self.start, &mut contents).await;
+        Ok(self.unless_damaged(read)?.map(|_| contents))
+    }
+
+    fn may_need_damaged(&self, page: PageNo) -> bool {
+        let is_damaged =
+            |source| matches!(source, Source::File(layer) if self.damaged.contains(&layer.object));
+        !self.damaged.is_empty() && self.view.sources(page, self.start).any(is_damaged)
+    }
+
+    fn unless_damaged<T>(&mut self, read: Result<T, Error>) -> Result<Option<T>, Error> {
+        let Some(object) = read.as_ref().err().and_then(Error::unreadable) else {
+            return read.map(Some);
+        };
+        self.damaged.push(object.clone());
+        Ok(None)
+    }
 }
 
 /// Records, end to end in one buffer.

@@ -11,16 +11,17 @@ mod scan;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_layer::{Layer, Stratum, StratumKind, Tile};
+use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_remote::Edit;
 use tidewell_residency::EXTENT_BYTES;
 use tidewell_types::{Error, ErrorCode, Lsn};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use self::plan::{DEPTH, Plan, plan, plan_above, plan_thorough};
+use self::plan::{DEPTH, Plan, plan, plan_above, plan_around, plan_thorough};
 use self::scan::{Reading, WINDOWS_BYTES};
 use crate::attachment::Attachment;
+use crate::damage::Place;
 use crate::output::{Destination, Written};
 use crate::pace::Pacer;
 use crate::view::View;
@@ -37,8 +38,13 @@ const OUTRUN_DEPTH: usize = 8 * DEPTH;
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
     let context = &attachment.context;
     loop {
-        if next_plan(&attachment).is_none() {
-            attachment.wake.compactor.notified().await;
+        let (damaged, retry_at) = attachment.damage.to_avoid().unzip();
+        if next_plan(&attachment, damaged).is_none() {
+            let woken = attachment.wake.compactor.notified();
+            match retry_at {
+                Some(retry_at) => drop(Box::pin(timeout_at(retry_at, woken)).await),
+                None => woken.await,
+            }
             continue;
         }
         sleep_until(context.started + context.config.compaction_delay).await;
@@ -46,9 +52,7 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         if let Err(error) = Box::pin(compact_once(&attachment)).await {
             attachment.check_live()?;
             tracing::warn!(tenant = %attachment.namespace.tenant, %error, "a compaction failed");
-            let is_corrupt = error.code == ErrorCode::Corrupt;
-            let pause = if is_corrupt { RETRY_CORRUPT_AFTER } else { RETRY_AFTER };
-            sleep(pause.mul_f64(1.0 + context.jitter())).await;
+            sleep(RETRY_AFTER.mul_f64(1.0 + context.jitter())).await;
         }
     }
 }
@@ -68,26 +72,33 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
 }
 
 /// Whether the tenant's ingest should wait for its compaction. Many small deltas do not count,
-/// since they are dealt with in moments once their turn comes.
+/// since they are dealt with in moments once their turn comes. Nor do those that damage keeps it from.
 pub fn is_outrun(attachment: &Attachment) -> bool {
     let view = attachment.view.load();
     let newest = || view.index.map().iter().rev().take(OUTRUN_DEPTH);
     let least_bytes = attachment.context.config.layer_bytes / 8 * OUTRUN_DEPTH as u64;
     newest().take_while(|stratum| stratum.kind() == StratumKind::Delta).count() == OUTRUN_DEPTH
         && newest().map(Stratum::bytes).sum::<u64>() >= least_bytes
+        && newest().last().is_some_and(|oldest| attachment.damage.is_below(oldest))
         && !*attachment.context.compaction_paused.borrow()
 }
 
-fn next_plan(attachment: &Attachment) -> Option<Plan> {
+fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
     let index = &attachment.view.load().index;
-    plan(index.map().iter(), index.horizon(), attachment.layer_bytes())
+    let (strata, horizon, layer_bytes) =
+        (index.map().iter(), index.horizon(), attachment.layer_bytes());
+    match damaged {
+        Some(damaged) => plan_around(strata, horizon, layer_bytes, damaged),
+        None => plan(strata, horizon, layer_bytes),
+    }
 }
 
 /// Runs the next job. Images of a large tenant take long, so flushes that arrive meanwhile are
 /// merged beside it.
 async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
     let _alone = attachment.compacting.lock().await;
-    let Some(plan) = next_plan(attachment) else { return Ok(()) };
+    let damaged = attachment.damage.to_avoid().map(|(place, _)| place);
+    let Some(plan) = next_plan(attachment, damaged) else { return Ok(()) };
     let floor = attachment.view.load().index.durable().lsn;
     let (pacer, done) = (Some(&attachment.context.compaction_pace), CancellationToken::new());
     let is_long = input_bytes(&plan) > OUTRUN_DEPTH as u64 / 2 * attachment.layer_bytes();
@@ -138,7 +149,14 @@ async fn run(attachment: &Attachment, plan: Plan, pacer: Option<&Pacer>) -> Resu
     let mut edit = Edit { remove, ..Edit::default() };
     let mut to_cool = Vec::new();
     match written {
-        Err(error) => return Err(attachment.explain(&view, error).await),
+        Err(error) => {
+            let unreadable = error.unreadable().cloned();
+            let error = attachment.explain(&view, error).await;
+            if let Some(object) = unreadable.filter(|_| error.code == ErrorCode::Corrupt) {
+                note_damage(attachment, &plan, &object);
+            }
+            return Err(error);
+        }
         Ok(None) => {}
         Ok(Some(Written { stratum, uploaded, .. })) => {
             let uploaded: Vec<_> =
@@ -155,6 +173,14 @@ async fn run(attachment: &Attachment, plan: Plan, pacer: Option<&Pacer>) -> Resu
     context.metrics.compactions.inc();
     to_cool.iter().for_each(|layer| context.residency.cool(layer));
     Ok(())
+}
+
+fn note_damage(attachment: &Attachment, plan: &Plan, object: &ObjectName) {
+    let has_it = |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == *object);
+    if let Some(stratum) = plan.inputs().find(has_it) {
+        let pause = RETRY_CORRUPT_AFTER.mul_f64(1.0 + attachment.context.jitter());
+        attachment.damage.note(stratum, Instant::now() + pause);
+    }
 }
 
 /// Whether only reads of the past will need what `plan` makes.

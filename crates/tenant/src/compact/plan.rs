@@ -14,6 +14,8 @@ use std::ops::Range;
 use tidewell_layer::{Stratum, StratumKind};
 use tidewell_types::Lsn;
 
+use crate::damage::Place;
+
 /// This many deltas above the newest image are too many.
 pub const DEPTH: usize = 6;
 /// With this many, some are merged even if their sizes differ, well before ingest is held back.
@@ -56,6 +58,23 @@ pub fn plan<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Opti
         .or_else(|| flatten_top(strata.clone()))
         .or_else(|| fold(strata.clone(), horizon))
         .or_else(|| merge_small(strata, horizon, layer_bytes))
+}
+
+/// As [`plan`], but reading nothing at or below `damaged`.
+pub fn plan_around<'a>(
+    strata: impl Strata<'a>,
+    horizon: Lsn,
+    layer_bytes: u64,
+    damaged: Place,
+) -> Option<Plan> {
+    let sound = strata.clone().filter(move |stratum| Place::of(stratum) > damaged);
+    let top = Interval::top(sound.clone().rev());
+    // Images need all that lies under them, down to the images before.
+    let flatten =
+        || if top.base.is_some() { flatten_top(sound.clone()) } else { top.merge_similar() };
+    collect(strata, horizon)
+        .or_else(flatten)
+        .or_else(|| merge_small(sound.clone(), horizon, layer_bytes))
 }
 
 /// The next job towards images at `tip` and nothing expired, whatever that costs.

@@ -12,7 +12,7 @@ use crate::checked::{Checked, WAIT, refusal};
 use crate::server::{SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate};
 
 /// How many strata of deltas lie above the newest image.
-fn depth(checked: &Checked) -> usize {
+pub fn depth(checked: &Checked) -> usize {
     let index = checked.tenant.index();
     index.map().iter().rev().take_while(|stratum| stratum.kind() == StratumKind::Delta).count()
 }

@@ -4,6 +4,7 @@
 mod checked;
 mod compaction;
 mod crash;
+mod damage;
 mod durability;
 mod horizon;
 mod leaks;
