@@ -304,6 +304,16 @@ impl<A: Clone> Ledger<A> {
         self.forget(file.key);
     }
 
+    /// The file is still there, so its space stays counted. But nobody should wait for that.
+    pub fn removal_stalled(&mut self) {
+        self.leaving -= 1;
+    }
+
+    /// A removal that had stalled is about to be [`Ledger::removed`].
+    pub fn removal_resumed(&mut self) {
+        self.leaving += 1;
+    }
+
     /// Whether there is room for `bytes`, or else they `beat` the extent that would make room.
     fn admits(&mut self, bytes: u64, beat: impl FnOnce(&mut Self, &Heat, u64) -> bool) -> bool {
         if self.used_bytes + self.arriving_bytes + footprint(bytes) <= self.budget_bytes {

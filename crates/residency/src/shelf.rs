@@ -27,6 +27,7 @@ const CONCURRENT_READS: usize = 64;
 const CONCURRENT_CHANGES: usize = 16;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
+const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
 /// Readers hold a file for one read, so they are gone within moments.
 const MOMENT: Duration = Duration::from_millis(1);
 
@@ -65,7 +66,7 @@ impl Shelf {
         self.ledger.lock()
     }
 
-    /// False for a while after the disk has refused a write.
+    /// False for a while after the disk has refused a write, or to make room for one.
     pub fn takes_writes(&self) -> bool {
         self.failed_at.lock().is_none_or(|at| at.elapsed() > REST_AFTER_FAILURE)
     }
@@ -143,7 +144,11 @@ impl Shelf {
                 Room::Reserved => return true,
                 Room::After(removal) => {
                     self.metrics.evictions.inc();
-                    self.clone().remove(removal).await;
+                    // Going on would condemn every file of a disk that refuses all changes.
+                    if !self.clone().remove(removal).await {
+                        *self.failed_at.lock() = Some(Instant::now());
+                        return false;
+                    }
                 }
                 Room::Soon => sleep(MOMENT).await,
                 Room::None => return false,
@@ -170,19 +175,43 @@ impl Shelf {
         }
     }
 
-    async fn remove(self: Arc<Self>, removal: Removal) {
+    /// False if the disk refuses. The file then keeps its space, and is tried again until it goes.
+    async fn remove(self: Arc<Self>, removal: Removal) -> bool {
         while removal.unread().is_none() {
             sleep(MOMENT).await;
         }
-        let unlinked = self.change(move |disk| {
-            if let Some(Err(error)) = removal.unread().map(|file| disk.remove(file)) {
-                tracing::warn!(file = %removal, %error, "could not remove a local copy");
-            }
-            removal
-        });
-        if let Ok(removal) = unlinked.await {
-            self.ledger().removed(removal);
+        let Ok((removal, unlinked)) = self.unlink(removal).await else { return false };
+        if let Err(error) = unlinked {
+            tracing::warn!(file = %removal, %error, "could not remove a local copy");
+            self.ledger().removal_stalled();
+            self.background.spawn(self.clone().keep_unlinking(removal));
+            return false;
         }
+        self.ledger().removed(removal);
+        true
+    }
+
+    async fn keep_unlinking(self: Arc<Self>, mut removal: Removal) {
+        loop {
+            sleep(RETRY_UNLINK_AFTER).await;
+            match self.unlink(removal).await {
+                Ok((gone, Ok(()))) => {
+                    let mut ledger = self.ledger();
+                    ledger.removal_resumed();
+                    return ledger.removed(gone);
+                }
+                Ok((stuck, Err(_))) => removal = stuck,
+                Err(_) => return,
+            }
+        }
+    }
+
+    async fn unlink(self: &Arc<Self>, removal: Removal) -> io::Result<(Removal, io::Result<()>)> {
+        let unlink = move |disk: &Disk| {
+            let unlinked = removal.unread().map_or(Ok(()), |file| disk.remove(file));
+            (removal, unlinked)
+        };
+        self.change(unlink).await
     }
 
     /// Fails only if the runtime is shutting down.

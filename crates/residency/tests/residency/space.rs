@@ -137,3 +137,22 @@ async fn a_cache_that_is_erased_while_it_runs_fills_again() {
     assert!(!rig.read(&layer, 0).await.unwrap());
     rig.assert_accounted_for(&[&layer]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_cannot_be_unlinked_keeps_its_space_and_holds_nobody_up_until_it_goes() {
+    let rig = Rig::with(|config| (config.disk_bytes, config.cache_bytes) = (1 << 20, 0));
+    let stuck = rig.local(1, SMALL).await;
+    let (path, used_bytes) = (rig.files().remove(0), rig.cache.disk_bytes());
+    // Not even root can unlink a directory.
+    fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+    timeout(LATENCY, rig.cache.evict(&stuck)).await.unwrap();
+    settle().await;
+    assert_eq!(rig.cache.disk_bytes(), used_bytes);
+    let rival = timeout(LATENCY, rig.local(2, SMALL)).await.unwrap();
+    assert_eq!(rig.cache.local_bytes(&rival), 0);
+    rig.crowd(&stuck, SMALL, 50).all_served().await;
+
+    fs::remove_dir(&path).and_then(|()| fs::write(&path, "a file again")).unwrap();
+    settle().await;
+    assert_eq!((rig.files(), rig.cache.disk_bytes()), (Vec::new(), 0));
+}
