@@ -173,16 +173,23 @@ impl<A: Clone> Ledger<A> {
         self.admits(bytes, |ledger, other, _| other.is_cold(ledger.now))
     }
 
-    /// Takes note of a file that an earlier run left.
+    /// Takes note of a file that an earlier run left. It is worth nothing until it is claimed.
     pub fn found(&mut self, file: ExtentFile) -> Result<(), ExtentFile> {
         if self.entries.contains_key(&file.key) {
             return Err(file);
         }
-        let (key, bytes, heat) = (file.key, file.bytes, Heat::fresh(self.now));
+        let (key, bytes, heat) = (file.key, file.bytes, Heat::default());
         self.used_bytes += footprint(bytes);
         let state = State::OnDisk(Arc::new(file));
         self.entries.insert(key, Entry { state, bytes, heat, pinned: false });
         Ok(())
+    }
+
+    /// A tenant that has been attached wants a file that was found.
+    pub fn claim_found(&mut self, key: ExtentKey) {
+        if let Some(entry) = self.entries.get_mut(&key).filter(|it| it.heat.is_cold(self.now)) {
+            entry.heat = Heat::fresh(self.now);
+        }
     }
 
     /// Claims an extent for a download. False if it is not just in the store.

@@ -249,10 +249,14 @@ impl Residency {
     }
 
     /// Removes the files that an earlier run left for `tenant`, except those of `layers`.
+    /// The files of a tenant for which this is never called are the first to be evicted.
     pub fn reconcile<'a>(&self, tenant: &TenantName, layers: impl Iterator<Item = &'a Layer>) {
         let Some(found) = self.unreconciled.lock().remove(tenant) else { return };
         let named: HashSet<LayerId> = layers.map(|layer| layer.id).collect();
-        drop(self.shelf.evict(found.into_iter().filter(|key| !named.contains(&key.layer))));
+        let (kept, stale): (Vec<_>, _) =
+            found.into_iter().partition(|key| named.contains(&key.layer));
+        kept.into_iter().for_each(|key| self.shelf.ledger().claim_found(key));
+        drop(self.shelf.evict(stale.into_iter()));
     }
 
     /// How much of a layer is on the disk.

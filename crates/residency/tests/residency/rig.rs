@@ -89,6 +89,15 @@ impl Rig {
         self.cache.stage(tenant, finished.layer.id, pinned).finish(finished).await
     }
 
+    /// Leaves a layer on the disk for another tenant than all the other layers have.
+    pub async fn stage_for_stranger(&self, number: u8, pages: u64) {
+        let finished = build(number, pages);
+        self.cache
+            .stage("stranger".parse().unwrap(), finished.layer.id, false)
+            .finish(finished)
+            .await;
+    }
+
     /// Reads a page, checks its bytes, and says whether it waited for the store.
     pub fn read(
         &self,

@@ -156,3 +156,21 @@ async fn a_file_that_cannot_be_unlinked_keeps_its_space_and_holds_nobody_up_unti
     settle().await;
     assert_eq!((rig.files(), rig.cache.disk_bytes()), (Vec::new(), 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restart_the_files_of_a_tenant_that_is_not_attached_again_go_first() {
+    let mut rig = Rig::new();
+    let mut layers = Vec::new();
+    for number in 0..6 {
+        layers.push(rig.local(2 * number, SMALL).await);
+        rig.stage_for_stranger(2 * number + 1, SMALL).await;
+    }
+    rig.config.disk_bytes = rig.cache.disk_bytes();
+    rig.restart().await;
+    rig.cache.reconcile(&layers[0].object.namespace.tenant, layers.iter().map(|layer| &**layer));
+    for number in 20..26 {
+        layers.push(rig.local(number, SMALL).await);
+    }
+    assert!(layers.iter().all(|layer| rig.cache.local_bytes(layer) == layer.bytes));
+    rig.assert_accounted_for(&layers.iter().collect::<Vec<_>>()).await;
+}
