@@ -115,6 +115,23 @@ impl Client {
         self.ask_controller(Call::new(Method::GET, "/v1/servers")).await
     }
 
+    /// Moves every tenant off a server, and returns once it can be stopped unnoticed. It is given
+    /// no tenants until it is filled.
+    pub async fn drain(&self, server: ServerId) -> Result<ServerInfo, Error> {
+        self.ask_controller(Call::new(Method::POST, format!("/v1/servers/{server}/drain"))).await
+    }
+
+    /// Ends a drain, and returns once the server has its share and the tenants pinned to it.
+    pub async fn fill(&self, server: ServerId) -> Result<ServerInfo, Error> {
+        self.ask_controller(Call::new(Method::POST, format!("/v1/servers/{server}/fill"))).await
+    }
+
+    /// Drains a server, dead or alive, and has the controller forget it.
+    pub async fn remove_server(&self, server: ServerId) -> Result<(), Error> {
+        let call = Call::new(Method::DELETE, format!("/v1/servers/{server}"));
+        self.ask_controller::<IgnoredAny>(call).await.map(drop)
+    }
+
     /// A server's status as of now, and not as of its last heartbeat.
     pub async fn server_status(&self, server: ServerId) -> Result<ServerStatus, Error> {
         self.ask_server(server, Call::new(Method::GET, "/v1/status")).await

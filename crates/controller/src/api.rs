@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::State;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
 use axum::http::header::LOCATION;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
@@ -17,7 +18,7 @@ use tidewell_protocol::control::{
 };
 use tidewell_protocol::http::{Route, ServerInfo, TenantState};
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
-use tidewell_types::{Error, TenantName};
+use tidewell_types::{Error, ServerId, TenantName};
 use tokio::time::Instant;
 
 use crate::lifecycle::Lifecycle;
@@ -36,6 +37,7 @@ pub(crate) struct Api {
 }
 
 type Shared = State<Arc<Api>>;
+type Numbered = Result<Path<ServerId>, PathRejection>;
 type Answer<T> = Result<Json<T>, Refusal>;
 
 pub(crate) fn router(api: Api) -> Router {
@@ -45,6 +47,9 @@ pub(crate) fn router(api: Api) -> Router {
         .route(REGISTER_PATH, post(register))
         .route(HEARTBEAT_PATH, post(heartbeat))
         .route("/v1/servers", get(servers))
+        .route("/v1/servers/{server}", axum::routing::delete(remove))
+        .route("/v1/servers/{server}/drain", post(drain))
+        .route("/v1/servers/{server}/fill", post(fill))
         .route("/v1/routes", post(routes))
         .route("/v1/tenants", get(tenants))
         .route("/v1/tenants/{tenant}", put(create).delete(delete).get(redirect))
@@ -87,6 +92,24 @@ async fn servers(api: Shared) -> Answer<Vec<ServerInfo>> {
     let servers =
         api.lifecycle.ledger.with(|placement| placement.roster().describe(Instant::now()));
     Ok(Json(servers.await?))
+}
+
+async fn drain(api: Shared, server: Numbered) -> Answer<ServerInfo> {
+    Ok(Json(api.lifecycle.drain(number(server)?).await?))
+}
+
+async fn fill(api: Shared, server: Numbered) -> Answer<ServerInfo> {
+    Ok(Json(api.lifecycle.fill(number(server)?).await?))
+}
+
+async fn remove(api: Shared, server: Numbered) -> Answer<Value> {
+    let server = number(server)?;
+    api.lifecycle.remove(server).await?;
+    Ok(Json(json!({ "server": server, "removed": true })))
+}
+
+fn number(server: Numbered) -> Result<ServerId, Error> {
+    server.map(|Path(server)| server).map_err(Error::invalid)
 }
 
 async fn tenants(api: Shared) -> Answer<Vec<Route>> {

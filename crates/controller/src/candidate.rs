@@ -18,6 +18,7 @@ use crate::lease::Lease;
 use crate::ledger::Ledger;
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
+use crate::mover::Mover;
 use crate::placement::Placement;
 use crate::probe::keep_probing;
 use crate::servers::Servers;
@@ -80,7 +81,18 @@ impl Candidate {
         let placement = Placement::new(records, timing, Instant::now());
         let ledger = Arc::new(Ledger::new(placement, lease.clone(), closed.clone()));
 
-        let lifecycle = Lifecycle { ledger: ledger.clone(), servers: servers.clone(), timing };
+        let mover = Mover {
+            ledger: ledger.clone(),
+            servers: servers.clone(),
+            metrics: self.metrics.clone(),
+            timing,
+        };
+        let lifecycle = Lifecycle {
+            ledger: ledger.clone(),
+            servers: servers.clone(),
+            mover: mover.clone(),
+            timing,
+        };
         let api = router(Api { url: self.url.clone(), lifecycle, metrics: self.metrics.clone() });
         self.role.send_replace(Role::Leading { api, ledger: ledger.clone() });
 
@@ -93,6 +105,7 @@ impl Candidate {
             let _close = closed.drop_guard_ref();
             tokio::try_join!(
                 converger.run(),
+                mover.keep_balancing(),
                 keep_probing(&ledger, servers, timing.silence),
                 take_census(&ledger, servers, timing.silence),
             )

@@ -21,7 +21,7 @@ pub(crate) async fn take_census(
     let claims_end = Instant::now() + silence;
     for attempt in 0.. {
         let lister = ledger.with(|placement| {
-            let well: Vec<_> = placement.roster().takers(Instant::now()).collect();
+            let well: Vec<_> = placement.roster().helpers(Instant::now()).collect();
             placement.roster().run(*well.get(attempt % well.len().max(1))?)
         });
         if let Some(lister) = lister.await?

@@ -48,7 +48,7 @@ pub struct Timing {
     #[arg(long = "hold-ms", value_name = "MS")]
     #[arg(default_value = "5000", value_parser = milliseconds)]
     pub hold: Duration,
-    /// How long a move waits for the old owner to flush
+    /// How long a move waits for the old owner to publish its heat, and again to flush
     #[arg(long = "handover-ms", value_name = "MS")]
     #[arg(default_value = "2000", value_parser = milliseconds)]
     pub handover: Duration,
@@ -56,6 +56,10 @@ pub struct Timing {
     #[arg(long = "operation-ms", value_name = "MS")]
     #[arg(default_value = "20000", value_parser = milliseconds)]
     pub operation: Duration,
+    /// How long the load must be uneven before tenants move to even it out; 0 for never
+    #[arg(long = "rebalance-ms", value_name = "MS")]
+    #[arg(default_value = "30000", value_parser = milliseconds)]
+    pub rebalance: Duration,
     /// How long after a deleted tenant's purge it is purged again, for writes that landed late
     #[arg(long = "second-purge-ms", value_name = "MS")]
     #[arg(default_value = "300000", value_parser = milliseconds)]

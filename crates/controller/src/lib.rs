@@ -10,8 +10,8 @@
 //! | `lease`, `candidate` | which controller leads, and what it does during a term |
 //! | `health`, `weight`, `roster`, `placement` | every decision, without I/O |
 //! | `ledger` | group commit: nobody learns of a change before it is saved |
-//! | `servers`, `converge`, `probe`, `census` | calls to servers, and the loops that make them |
-//! | `lifecycle`, `redirect`, `api`, `front`, `metrics` | the HTTP API |
+//! | `servers`, `converge`, `probe`, `census`, `mover` | calls to servers, and the loops that make them |
+//! | `lifecycle`, `nodes`, `redirect`, `api`, `front`, `metrics` | the HTTP API |
 
 mod api;
 mod candidate;
@@ -26,6 +26,8 @@ mod lease;
 mod ledger;
 mod lifecycle;
 mod metrics;
+mod mover;
+mod nodes;
 mod placement;
 mod probe;
 mod records;

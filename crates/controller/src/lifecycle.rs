@@ -7,10 +7,11 @@ use std::time::Duration;
 
 use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
 use tidewell_types::{Error, ErrorCode, TenantName};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::config::Timing;
 use crate::ledger::Ledger;
+use crate::mover::Mover;
 use crate::records::Life;
 use crate::servers::Servers;
 
@@ -19,6 +20,7 @@ const STATE_RETRY: Duration = Duration::from_millis(50);
 pub(crate) struct Lifecycle {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) servers: Servers,
+    pub(crate) mover: Mover,
     pub(crate) timing: Timing,
 }
 
@@ -71,16 +73,9 @@ impl Lifecycle {
         name: &TenantName,
         request: &Migrate,
     ) -> Result<TenantState, Error> {
+        self.know(std::slice::from_ref(name)).await?;
+        self.mover.prepare(name, request).await?;
         let deadline = Instant::now() + self.timing.operation;
-        let owner =
-            self.ledger.with(|placement| placement.prepare_move(name, request, Instant::now()));
-        if let Some(owner) = owner.await?? {
-            // The flush only spares the writer from sending its log again.
-            let flushed = timeout(self.timing.handover, self.servers.flush(&owner)).await;
-            if !matches!(flushed, Ok(Ok(_))) {
-                tracing::warn!(tenant = %name, from = %owner.server, "moving without a flush");
-            }
-        }
         self.ledger.with(|placement| placement.migrate(name, request)).await??;
         let state = self.state_once_served(name, deadline).await?;
         if state.server != request.server {

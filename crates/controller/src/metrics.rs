@@ -16,6 +16,7 @@ pub(crate) struct Metrics {
     pub(crate) calls: Counter,
     pub(crate) failed_calls: Counter,
     pub(crate) failed_over: Counter,
+    pub(crate) balanced: Counter,
     pub(crate) redirects: Counter,
     pub(crate) registrations: Counter,
 }
@@ -35,7 +36,7 @@ impl Metrics {
         let mut registry = Registry::with_prefix("tidewell_controller");
         for (name, help, value) in [
             ("leader", "Whether it leads; if not, the other gauges are 0", ledger.is_some().into()),
-            ("servers", "Servers that have ever registered", servers.len() as i64),
+            ("servers", "Servers that have registered and not been removed", servers.len() as i64),
             ("live_servers", "Servers that are well", alive as i64),
             ("tenants", "Tenants that exist or are being created", tenants as i64),
             ("unfinished_tenants", "Tenants that are not yet as wanted", unfinished as i64),
@@ -47,6 +48,7 @@ impl Metrics {
             ("calls", "Calls made to bring a name to what is wanted", self.calls.get()),
             ("failed_calls", "Those that settled nothing", self.failed_calls.get()),
             ("failed_over_tenants", "Tenants taken from failed servers", self.failed_over.get()),
+            ("balanced_tenants", "Tenants moved to drain, fill or rebalance", self.balanced.get()),
             ("redirects", "Requests sent on to an owner", self.redirects.get()),
             ("registrations", "Registrations answered", self.registrations.get()),
         ] {

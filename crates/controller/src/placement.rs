@@ -7,7 +7,9 @@
 //! - The records may be older than the store. So nobody is told that a tenant does not exist until
 //!   the bucket has been listed, and a tombstone's generation rises only to pass the tenant it is for.
 
+mod balance;
 mod calls;
+mod duty;
 mod failover;
 mod rebuild;
 
@@ -22,6 +24,7 @@ use tidewell_protocol::http::{CreateTenant, Migrate, Route};
 use tidewell_types::{Error, Generation, Incarnation, ServerId, TenantName};
 use tokio::time::Instant;
 
+pub(crate) use self::balance::{Balancer, Move};
 pub(crate) use self::calls::{Action, Call};
 use crate::config::Timing;
 use crate::health::Probed;
@@ -75,6 +78,7 @@ impl Placement {
         if record.life != Life::Deleted || !self.knows(name) {
             return Ok(record.life.is_wanted());
         }
+        request.server.map(|server| self.roster.check_open(server)).transpose()?;
         let (life, generation) = (Life::Creating(request.settings), after(record.generation));
         self.put(name, TenantRecord { life, server, generation, pin: request.server, ..record });
         Ok(true)
@@ -96,7 +100,7 @@ impl Placement {
         Ok(true)
     }
 
-    /// Fails unless the tenant can move there. Returns the owner to flush first, if there is one.
+    /// Fails unless the tenant can move there. Returns the owner to hand it over, if there is one.
     pub(crate) fn prepare_move(
         &self,
         name: &TenantName,
@@ -104,7 +108,7 @@ impl Placement {
         now: Instant,
     ) -> Result<Option<Route>, Error> {
         let owner = self.wanted(name)?.server;
-        self.roster.check_known(target)?;
+        self.roster.check_open(target)?;
         if !self.roster.is_in_touch(target, now) {
             return Err(Error::unavailable(format!("server {target} is out of touch")));
         }
@@ -240,6 +244,14 @@ impl Placement {
     pub(crate) fn weight(&self, name: &TenantName) -> Weight {
         let owned = self.record(name).and_then(|record| self.owned.get(&record.server));
         owned.and_then(|owned| owned.get(name)).copied().unwrap_or(0)
+    }
+
+    /// Gives a tenant to another server, and has the old owner told once the new one has it.
+    fn transfer(&mut self, name: &TenantName, mut record: TenantRecord, to: ServerId) {
+        release(&mut record);
+        record.server = to;
+        reissue(&mut record, Generation(0));
+        self.put(name, record);
     }
 
     fn wanted(&self, name: &TenantName) -> Result<&TenantRecord, Error> {

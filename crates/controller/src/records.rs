@@ -1,6 +1,7 @@
 //! What the controller saves: one record for each tenant's name, and one for each server.
 
 use serde::{Deserialize, Serialize};
+use tidewell_protocol::http::Duty;
 use tidewell_types::{Generation, Incarnation, ServerId, TenantName, TenantSettings};
 
 /// Some records, or all of them.
@@ -73,4 +74,6 @@ pub struct ServerRecord {
     pub address: String,
     /// Its base URL for HTTP.
     pub url: String,
+    /// What the operator wants of the server.
+    pub duty: Duty,
 }

@@ -6,9 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::time::Duration;
 
 use tidewell_protocol::control::{Heartbeat, Register, StoreReach};
-use tidewell_protocol::http::{Health, ServerInfo, ServerStatus};
+use tidewell_protocol::http::{Duty, Health, ServerInfo, ServerStatus};
 use tidewell_types::{Error, ServerId};
 use tokio::time::Instant;
 
@@ -85,7 +86,8 @@ impl Roster {
             replaced_boots.drain(..replaced_boots.len().saturating_sub(REPLACED_BOOTS_KEPT));
         }
         let (address, url) = (address.clone(), url.clone());
-        let record = ServerRecord { boot, replaced_boots, address, url };
+        let duty = self.duty(id).unwrap_or(Duty::Serving);
+        let record = ServerRecord { boot, replaced_boots, address, url, duty };
         self.enter(id, record, true, now);
         self.unsaved.insert(id);
         Ok(true)
@@ -116,16 +118,48 @@ impl Roster {
     }
 
     pub(crate) fn runs(&self) -> Vec<Run> {
-        self.servers.keys().filter_map(|&id| self.run(id)).collect()
+        self.members().filter_map(|(id, _)| self.run(id)).collect()
     }
 
     pub(crate) fn record(&self, id: ServerId) -> Option<&ServerRecord> {
         self.servers.get(&id).map(|server| &server.record)
     }
 
+    /// Every server that has not been removed.
+    fn members(&self) -> impl Iterator<Item = (ServerId, &Server)> {
+        let all = self.servers.iter().map(|(&id, server)| (id, server));
+        all.filter(|(_, server)| server.record.duty != Duty::Removed)
+    }
+
+    /// `None` if there is no such server, or it has been removed.
+    pub(crate) fn duty(&self, id: ServerId) -> Option<Duty> {
+        self.record(id).map(|record| record.duty).filter(|&duty| duty != Duty::Removed)
+    }
+
+    pub(crate) fn with_duty(&self, duty: Duty) -> Vec<ServerId> {
+        self.members().filter(|(_, it)| it.record.duty == duty).map(|(id, _)| id).collect()
+    }
+
+    pub(crate) fn set_duty(&mut self, id: ServerId, duty: Duty) {
+        if let Some(server) = self.servers.get_mut(&id).filter(|it| it.record.duty != duty) {
+            tracing::info!(server = %id, ?duty, "a server's duty changes");
+            server.record.duty = duty;
+            self.unsaved.insert(id);
+        }
+    }
+
+    /// Fails unless a user may put a tenant on this server.
+    pub(crate) fn check_open(&self, id: ServerId) -> Result<(), Error> {
+        self.check_known(id)?;
+        if self.duty(id) == Some(Duty::Draining) {
+            return Err(Error::conflict(format!("server {id} is drained, until it is filled")));
+        }
+        Ok(())
+    }
+
     /// Fails unless a user may name this server.
     pub(crate) fn check_known(&self, id: ServerId) -> Result<(), Error> {
-        match self.record(id) {
+        match self.duty(id) {
             Some(_) => Ok(()),
             None => Err(Error::invalid(format!("there is no server {id}"))),
         }
@@ -159,7 +193,7 @@ impl Roster {
         let doubtful = self.owners().filter(|(_, signs)| is_doubtful(signs)).count();
         let verdict = |(id, signs): (ServerId, &Signs)| {
             let failure = signs.failure(now)?;
-            let witnesses = self.servers.values().filter(|it| it.signs.is_witness_to(failure, now));
+            let witnesses = self.members().filter(|(_, it)| it.signs.is_witness_to(failure, now));
             let needed = if signs.is_surely_dead(now) { 1 } else { doubtful };
             (witnesses.count() >= needed).then_some((id, failure))
         };
@@ -167,23 +201,39 @@ impl Roster {
     }
 
     fn owners(&self) -> impl Iterator<Item = (ServerId, &Signs)> {
-        let all = self.servers.iter().map(|(&id, server)| (id, &server.signs));
+        let all = self.members().map(|(id, server)| (id, &server.signs));
         all.filter(|&(id, _)| self.burden(id).tenants > 0)
     }
 
-    /// The servers that may be given tenants.
+    /// The servers that are well.
+    pub(crate) fn helpers(&self, now: Instant) -> impl Iterator<Item = ServerId> {
+        self.members().map(|(id, _)| id).filter(move |&id| self.is_well(id, now))
+    }
+
+    /// Those of them that may be given tenants.
     pub(crate) fn takers(&self, now: Instant) -> impl Iterator<Item = ServerId> {
-        self.servers.keys().copied().filter(move |&id| self.is_well(id, now))
+        self.helpers(now).filter(|&id| self.duty(id) != Some(Duty::Draining))
     }
 
     pub(crate) fn lightest_taker(&self, now: Instant) -> Option<ServerId> {
         self.takers(now).min_by_key(|&id| self.burden(id).weight)
     }
 
-    /// Where a new tenant goes. If no server is well, it waits on any.
+    /// Where a tenant goes that has no owner. Any server is better than none.
     pub(crate) fn first_owner(&self, now: Instant) -> Option<ServerId> {
-        let any = || self.servers.keys().copied().min_by_key(|&id| self.burden(id).weight);
-        self.lightest_taker(now).or_else(any)
+        let unfitness = |&id: &ServerId| {
+            (!self.is_well(id, now), self.duty(id) == Some(Duty::Draining), self.burden(id).weight)
+        };
+        self.members().map(|(id, _)| id).min_by_key(unfitness)
+    }
+
+    pub(crate) fn has_been_well(&self, id: ServerId, time: Duration, now: Instant) -> bool {
+        self.servers.get(&id).is_some_and(|server| server.signs.well_for(now) >= Some(time))
+    }
+
+    /// Whether every tenant is on a server that is well.
+    pub(crate) fn is_calm(&self, now: Instant) -> bool {
+        self.owners().all(|(id, _)| self.is_well(id, now))
     }
 
     pub(crate) fn burden(&self, id: ServerId) -> Burden {
@@ -201,17 +251,18 @@ impl Roster {
     }
 
     pub(crate) fn describe(&self, now: Instant) -> Vec<ServerInfo> {
-        let describe = |(&id, server): (&ServerId, &Server)| ServerInfo {
+        let describe = |(id, server): (ServerId, &Server)| ServerInfo {
             server: id,
             address: server.record.address.clone(),
             url: server.record.url.clone(),
             alive: server.signs.health(now) != Health::Silent,
             health: server.signs.health(now),
+            duty: server.record.duty,
             tenants: self.burden(id).tenants,
             weight: self.burden(id).weight / IDLE,
             status: server.status.clone(),
         };
-        self.servers.iter().map(describe).collect()
+        self.members().map(describe).collect()
     }
 
     /// The records that changed since the last call.

@@ -9,7 +9,7 @@ use reqwest::redirect::Policy;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::control::{
     ATTACH_PATH, Attach, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete, Detach,
-    INSPECT_PATH, Outcome, PURGE_PATH, Subject,
+    INSPECT_PATH, Outcome, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Subject, WARM_PATH, Warm,
 };
 use tidewell_protocol::http::{ErrorBody, Route, TargetQuery, TenantState};
 use tidewell_types::{Error, ServerId};
@@ -81,6 +81,16 @@ impl Servers {
     pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {
         let url = format!("{}/v1/tenants/{}", route.url, route.tenant);
         send(route.server, self.http.get(url).query(&target(route))).await
+    }
+
+    pub(crate) async fn publish_heat(&self, owner: &Route) -> Result<(), Error> {
+        let request = self.http.post(format!("{}{PUBLISH_HEAT_PATH}", owner.url));
+        send(owner.server, request.json(&PublishHeat { tenant: owner.tenant.clone() })).await
+    }
+
+    pub(crate) async fn warm(&self, target: &Run, route: &Route) -> Result<(), Error> {
+        let warm = Warm { tenant: route.tenant.clone(), incarnation: route.incarnation };
+        send(target.server, self.http.post(format!("{}{WARM_PATH}", target.url)).json(&warm)).await
     }
 
     pub(crate) async fn flush(&self, route: &Route) -> Result<TenantState, Error> {

@@ -251,12 +251,28 @@ pub struct ServerInfo {
     pub alive: bool,
     /// Whether it can serve, and if not, why.
     pub health: Health,
+    /// What the operator wants of it.
+    pub duty: Duty,
     /// How many tenants the controller has placed on it.
     pub tenants: u64,
     /// Their load, in units of one idle tenant.
     pub weight: u64,
     /// What its last heartbeat said.
     pub status: ServerStatus,
+}
+
+/// What the operator wants of a server. It lasts through restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Duty {
+    /// To carry its share.
+    Serving,
+    /// To give up its tenants, and take none.
+    Draining,
+    /// To take its share now, and then be `Serving`.
+    Filling,
+    /// To be left out of everything, lists too, until it is started again.
+    Removed,
 }
 
 /// Whether a server can serve, as far as the controller can tell.

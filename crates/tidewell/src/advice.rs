@@ -35,7 +35,9 @@ fn advice(error: &anyhow::Error) -> Option<&'static str> {
         ErrorCode::NotYetIngested => "`tidewell tenant show` tells the newest position",
         ErrorCode::BelowHorizon => "`tidewell tenant show` tells the oldest position",
         ErrorCode::NoSuchTenant => "see `tidewell tenant list`, or use `tidewell tenant create`",
-        ErrorCode::Conflict => "look at `tidewell tenant show`, then try again",
+        ErrorCode::Conflict => {
+            "look at `tidewell tenant show` or `tidewell node list`, then try again"
+        }
         ErrorCode::Invalid => "nothing was changed, see --help",
         ErrorCode::Unauthorized => "check your credentials",
         ErrorCode::Corrupt => "audit the bucket with `tidewell scrub --deep`",

@@ -65,7 +65,7 @@ impl Placement {
         };
         let of_anyone = |action| {
             let own = Some(record.server).filter(|&id| self.roster.is_well(id, now));
-            let server = own.or_else(|| self.roster.takers(now).next()).unwrap_or(record.server);
+            let server = own.or_else(|| self.roster.helpers(now).next()).unwrap_or(record.server);
             call(action, server, record.generation)
         };
         match record.life {

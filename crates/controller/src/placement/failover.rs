@@ -5,12 +5,10 @@
 //! be saved, and a server that returns half way keeps the rest.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
-use tidewell_types::Generation;
 use tokio::time::Instant;
 
-use super::{Placement, reissue, release};
+use super::Placement;
 use crate::records::Life;
 
 const BATCH: usize = 1024;
@@ -26,17 +24,11 @@ impl Placement {
         stranded.sort_by_key(|&(_, &weight)| Reverse(weight));
         let batch = stranded.into_iter().take(BATCH).map(|(name, _)| name.clone());
 
-        let by_weight = |id| Reverse((self.roster.burden(id).weight, id));
-        let mut survivors: BinaryHeap<_> = self.roster.takers(now).map(by_weight).collect();
         let mut moved = 0;
         for name in batch.collect::<Vec<_>>() {
-            let Some(Reverse((_, survivor))) = survivors.pop() else { break };
-            let mut record = self.tenants[&name].clone();
-            release(&mut record);
-            record.server = survivor;
-            reissue(&mut record, Generation(0));
-            self.put(&name, record);
-            survivors.push(Reverse((self.roster.burden(survivor).weight, survivor)));
+            // A failure is declared only while some server is well.
+            let Some(survivor) = self.roster.first_owner(now) else { break };
+            self.transfer(&name, self.tenants[&name].clone(), survivor);
             moved += 1;
         }
         if moved > 0 {

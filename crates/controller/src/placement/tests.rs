@@ -1,3 +1,4 @@
+mod balance;
 mod failover;
 mod rebuild;
 
@@ -18,6 +19,7 @@ const TIMING: Timing = Timing {
     hold: HOUR,
     handover: HOUR,
     operation: HOUR,
+    rebalance: Duration::from_secs(30),
     second_purge: HOUR,
 };
 

@@ -2,7 +2,9 @@
 
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
-use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH, PURGE_PATH};
+use tidewell_protocol::control::{
+    ATTACH_PATH, DELETE_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
+};
 
 use super::rig::{BRIEF, Rig, TIMELESS, attached, state};
 
@@ -106,11 +108,17 @@ async fn a_create_that_races_a_delete_neither_revives_nor_adopts_the_old_tenant(
 }
 
 #[tokio::test]
-async fn a_move_flushes_then_attaches_then_redirects_then_detaches() {
+async fn a_move_warms_then_flushes_then_attaches_then_redirects_then_detaches() {
     let rig = Rig::new(TIMELESS).await;
     let (mut old, mut new) = (rig.add_server(0).await, rig.add_server(1).await);
     rig.create(&mut old).await;
     let moving = rig.start("POST", MIGRATE, json!({"server": 1}));
+    let publish = old.expect(PUBLISH_HEAT_PATH, None).await;
+    assert!(new.requests.is_empty());
+    publish.answer(Value::Null);
+    let warm = new.expect(WARM_PATH, None).await;
+    assert!(old.requests.is_empty());
+    warm.refuse("warming is only an attempt");
     let flush = old.expect(FLUSH, None).await;
     assert!(rig.get(TENANT).await.location.unwrap().starts_with(&old.url));
     flush.answer(state("a", 0, 1));

@@ -27,6 +27,7 @@ pub const TIMELESS: Timing = Timing {
     hold: HOUR,
     handover: HOUR,
     operation: HOUR,
+    rebalance: HOUR,
     second_purge: HOUR,
 };
 pub const BRIEF: Duration = Duration::from_millis(50);
@@ -170,6 +171,8 @@ impl Rig {
         tokio::spawn(axum::serve(listener, router).into_future());
         let server = Server { id, url, requests };
         assert_eq!(self.register(&server, 1).await.unwrap().status, 200);
+        // No name is created or denied until a server has listed the bucket.
+        while self.get("/v1/tenants/nobody/route").await.status != 404 {}
         server
     }
 

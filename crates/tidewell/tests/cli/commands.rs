@@ -79,6 +79,22 @@ async fn a_tenant_can_be_moved_and_deleted_while_its_owner_is_dead_or_frozen() {
 }
 
 #[tokio::test]
+async fn a_server_is_drained_filled_and_removed() {
+    let Site { shell, .. } = &Site::new(2).await;
+    shell.text("tenant create a --server 0").await;
+    shell.text("append a --page 7 --patch hello").await;
+    assert!(shell.text("node drain 0").await.contains("alive, drained"));
+    shell.fails("tenant migrate a --server 0", "until it is filled").await;
+    shell.fails("node remove 1", "no server could take").await;
+    assert_eq!(shell.json("node fill 0").await["tenants"], 1);
+    for _ in 0..2 {
+        assert_eq!(shell.json("node remove 0").await["removed"], true);
+    }
+    assert_eq!(shell.json("node list").await[0]["server"], 1);
+    assert!(shell.bytes("get a 7").await.starts_with(b"hello\0"));
+}
+
+#[tokio::test]
 async fn a_controller_that_lost_its_records_takes_a_tenant_over_with_its_data() {
     let Site { shell, cluster, .. } = &Site::new(2).await;
     shell.text("tenant create a --server 0").await;

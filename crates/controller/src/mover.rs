@@ -1,0 +1,87 @@
+//! Moves tenants while they are in use.
+//!
+//! The owner publishes what is hot, the target fetches that, and the owner flushes; all the while it
+//! serves. Only then does the record change. The target's attach fences the old owner, which is told
+//! next and sends its clients on, and the writer sends again the little log that came after the flush.
+//! The steps before the record changes only make the pause short, so any of them may fail.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_protocol::control::WARM_LIMIT;
+use tidewell_protocol::http::Migrate;
+use tidewell_types::{Error, TenantName};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::config::Timing;
+use crate::ledger::Ledger;
+use crate::metrics::Metrics;
+use crate::placement::{Balancer, Move};
+use crate::servers::Servers;
+
+const ORDER_POLL: Duration = Duration::from_millis(100);
+const REBALANCE_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) struct Mover {
+    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) servers: Servers,
+    pub(crate) metrics: Arc<Metrics>,
+    pub(crate) timing: Timing,
+}
+
+impl Mover {
+    /// Does what comes before the record changes. Fails only if the tenant cannot move there.
+    pub(crate) async fn prepare(&self, name: &TenantName, to: &Migrate) -> Result<(), Error> {
+        let look = || {
+            self.ledger.with(|placement| {
+                let owner = placement.prepare_move(name, to, Instant::now())?;
+                Ok::<_, Error>(owner.zip(placement.roster().run(to.server)))
+            })
+        };
+        let Some((owner, target)) = look().await?? else { return Ok(()) };
+        let mut is_flushed = false;
+        // An owner that does not even refuse is serving nobody, so there is no time to lose.
+        if timeout(self.timing.handover, self.servers.publish_heat(&owner)).await.is_ok() {
+            _ = timeout(WARM_LIMIT + self.timing.handover, self.servers.warm(&target, &owner))
+                .await;
+            let flushed = timeout(self.timing.handover, self.servers.flush(&owner)).await;
+            is_flushed = matches!(flushed, Ok(Ok(_)));
+        }
+        if !is_flushed {
+            tracing::warn!(tenant = %name, from = %owner.server, "moving without a flush");
+        }
+        look().await?.map(drop)
+    }
+
+    /// Drains, fills and rebalances, one round of moves after another, until the ledger is closed.
+    pub(crate) async fn keep_balancing(&self) -> Result<(), Error> {
+        let (mut balancer, mut rebalance_at) = (Balancer::default(), Instant::now());
+        loop {
+            let moves = self.ledger.with(|placement| {
+                let now = Instant::now();
+                let ordered = Balancer::ordered_moves(placement, now);
+                if !ordered.is_empty() || now < rebalance_at {
+                    return ordered;
+                }
+                rebalance_at = now + REBALANCE_PAUSE;
+                balancer.rebalancing_moves(placement, now)
+            });
+            // A move that fails is chosen again if it is still wanted.
+            join_all(moves.await?.iter().map(|planned| self.make(planned))).await;
+            sleep(ORDER_POLL).await;
+        }
+    }
+
+    async fn make(&self, planned: &Move) -> Result<(), Error> {
+        let Move { tenant, to, .. } = planned;
+        self.prepare(tenant, &Migrate { server: *to, force: false }).await?;
+        if self.ledger.with(|placement| placement.make(planned, Instant::now())).await? {
+            self.metrics.balanced.inc();
+            let deadline = Instant::now() + self.timing.operation;
+            self.ledger.wait_for(tenant, deadline, |it| it.served_route(tenant)).await?;
+        }
+        Ok(())
+    }
+}

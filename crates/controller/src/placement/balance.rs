@@ -1,0 +1,184 @@
+//! Chooses the moves that drain a server, fill one, or even out the load.
+//!
+//! A move costs a tenant a pause and its cache, so rebalancing is reluctant. It begins only after a
+//! large gap has lasted, then goes on until the gap is small. It moves a few tenants at a time, none
+//! twice in a short while, none that is pinned, and none while a server is failing. A tenant moves
+//! only if it weighs at most half the gap, so no move makes another necessary.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use tidewell_protocol::http::Duty;
+use tidewell_types::{Generation, ServerId, TenantName};
+use tokio::time::Instant;
+
+use super::Placement;
+use crate::records::Life;
+use crate::weight::{IDLE, Weight};
+
+const MOVES_FOR_AN_OPERATOR: usize = 64;
+const MOVES_TO_REBALANCE: usize = 16;
+/// Gaps between the heaviest server and the lightest, in hundredths of the mean weight.
+const LARGE_GAP: Weight = 30;
+const SMALL_GAP: Weight = 10;
+/// However light the servers are, a gap below this is not large.
+const LEAST_LARGE_GAP: Weight = 4 * IDLE;
+/// A tenant rests after a move for this many times as long as a gap must last.
+const REST_FACTOR: u32 = 20;
+
+/// A move, and the record that it was chosen for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Move {
+    pub(crate) tenant: TenantName,
+    pub(crate) to: ServerId,
+    generation: Generation,
+    pin: Option<ServerId>,
+}
+
+/// What rebalancing remembers. Losing it only delays the next move.
+#[derive(Default)]
+pub(crate) struct Balancer {
+    uneven_since: Option<Instant>,
+    moved_at: HashMap<TenantName, Instant>,
+}
+
+/// Moves that have been chosen, and the weights of the servers that take tenants once they are made.
+struct Plan<'a> {
+    placement: &'a Placement,
+    weights: BTreeMap<ServerId, Weight>,
+    moves: Vec<Move>,
+    chosen: BTreeSet<&'a TenantName>,
+}
+
+impl Balancer {
+    /// The moves that an operator is waiting for. The last ones must have ended.
+    pub(crate) fn ordered_moves(placement: &mut Placement, now: Instant) -> Vec<Move> {
+        let mut plan = Plan::new(placement, placement.roster.takers(now));
+        placement.roster.with_duty(Duty::Draining).into_iter().for_each(|id| plan.drain(id));
+        let mut filled = placement.roster.with_duty(Duty::Filling);
+        filled.retain(|&id| plan.weights.contains_key(&id) && !plan.fill(id));
+        let moves = plan.moves;
+        filled.into_iter().for_each(|id| placement.roster.set_duty(id, Duty::Serving));
+        moves
+    }
+
+    /// The moves that even out the load, if it is time for any.
+    pub(crate) fn rebalancing_moves(&mut self, placement: &Placement, now: Instant) -> Vec<Move> {
+        let (roster, patience) = (&placement.roster, placement.timing.rebalance);
+        let settled = roster.takers(now).filter(|&id| roster.has_been_well(id, patience, now));
+        let mut plan = Plan::new(placement, settled);
+        let has_lasted = self.uneven_since.is_some_and(|since| now - since >= patience);
+        let is_large = plan.gap() >= plan.share_of_mean(LARGE_GAP).max(LEAST_LARGE_GAP);
+        if patience.is_zero() || !roster.is_calm(now) || !(has_lasted || is_large) {
+            self.uneven_since = None;
+        } else if !has_lasted {
+            self.uneven_since.get_or_insert(now);
+        } else {
+            self.moved_at.retain(|_, &mut at| now - at < patience * REST_FACTOR);
+            while plan.moves.len() < MOVES_TO_REBALANCE
+                && let Some(lightest) = plan.lightest()
+                && plan.level(lightest, |name| !self.moved_at.contains_key(name))
+            {}
+            self.moved_at.extend(plan.moves.iter().map(|it| (it.tenant.clone(), now)));
+            self.uneven_since.take_if(|_| plan.moves.is_empty());
+        }
+        plan.moves
+    }
+}
+
+impl<'a> Plan<'a> {
+    fn new(placement: &'a Placement, takers: impl Iterator<Item = ServerId>) -> Self {
+        let weights = takers.map(|id| (id, placement.roster.burden(id).weight)).collect();
+        Plan { placement, weights, moves: Vec::new(), chosen: BTreeSet::new() }
+    }
+
+    fn drain(&mut self, id: ServerId) {
+        let mut tenants: Vec<_> = self.placement.owned.get(&id).into_iter().flatten().collect();
+        tenants.sort_by_key(|&(_, &weight)| Reverse(weight));
+        for (name, _) in tenants {
+            match self.lightest() {
+                Some(lightest) if self.has_room() => self.choose(name, lightest),
+                _ => return,
+            }
+        }
+    }
+
+    /// Brings back what is pinned to the server, and then its share. False if it has all that.
+    fn fill(&mut self, id: ServerId) -> bool {
+        let before = self.moves.len();
+        for (name, record) in &self.placement.tenants {
+            let is_away = record.pin == Some(id) && record.server != id && record.life.is_wanted();
+            if is_away && self.has_room() && !self.chosen.contains(name) {
+                self.choose(name, id);
+            }
+        }
+        while self.has_room() && self.level(id, |_| true) {}
+        self.moves.len() > before || !self.has_room()
+    }
+
+    /// Chooses a tenant for `to` from the heaviest server that can spare one. False if none can.
+    fn level(&mut self, to: ServerId, may_move: impl Fn(&TenantName) -> bool) -> bool {
+        let (placement, own) = (self.placement, self.weights[&to]);
+        let mut donors: Vec<_> =
+            self.weights.iter().map(|(&id, &weight)| (Reverse(weight), id)).collect();
+        donors.retain(|&(Reverse(weight), _)| weight > own + self.share_of_mean(SMALL_GAP));
+        donors.sort();
+        let spare = |(Reverse(weight), id)| {
+            let fits = |&(name, &of_tenant): &(&TenantName, &Weight)| {
+                let record = &placement.tenants[name];
+                2 * of_tenant <= weight - own
+                    && record.pin.is_none()
+                    && matches!(record.life, Life::Attached(_))
+                    && !self.chosen.contains(name)
+                    && may_move(name)
+            };
+            placement.owned.get(&id)?.iter().filter(fits).max_by_key(|&(_, &weight)| weight)
+        };
+        let chosen = donors.into_iter().find_map(spare);
+        chosen.map(|(name, _)| self.choose(name, to)).is_some()
+    }
+
+    fn choose(&mut self, name: &'a TenantName, to: ServerId) {
+        let (record, weight) = (&self.placement.tenants[name], self.placement.weight(name));
+        self.weights.entry(record.server).and_modify(|total| *total -= weight);
+        self.weights.entry(to).and_modify(|total| *total += weight);
+        self.moves.push(Move {
+            tenant: name.clone(),
+            to,
+            generation: record.generation,
+            pin: record.pin,
+        });
+        self.chosen.insert(name);
+    }
+
+    fn has_room(&self) -> bool {
+        self.moves.len() < MOVES_FOR_AN_OPERATOR
+    }
+
+    fn lightest(&self) -> Option<ServerId> {
+        self.weights.iter().min_by_key(|&(_, &weight)| weight).map(|(&id, _)| id)
+    }
+
+    fn gap(&self) -> Weight {
+        self.weights.values().max().unwrap_or(&0) - self.weights.values().min().unwrap_or(&0)
+    }
+
+    fn share_of_mean(&self, hundredths: Weight) -> Weight {
+        self.weights.values().sum::<Weight>() / self.weights.len().max(1) as Weight * hundredths
+            / 100
+    }
+}
+
+impl Placement {
+    /// Makes a move, unless the tenant or the target has changed since it was chosen.
+    pub(crate) fn make(
+        &mut self,
+        Move { tenant, to, generation, pin }: &Move,
+        now: Instant,
+    ) -> bool {
+        let record =
+            self.wanted(tenant).ok().filter(|it| (it.generation, it.pin) == (*generation, *pin));
+        let record = record.cloned().filter(|_| self.roster.takers(now).any(|id| id == *to));
+        record.map(|record| self.transfer(tenant, record, *to)).is_some()
+    }
+}

@@ -1,0 +1,116 @@
+use tidewell_protocol::http::Duty;
+
+use super::failover::Seems::{self, Dead, Well};
+use super::*;
+
+impl World {
+    /// Runs a round of the balancer each second, and says how many moves each made.
+    fn balance(&mut self, balancer: &mut Balancer, seconds: u32, servers: &[Seems]) -> Vec<usize> {
+        let round = |_| {
+            self.pass(1, servers);
+            let mut moves = Balancer::ordered_moves(&mut self.placement, self.now);
+            moves.extend(balancer.rebalancing_moves(&self.placement, self.now));
+            for planned in &moves {
+                assert!(self.placement.make(planned, self.now));
+                self.attach(&planned.tenant);
+                while let Some(detach) = self.next_call(&planned.tenant) {
+                    self.placement.answered(&detach, None, self.now);
+                }
+            }
+            moves.len()
+        };
+        (0..seconds).map(round).collect()
+    }
+
+    fn moves_in(&mut self, seconds: u32, servers: &[Seems]) -> usize {
+        self.balance(&mut Balancer::default(), seconds, servers).into_iter().sum()
+    }
+}
+
+#[test]
+fn a_new_server_takes_its_share_after_a_while_a_little_at_a_time_and_then_all_is_still() {
+    let mut world = World::with_tenants(&[150, 150, 0], false);
+    let rounds = world.balance(&mut Balancer::default(), 1000, &[Well; 3]);
+    assert!(rounds[..59].iter().chain(&rounds[70..]).all(|&moves| moves == 0));
+    assert_eq!(rounds.iter().max(), Some(&16));
+    assert_eq!(world.counts(), [103, 103, 94]);
+}
+
+#[test]
+fn a_small_gap_or_a_short_one_or_pinned_tenants_move_nothing() {
+    assert_eq!(World::with_tenants(&[110, 90], false).moves_in(300, &[Well; 2]), 0);
+    assert_eq!(World::with_tenants(&[100, 0], true).moves_in(300, &[Well; 2]), 0);
+
+    let (mut world, mut balancer) = (World::with_tenants(&[9, 9], false), Balancer::default());
+    for reads in [0, 5000, 0, 5000, 0] {
+        world.report_reads(0, &[("0-0", reads), ("0-1", reads)]);
+        assert_eq!(world.balance(&mut balancer, 25, &[Well; 2]), [0; 25]);
+    }
+}
+
+#[test]
+fn reads_ingest_and_size_each_outweigh_the_count() {
+    for load in [[7500, 0, 0], [0, 12_500, 0], [0, 0, 5_000_000]] {
+        let mut world = World::with_tenants(&[3, 3], false);
+        let loads = Some(["0-0", "0-1", "0-2"].map(|tenant| (name(tenant), load.into())).into());
+        world.placement.heartbeat(&Heartbeat { loads, ..world.plain_heartbeat(0) }, world.now);
+        world.moves_in(1000, &[Well; 2]);
+        assert_eq!(world.counts(), [2, 4]);
+    }
+}
+
+#[test]
+fn one_tenant_that_outweighs_the_rest_is_not_passed_round() {
+    let mut world = World::with_tenants(&[3, 3], false);
+    world.report_reads(0, &[("0-0", 100_000)]);
+    assert_eq!(world.moves_in(2000, &[Well; 2]), 2);
+    assert_eq!((world.owner("0-0"), world.counts()), (0, vec![1, 5]));
+}
+
+#[test]
+fn a_drain_moves_even_pinned_tenants_and_a_fill_after_a_restart_brings_them_back() {
+    let (mut world, server) = (World::with_tenants(&[100, 0, 10], true), ServerId(0));
+    world.placement.drain(server).unwrap();
+    assert_eq!(world.balance(&mut Balancer::default(), 3, &[Well; 3]), [64, 36, 0]);
+    assert_eq!(
+        (world.counts(), world.placement.is_drained(server, world.now)),
+        (vec![0, 55, 55], Ok(true))
+    );
+
+    world.register(0, 7).unwrap();
+    world.create(&name("new"), None);
+    assert_eq!((world.moves_in(200, &[Well; 3]), world.counts()[0]), (0, 0));
+    world.placement.fill(server).unwrap();
+    assert_eq!(world.placement.is_filled(server), Ok(false));
+    assert_eq!((world.moves_in(3, &[Well; 3]), world.counts()[0]), (100, 100));
+    assert_eq!(world.placement.is_filled(server), Ok(true));
+}
+
+#[test]
+fn a_drain_is_not_over_until_the_server_has_let_go() {
+    let (mut world, server) = (World::with_tenants(&[1, 0], false), ServerId(0));
+    world.placement.drain(server).unwrap();
+    let planned = Balancer::ordered_moves(&mut world.placement, world.now).remove(0);
+    assert!(world.placement.make(&planned, world.now));
+    assert!(!world.placement.make(&planned, world.now));
+    world.attach(&planned.tenant);
+    assert_eq!(world.placement.is_drained(server, world.now), Ok(false));
+    let detach = world.next_call(&planned.tenant).unwrap();
+    world.placement.answered(&detach, None, world.now);
+    assert_eq!(world.placement.is_drained(server, world.now), Ok(true));
+}
+
+#[test]
+fn a_drained_server_is_still_better_than_none_and_a_removed_one_leaves_nothing_to_do() {
+    let (mut world, dead) = (World::with_tenants(&[2, 0], true), ServerId(0));
+    world.placement.drain(ServerId(1)).unwrap();
+    world.pass(10, &[Dead, Well]);
+    assert_eq!(world.counts(), [0, 2]);
+
+    _ = ["0-0", "0-1"].map(|tenant| world.attach(&name(tenant)));
+    world.placement.drain(dead).unwrap();
+    assert_eq!(world.placement.remove_if_drained(dead, world.now), Ok(true));
+    assert_eq!((world.counts(), world.placement.unfinished().len()), (vec![2], 0));
+    world.register(0, 7).unwrap();
+    assert_eq!(world.placement.roster.duty(dead), Some(Duty::Serving));
+}
