@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use reqwest::Method;
+use parking_lot::Mutex;
+use reqwest::{Method, Url};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, ErrorCode};
@@ -29,10 +30,11 @@ impl Controllers {
     /// Makes one attempt. If that finds nobody, the next goes to another controller.
     pub async fn ask<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         let controller = self.peers.current();
+        let asked = Mutex::new(call.url(controller)?);
         let answer = tokio::select! {
             biased;
-            answer = self.http.follow(call, controller) => answer,
-            silent = self.silence(controller), if self.peers.urls().len() > 1 => Err(silent),
+            answer = self.http.follow_openly(call, &asked) => answer,
+            silent = self.silence(&asked), if self.peers.urls().len() > 1 => Err(silent),
         };
         if answer
             .as_ref()
@@ -43,12 +45,14 @@ impl Controllers {
         answer
     }
 
-    /// A call may rightly take long, so a frozen leader is found by asking it something quick.
-    async fn silence(&self, controller: &str) -> Error {
-        let quick = Call::new(Method::GET, "/v1/leader");
+    /// A call may rightly take long, so a frozen controller is found by asking it something quick.
+    /// It must be the very one that has the call: the others may have a new leader by now.
+    async fn silence(&self, asked: &Mutex<Url>) -> Error {
+        let quick = Call::new(Method::GET, "/healthz");
         loop {
             sleep(CHECK_INTERVAL).await;
-            if timeout(CHECK_TIMEOUT, self.http.follow::<IgnoredAny>(&quick, controller))
+            let controller = asked.lock().origin().ascii_serialization();
+            if timeout(CHECK_TIMEOUT, self.http.follow::<IgnoredAny>(&quick, &controller))
                 .await
                 .is_err()
             {

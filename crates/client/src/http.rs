@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use reqwest::header::{CONTENT_TYPE, LOCATION};
 use reqwest::{Method, StatusCode, Url};
 use serde::Serialize;
@@ -64,9 +65,20 @@ impl Http {
 
     /// Sends the call to `base`, and on to wherever that redirects it.
     pub async fn follow<T: DeserializeOwned>(&self, call: &Call, base: &str) -> Result<T, Error> {
-        let mut response = self.request(call, call.url(base)?).await?;
+        self.follow_openly(call, &Mutex::new(call.url(base)?)).await
+    }
+
+    /// The same, starting at the URL in `asked`, which always shows where the call is.
+    pub async fn follow_openly<T: DeserializeOwned>(
+        &self,
+        call: &Call,
+        asked: &Mutex<Url>,
+    ) -> Result<T, Error> {
+        let first = asked.lock().clone();
+        let mut response = self.request(call, first).await?;
         for _ in 0..MAX_REDIRECTS {
             let Some(next) = redirection(&response) else { break };
+            asked.lock().clone_from(&next);
             response = self.request(call, next).await?;
         }
         decode(response).await
