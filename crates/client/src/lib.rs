@@ -42,6 +42,7 @@ mod pool;
 mod read;
 mod routes;
 mod tenant;
+mod window;
 mod writer;
 
 pub use client::Client;

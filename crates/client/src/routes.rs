@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::controllers::Controllers;
 use crate::http::{Call, Http};
 use crate::pool::{Lane, Pool, Pools};
+use crate::window::Window;
 
 /// The pause between two lookups, in which the next gathers its tenants.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(5);
@@ -63,6 +64,7 @@ pub(crate) struct Whereabouts {
     doubted_at: Mutex<Option<Instant>>,
     /// Held during a pause by requests that retry in turns.
     pub turn: tokio::sync::Mutex<()>,
+    pub window: Window,
 }
 
 impl Whereabouts {
@@ -76,6 +78,7 @@ impl Whereabouts {
             news: Notify::new(),
             doubted_at: Mutex::new(None),
             turn: tokio::sync::Mutex::new(()),
+            window: Window::new(),
         }
     }
 

@@ -19,6 +19,7 @@ use crate::http::Call;
 use crate::options::ClientOptions;
 use crate::pool::Lane;
 use crate::routes::{Owner, Router, Whereabouts};
+use crate::window::Place;
 
 /// The longest that one attempt waits at a server. The route is checked between attempts, in case
 /// the log that it waits for is going to another server.
@@ -205,7 +206,7 @@ impl Tenant {
     ) -> (Result<T, Error>, u32) {
         let mut started = Instant::now();
         let margin = LONGEST_MARGIN.min(deadline.saturating_duration_since(started) / 10);
-        let mut run = Run { cutoff: deadline - margin, retries: 0, last: None };
+        let mut run = Run { cutoff: deadline - margin, retries: 0, last: None, place: None };
         loop {
             let owner = match self.owner(deadline).await {
                 Ok(owner) => owner,
@@ -227,9 +228,9 @@ impl Tenant {
     }
 
     /// Waits until the next attempt is due, or fails if there is to be none.
-    async fn recover(
-        &self,
-        run: &mut Run,
+    async fn recover<'a>(
+        &'a self,
+        run: &mut Run<'a>,
         owner: &Arc<Owner>,
         setback: Setback,
         started: Instant,
@@ -246,7 +247,17 @@ impl Tenant {
             // The cached route may be that of an earlier tenant, which this handle never meant.
             self.look_up(run.cutoff).await?;
         } else if error.code.is_retryable() {
-            let pause = self.pause(owner, run.retries, started, in_turns);
+            // The other refusals concern one page or one position, and say nothing of the rest.
+            let is_crowded =
+                in_turns || matches!(error.code, ErrorCode::Overloaded | ErrorCode::Moved);
+            run.place.iter_mut().for_each(|place| place.has_failed = true);
+            run.place.take_if(|_| !is_crowded);
+            let pause = async {
+                self.pause(owner, run.retries, started, in_turns).await;
+                if is_crowded && run.place.is_none() {
+                    run.place = self.whereabouts.window.enter().await;
+                }
+            };
             if timeout_at(run.cutoff, pause).await.is_err() || Instant::now() >= run.cutoff {
                 return Err(error);
             }
@@ -285,11 +296,12 @@ impl Tenant {
 }
 
 /// The attempts of one request so far.
-struct Run {
+struct Run<'a> {
     /// When the last attempt's wait must end.
     cutoff: Instant,
     retries: u32,
     last: Option<Error>,
+    place: Option<Place<'a>>,
 }
 
 /// The setback of a response that does not answer its request.
