@@ -155,6 +155,12 @@ impl Tenant {
     ) -> Result<(), Error> {
         if lsn.0 > self.whereabouts.written.load(SeqCst) {
             self.whereabouts.see(self.look_up(deadline).await?.route.generation);
+            if !self.whereabouts.is_confirmed.load(SeqCst) {
+                return Err(Error::unavailable(format!(
+                    "the controller is not yet sure who owns {}",
+                    self.name()
+                )));
+            }
         }
         self.accept(owner, generation)
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use reqwest::Method;
-use tidewell_protocol::http::Route;
+use tidewell_protocol::http::{Route, RouteAnswer};
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, Generation, TenantName};
 use tokio::sync::{Notify, watch};
@@ -57,6 +57,8 @@ pub(crate) struct Whereabouts {
     generation: AtomicU64,
     /// The end of the last append of this client's own that was acknowledged.
     pub written: AtomicU64,
+    /// Whether the controller, when last asked, could rule out a higher generation than it gave.
+    pub is_confirmed: AtomicBool,
     /// Whether some request is pausing until the tenant answers again.
     missed: AtomicBool,
     /// Rung when the owner changes, the generation rises, or a missed tenant answers.
@@ -74,6 +76,7 @@ impl Whereabouts {
             owner: ArcSwapOption::empty(),
             generation: AtomicU64::new(0),
             written: AtomicU64::new(0),
+            is_confirmed: AtomicBool::new(false),
             missed: AtomicBool::new(false),
             news: Notify::new(),
             doubted_at: Mutex::new(None),
@@ -258,12 +261,13 @@ impl Router {
         for names in names.chunks(LOOKUP_TENANTS) {
             let call = Call::new(Method::POST, "/v1/routes").with_body(&names);
             let answer = timeout(LOOKUP_TIMEOUT, self.controllers.ask(&call)).await;
-            let routes: Vec<Route> = answer.map_err(|_| {
+            let routes: Vec<RouteAnswer> = answer.map_err(|_| {
                 Error::unavailable(format!("the controller at {} is silent", self.controllers.name))
             })??;
-            for route in routes {
+            for RouteAnswer { route, unconfirmed } in routes {
                 if let Some(tenant) = tenants.remove(&route.tenant) {
                     self.learn(&tenant, route);
+                    tenant.is_confirmed.store(!unconfirmed, SeqCst);
                 }
             }
         }

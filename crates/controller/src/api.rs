@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tidewell_protocol::control::{
     Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
 };
-use tidewell_protocol::http::{Route, ServerInfo, TenantState};
+use tidewell_protocol::http::{Route, RouteAnswer, ServerInfo, TenantState};
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
 use tidewell_types::{Error, ServerId, TenantName};
 use tokio::time::Instant;
@@ -83,8 +83,15 @@ async fn register(api: Shared, body: Body) -> Answer<Assignments> {
 
 async fn heartbeat(api: Shared, body: Body) -> Answer<HeartbeatReply> {
     let heartbeat = parse(body).await?;
-    let reply =
-        api.lifecycle.ledger.with(|placement| placement.heartbeat(&heartbeat, Instant::now()));
+    let ledger = &api.lifecycle.ledger;
+    let reply = ledger.with(|placement| {
+        let unconfirmed = placement.unconfirmed_count();
+        let reply = placement.heartbeat(&heartbeat, Instant::now());
+        if placement.unconfirmed_count() < unconfirmed {
+            ledger.wake_everybody();
+        }
+        reply
+    });
     Ok(Json(reply.await?))
 }
 
@@ -116,19 +123,19 @@ async fn tenants(api: Shared) -> Answer<Vec<Route>> {
     Ok(Json(api.lifecycle.ledger.with(|placement| placement.routes()).await?))
 }
 
-async fn routes(api: Shared, body: Body) -> Answer<Vec<Route>> {
+async fn routes(api: Shared, body: Body) -> Answer<Vec<RouteAnswer>> {
     let names: Vec<TenantName> = parse(body).await?;
     api.lifecycle.know(&names).await?;
     let routes = api
         .lifecycle
         .ledger
-        .with(|placement| names.iter().filter_map(|name| placement.route(name)).collect());
+        .with(|placement| names.iter().filter_map(|name| placement.answer(name)).collect());
     Ok(Json(routes.await?))
 }
 
-async fn route(api: Shared, Named(name): Named) -> Answer<Route> {
+async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {
     api.lifecycle.know(std::slice::from_ref(&name)).await?;
-    let route = api.lifecycle.ledger.with(|placement| placement.route(&name)).await?;
+    let route = api.lifecycle.ledger.with(|placement| placement.answer(&name)).await?;
     Ok(Json(route.ok_or_else(|| no_such_tenant(&name))?))
 }
 

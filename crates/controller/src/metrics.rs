@@ -24,9 +24,13 @@ pub(crate) struct Metrics {
 impl Metrics {
     pub(crate) async fn render(&self, ledger: Option<&Ledger>) -> Result<String, Error> {
         let count = |placement: &mut Placement| {
-            (placement.roster().describe(Instant::now()), placement.unfinished().len())
+            (
+                placement.roster().describe(Instant::now()),
+                placement.unfinished().len(),
+                placement.unconfirmed_count(),
+            )
         };
-        let (servers, unfinished) = match ledger {
+        let (servers, unfinished, unconfirmed) = match ledger {
             Some(ledger) => ledger.with(count).await?,
             None => Default::default(),
         };
@@ -39,6 +43,11 @@ impl Metrics {
             ("servers", "Servers that have registered and not been removed", servers.len() as i64),
             ("live_servers", "Servers that are well", alive as i64),
             ("tenants", "Tenants that exist or are being created", tenants as i64),
+            (
+                "unconfirmed_tenants",
+                "Tenants whose record is yet to be checked against the index",
+                unconfirmed as i64,
+            ),
             ("unfinished_tenants", "Tenants that are not yet as wanted", unfinished as i64),
         ] {
             registry.register(name, help, ConstGauge::new(value));

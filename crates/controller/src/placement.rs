@@ -14,7 +14,7 @@ mod failover;
 mod rebuild;
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::mem;
 
 use tidewell_protocol::control::{
@@ -45,6 +45,8 @@ pub(crate) struct Placement {
     unsaved: BTreeSet<TenantName>,
     /// Whether every index in the bucket is known to have a record.
     has_census: bool,
+    /// The tenants whose index may have a higher generation than their record.
+    unconfirmed: HashSet<TenantName>,
 }
 
 impl Placement {
@@ -58,6 +60,7 @@ impl Placement {
             resting: BTreeMap::new(),
             unsaved: BTreeSet::new(),
             has_census: false,
+            unconfirmed: saved.tenants.iter().map(|(name, _)| name.clone()).collect(),
         };
         saved.tenants.into_iter().for_each(|(name, record)| placement.put(&name, record));
         placement.unsaved.clear();
@@ -164,6 +167,9 @@ impl Placement {
                 self.put(&lost.tenant, record);
             }
         }
+        if registered && heartbeat.is_sure {
+            self.confirm_tenants_of(heartbeat.server);
+        }
         if let Some(loads) = heartbeat.loads.as_deref().filter(|_| registered) {
             self.reweigh(heartbeat.server, loads);
         }
@@ -266,6 +272,9 @@ impl Placement {
             self.resting.remove(name);
         } else if self.tenants.get(name).is_none_or(|old| old.purges != 1) {
             self.resting.insert(name.clone(), None);
+        }
+        if !record.life.is_wanted() {
+            self.unconfirmed.remove(name);
         }
         let is_settled = matches!(record.life, Life::Attached(_) | Life::Deleted);
         if is_settled && record.former.is_empty() && !self.needs_purge(name, &record) {

@@ -32,8 +32,12 @@ pub(crate) async fn locate(
     hold: Duration,
 ) -> Result<String, Error> {
     let Query(asked) = Query::<Routing>::try_from_uri(uri).map_err(Error::invalid)?;
+    // The generation in the new URL is all that keeps a read from a replaced owner's log.
+    let is_read = uri.path().split('/').nth(4) == Some("pages");
     let route = ledger.wait_for(name, Instant::now() + hold, |placement| {
-        Ok(placement.served_route(name)?.filter(|route| Some(route.generation) != asked.routed))
+        let route =
+            placement.served_route(name)?.filter(|_| !is_read || placement.is_confirmed(name));
+        Ok(route.filter(|route| Some(route.generation) != asked.routed))
     });
     let route = route.await?;
     if let Some(other) = asked.incarnation.filter(|&asked| asked != route.incarnation) {

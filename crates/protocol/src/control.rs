@@ -82,6 +82,10 @@ pub struct Heartbeat {
     pub status: ServerStatus,
     /// Attachments that it could not make or keep. They are repeated until a reply arrives.
     pub lost: Vec<Lost>,
+    /// Whether, since it last registered, every index of its tenants has shown it to be the owner,
+    /// other than those that it has reported as lost.
+    #[serde(default)]
+    pub is_sure: bool,
     /// What it knows of its way to the store.
     #[serde(default)]
     pub store: StoreReach,

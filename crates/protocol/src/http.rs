@@ -238,6 +238,18 @@ pub struct Route {
     pub url: String,
 }
 
+/// A [`Route`] as the controller gives it when it is asked for certain tenants.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RouteAnswer {
+    /// The route.
+    #[serde(flatten)]
+    pub route: Route,
+    /// Set while the controller, which may have started on old records, cannot rule out a higher
+    /// generation. The route may be used, but vouches for no log that is not durable.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unconfirmed: bool,
+}
+
 /// One element of the controller's answer to `GET /v1/servers`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ServerInfo {

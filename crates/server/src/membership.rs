@@ -17,6 +17,7 @@ use tidewell_remote::Expect;
 use tidewell_tenant::{AttachFailure, Loss, Tenant};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::server::Server;
 use crate::vitals::{LoadMeter, StoreWatch};
@@ -63,26 +64,37 @@ impl Membership {
 
     async fn keep_beating(&self, store: &StoreWatch) {
         let mut meter = LoadMeter::start();
-        let mut known = false;
+        // While the controller knows this run: the check of what it was told then.
+        let mut known: Option<AbortOnDropHandle<()>> = None;
         let mut lost = BTreeMap::new();
         let mut last_sure = Instant::now();
         let mut owner_check: Option<JoinHandle<()>> = None;
         let mut complained = false;
         loop {
             let began = Instant::now();
+            // This comes first, so that the losses include all that the check has found.
+            let is_sure = known.as_ref().is_some_and(AbortOnDropHandle::is_finished);
             for Loss { tenant, generation, stored } in self.server.host.take_losses() {
                 lost.insert(tenant.clone(), Lost { tenant, generation, stored });
             }
             let contact = match known {
-                true => self.beat(lost.values().cloned().collect(), store, &mut meter).await,
-                false => self.register().await.map(|()| true),
+                Some(_) => {
+                    self.beat(lost.values().cloned().collect(), is_sure, store, &mut meter).await
+                }
+                None => self.register().await.map(|()| true),
             };
             match contact {
-                Ok(true) if known => {
+                Ok(true) if known.is_some() => {
                     lost.clear();
                     (last_sure, complained) = (Instant::now(), false);
                 }
-                Ok(now_known) => known = now_known,
+                Ok(true) => {
+                    // The controller may have old records, or have taken this server's word.
+                    let check = self.server.host.confirm_every_owner();
+                    known =
+                        Some(AbortOnDropHandle::new(self.server.threads.background.spawn(check)));
+                }
+                Ok(false) => known = None,
                 Err(error) if !complained => {
                     tracing::warn!(%error, "the controller is out of reach");
                     complained = true;
@@ -97,7 +109,8 @@ impl Membership {
                 owner_check = Some(self.server.threads.background.spawn(check));
                 last_sure = Instant::now();
             }
-            sleep_until(began + if known { HEARTBEAT_PERIOD } else { REGISTER_RETRY }).await;
+            sleep_until(began + if known.is_some() { HEARTBEAT_PERIOD } else { REGISTER_RETRY })
+                .await;
         }
     }
 
@@ -107,14 +120,9 @@ impl Membership {
             incarnation: tenant.namespace().incarnation,
             generation: tenant.generation(),
         };
-        let host = self.server.host.clone();
-        let holding = host.tenants().into_iter().map(held).collect();
+        let holding = self.server.host.tenants().into_iter().map(held).collect();
         let register = Register { holding, ..self.identity.clone() };
         let Assignments { tenants } = self.post(REGISTER_PATH, &register, REGISTER_LIMIT).await?;
-        if !register.holding.is_empty() {
-            // The controller may have taken this server's word for what it owns.
-            self.server.threads.background.spawn(async move { host.check_every_owner().await });
-        }
         tracing::info!(tenants = tenants.len(), "registered with the controller");
         tenants.into_iter().for_each(|assignment| drop(attach(&self.server, assignment)));
         let _ = self.server.registered.set(());
@@ -125,12 +133,14 @@ impl Membership {
     async fn beat(
         &self,
         lost: Vec<Lost>,
+        is_sure: bool,
         store: &StoreWatch,
         meter: &mut LoadMeter,
     ) -> reqwest::Result<bool> {
         let Register { server, boot, .. } = self.identity;
         let (status, loads) = (self.server.status(), meter.report(&self.server.host));
-        let heartbeat = Heartbeat { server, boot, status, lost, store: store.reach(), loads };
+        let heartbeat =
+            Heartbeat { server, boot, status, lost, is_sure, store: store.reach(), loads };
         let reply: HeartbeatReply = self.post(HEARTBEAT_PATH, &heartbeat, HEARTBEAT_LIMIT).await?;
         store.ask(reply.try_store);
         Ok(reply.registered)

@@ -30,6 +30,7 @@ use crate::tenant::Tenant;
 const BALANCE_PERIOD: Duration = Duration::from_millis(10);
 /// A tenant whose index cannot be read answers `corrupt` for this long, and is then tried again.
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(30);
+const CONFIRM_RETRY: Duration = Duration::from_millis(100);
 const CONCURRENT_OWNER_CHECKS: usize = 64;
 
 /// Why a tenant was not attached.
@@ -216,18 +217,34 @@ impl Host {
     /// that is cut off from the controller would learn of a new owner only at its next commit.
     pub async fn check_owners(&self) {
         let writing = self.tenants().into_iter().filter(|tenant| tenant.undurable_bytes() > 0);
-        Self::check_owners_of(writing.collect()).await;
-    }
-
-    /// The same for every tenant, since a controller that has lost its records cannot say.
-    pub async fn check_every_owner(&self) {
-        Self::check_owners_of(self.tenants()).await;
-    }
-
-    async fn check_owners_of(tenants: Vec<Tenant>) {
         let checks: Vec<_> =
-            tenants.into_iter().map(|it| async move { drop(it.0.check_owner().await) }).collect();
+            writing.map(|it| async move { drop(it.0.check_owner().await) }).collect();
         stream::iter(checks).buffer_unordered(CONCURRENT_OWNER_CHECKS).collect::<()>().await;
+    }
+
+    /// Resolves once the index of each tenant that is here now has named this server since, or
+    /// that attachment is gone and any loss of it can be taken.
+    pub fn confirm_every_owner(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
+        let confirm = |(name, slot): (&TenantName, &Arc<Slot>)| {
+            let (host, name, slot) = (self.clone(), name.clone(), slot.clone());
+            let is_attaching = !slot.outcome.initialized();
+            async move {
+                while host.slots.read().get(&name).is_some_and(|it| Arc::ptr_eq(it, &slot)) {
+                    match slot.outcome.wait().await {
+                        Ok(_) if is_attaching => return,
+                        Ok(tenant) => match tenant.0.check_owner().await {
+                            Err(error) if error.code.is_retryable() => {}
+                            _ => return,
+                        },
+                        Err(AttachFailure::Failed(_)) => return,
+                        Err(_) => {}
+                    }
+                    sleep(CONFIRM_RETRY).await;
+                }
+            }
+        };
+        let checks: Vec<_> = self.slots.read().iter().map(confirm).collect();
+        stream::iter(checks).buffer_unordered(CONCURRENT_OWNER_CHECKS).collect()
     }
 
     /// Starts the job that stores the heat maps of busy tenants now and then.

@@ -3,8 +3,12 @@
 //! A controller cannot tell that its records are old, so every one that starts does this. With good
 //! records it changes nothing. A tenant that a server holds stays there in its generation, and its
 //! clients notice nothing. Any other is looked up in the store and attached anew.
+//!
+//! A replaced owner may agree with an old record. So a route is unconfirmed until its server has
+//! looked at the index.
 
 use tidewell_protocol::control::{Census, Held};
+use tidewell_protocol::http::RouteAnswer;
 use tidewell_types::{ErrorCode, ServerId, TenantName};
 
 use super::{Placement, release};
@@ -37,12 +41,38 @@ impl Placement {
             }
             (record.life, record.server) = (Life::Attached(incarnation), server);
             record.generation = generation;
+            self.unconfirmed.insert(tenant.clone());
         } else if is_its_own || record.former.contains(&(server, generation)) {
             return;
         } else {
             record.former.push((server, generation));
         }
         self.put(tenant, record);
+    }
+
+    /// Whether no server can have a higher generation of the tenant than its record.
+    pub(crate) fn is_confirmed(&self, name: &TenantName) -> bool {
+        !self.unconfirmed.contains(name)
+    }
+
+    pub(crate) fn unconfirmed_count(&self) -> usize {
+        self.unconfirmed.len()
+    }
+
+    /// Notes that a server has found its own generation in the index of each tenant that it has.
+    pub(super) fn confirm_tenants_of(&mut self, server: ServerId) {
+        if !self.unconfirmed.is_empty() {
+            for name in self.owned.get(&server).into_iter().flat_map(|owned| owned.keys()) {
+                if matches!(self.tenants[name].life, Life::Attached(_)) {
+                    self.unconfirmed.remove(name);
+                }
+            }
+        }
+    }
+
+    /// The route as a client is given it.
+    pub(crate) fn answer(&self, name: &TenantName) -> Option<RouteAnswer> {
+        Some(RouteAnswer { route: self.route(name)?, unconfirmed: !self.is_confirmed(name) })
     }
 
     /// The names in the bucket that the records do not account for.

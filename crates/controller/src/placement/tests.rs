@@ -56,7 +56,7 @@ impl World {
     fn plain_heartbeat(&self, server: u32) -> Heartbeat {
         let (boot, store) = (self.boots[server as usize], StoreReach::Untested);
         let (status, lost, loads) = Default::default();
-        Heartbeat { server: ServerId(server), boot, status, lost, store, loads }
+        Heartbeat { server: ServerId(server), boot, status, lost, is_sure: false, store, loads }
     }
 
     fn create(&mut self, name: &TenantName, server: Option<u32>) -> bool {

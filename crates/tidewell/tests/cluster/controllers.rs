@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -11,7 +12,7 @@ use tidewell_protocol::http::Health;
 use tidewell_types::{ErrorCode, ServerId};
 
 use crate::load::{Load, counts, flags, routes};
-use crate::rig::{PATIENCE, Rig, eventually, refusal, scratch};
+use crate::rig::{PATIENCE, Rig, eventually, outage, refusal, scratch};
 
 struct Site {
     rig: Rig,
@@ -162,4 +163,33 @@ async fn records_from_a_backup_neither_revive_nor_bury_nor_misplace_a_tenant() {
     assert_eq!(refusal(state), ErrorCode::NoSuchTenant);
     rig.client.drain(ServerId(1)).await.unwrap();
     assert_eq!(counts(rig).await, [3, 0]);
+}
+
+#[tokio::test]
+async fn old_records_do_not_vouch_for_a_replaced_owner_that_cannot_reach_the_store() {
+    let rig = &Rig::start_with(2, |options| flags(options, "--failover-ms 3600000")).await;
+    let mut shop = rig.create("shop", 0).await;
+    let saved = shop.save(10).await;
+    let doomed = shop.append(10).await;
+    let (records, backup) = (rig.cluster.dir_of(Node::Controller), rig.dir.path().join("backup"));
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    // No restart here: the old owner would be told as it registered again.
+    rig.cluster.pause(Node::Controller).await.unwrap();
+    copy(&records, &backup);
+    rig.cluster.resume(Node::Controller).unwrap();
+    rig.migrate(&shop, 1, true).await;
+    shop.tip = saved;
+    while shop.save(10).await.lsn < doomed.lsn {}
+
+    rig.cluster.kill(Node::Server(1)).await;
+    rig.cluster.kill(Node::Controller).await;
+    copy(&backup, &records);
+    rig.restart(Node::Controller).await;
+    let stranger =
+        rig.new_client().with_deadline(Duration::from_secs(4)).tenant(shop.tenant.name());
+    assert!(refusal(stranger.read(doomed.lsn, &shop.author.pages()).await).is_retryable());
+
+    rig.store().clear_faults_for("server-0").await.unwrap();
+    shop.tenant = rig.new_client().tenant(shop.tenant.name());
+    shop.assert_exact_from(doomed.lsn).await;
 }

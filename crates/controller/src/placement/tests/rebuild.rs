@@ -62,6 +62,30 @@ fn a_server_that_registers_again_with_good_records_changes_nothing() {
 }
 
 #[test]
+fn an_old_record_vouches_for_nobody_until_its_server_has_seen_the_index() {
+    let (mut world, tenant) = (World::new(1), name("a"));
+    world.create(&tenant, None);
+    world.attach(&tenant);
+    assert!(world.placement.is_confirmed(&tenant));
+    let saved = world.placement.take_changed();
+    world.restore(saved);
+    let is_confirmed_after = |world: &mut World, is_sure, lost| {
+        world
+            .placement
+            .heartbeat(&Heartbeat { is_sure, lost, ..world.plain_heartbeat(0) }, world.now);
+        world.placement.is_confirmed(&name("a"))
+    };
+    // What it told an earlier controller does not count.
+    assert!(!is_confirmed_after(&mut world, true, vec![]));
+    world.claim(0, (1, 1));
+    assert!(!is_confirmed_after(&mut world, false, vec![]));
+    let lost = Lost { tenant: name("a"), generation: Generation(1), stored: Generation(4) };
+    assert!(!is_confirmed_after(&mut world, true, vec![lost]));
+    assert_eq!(world.attach(&tenant).generation, Generation(5));
+    assert!(is_confirmed_after(&mut world, true, vec![]));
+}
+
+#[test]
 fn nobody_is_told_that_a_tenant_does_not_exist_before_the_bucket_is_listed() {
     let mut world = World::new(1);
     world.restore(Records::default());
