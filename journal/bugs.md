@@ -1,0 +1,39 @@
+# Bugs
+
+Real bugs that had been committed and that tests, checks or a later reading found, with the commit
+that fixed each. Bugs that were planted to try a test are not here.
+
+## Wrong bytes or lost data
+
+| Fixed in | Bug |
+|---|---|
+| 91a7d56 | A server's redirect dropped the incarnation and generation, so a request for a deleted tenant reached the next one of that name. |
+| 333290b | A client with a stale route read a replaced owner's lost log, at a position that the new owner had made durable. |
+| 0b87b12 | A controller restored from a backup that was taken during a deletion deleted the next tenant of that name. |
+| 0b87b12 | A controller restored from a backup answered `no_such_tenant` for a later tenant of a name that it knew. |
+| 0c55947 | Only the controller kept an old deletion off a later tenant, and not if its second read of the index failed. A deletion that spared one reported success. |
+| a0e5f7c | A sweep could delete layers that readers of an earlier attachment still held. |
+
+## Work that stopped for good
+
+| Fixed in | Bug |
+|---|---|
+| d64e04e | A tenant with two stuck uploads held all the memory for uploads, and no other tenant's log became durable. |
+| d9b04d6 | With deltas of sizes that were never similar, the planner had nothing to do while ingest waited for it. |
+| 330e550 | A layer that was damaged in the store failed every compaction above it, until the tenant took no more log. |
+| d0171f2 | Once the cache's directories were erased, every write to the disk failed until a restart. |
+
+## Limits that did not hold
+
+| Fixed in | Bug |
+|---|---|
+| b15d8fc | Only a commit woke the sweeper, so the uploads of a compaction that kept failing piled up. |
+| 482555f | A merge across intervals counted intervals and not strata, and so passed the limit on a job's inputs. |
+| 81c5ece | A file that could not be unlinked gave its space back, and was never tried again. |
+| 04772f3 | After a restart, the files of tenants that had gone elsewhere were kept as eagerly as any other. |
+| 6774a44 | Two flooding connections took the whole budget for requests, and every read that had to wait was refused. |
+| f2f8a51 | Answers that a client did not take were not charged to the budget. |
+| fdcc3d7 | The requests of a client that had gone kept their memory for as long as they had asked to wait. |
+| 67309dc | Idle connections could take every descriptor, leaving none for the disk or the store. |
+| 319f89b | In an outage, each read that was served ended the pause of the refused ones, which then retried without rest. |
+| 3561161 | Time spent on a silent connection counted towards a read's pause, so a lost tenant's reads retried with no gap. |
