@@ -32,7 +32,7 @@ pub use error::{Error, OnlyCopyLost};
 pub use extent::EXTENT_BYTES;
 pub use memory::{OpenTable, PageSet};
 pub use meter::{Charge, Meter};
-pub use pages::KeptPage;
+pub use pages::{KeptPage, Pending};
 pub use prefetch::Prefetcher;
 pub use residency::{Config, Residency, Sourced};
 pub use ring::serve_disk_reads;

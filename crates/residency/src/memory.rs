@@ -51,13 +51,14 @@ enum Item {
 
 impl Weighter<(u64, u64), Item> for ByBytes {
     fn weight(&self, _: &(u64, u64), item: &Item) -> u64 {
-        let bytes = 16
-            + match item {
-                Item::Block(block) => block.bytes(),
-                Item::Page(page) => page.bytes(),
-            } as u64;
         // Allocators have four sizes to each doubling.
-        bytes.next_multiple_of(1 << (bytes.ilog2() - 2)) + OVERHEAD_BYTES
+        let allocated =
+            |bytes: usize| (bytes + 16).next_multiple_of(1 << ((bytes + 16).ilog2() - 2));
+        let bytes = match item {
+            Item::Block(block) => allocated(block.bytes()),
+            Item::Page(page) => page.allocations().map(allocated).sum(),
+        };
+        bytes as u64 + OVERHEAD_BYTES
     }
 }
 

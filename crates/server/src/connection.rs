@@ -36,8 +36,10 @@ const FAREWELL_LIMIT: Duration = Duration::from_secs(2);
 /// Answers are sent when this much is ready, and no request is read while more is unsent.
 const UNSENT_BYTES: usize = 128 << 10;
 const RECEIVE_BYTES: usize = 16 << 10;
-/// A larger append would keep reads from their thread for too long.
-const INLINE_APPEND_BYTES: usize = 8 << 10;
+/// A larger append would keep the connection's other tenants waiting for too long.
+const INLINE_APPEND_BYTES: usize = 256 << 10;
+/// The same on a thread that answers reads.
+const INLINE_APPEND_BYTES_AMONG_READS: usize = 8 << 10;
 /// What a waiting request takes beside its pages or entries.
 const TASK_BYTES: usize = 2 << 10;
 
@@ -69,18 +71,28 @@ async fn serve(server: Arc<Server>, mut stream: TcpStream) -> io::Result<()> {
         outbox: Outbox::default(),
         tasks: JoinSet::new(),
         waiting: Meter::default(),
+        inline_append_bytes: INLINE_APPEND_BYTES,
     };
     if greeting != GREETING {
         let error = Error::invalid("this port speaks version 1 of Tidewell's binary protocol");
         return connection.refuse(error).await;
     }
     if let Some(first_read) = connection.converse(Frame::is_read).await? {
-        let Connection { server, stream, received, outbox, tasks, waiting } = connection;
+        let Connection { server, stream, received, outbox, tasks, waiting, .. } = connection;
         let (stream, threads) = (stream.into_std()?, server.threads.clone());
         let (reader, _counted) = threads.idlest_reader();
         let moved = reader.spawn(async move {
             let stream = TcpStream::from_std(stream)?;
-            let mut connection = Connection { server, stream, received, outbox, tasks, waiting };
+            let inline_append_bytes = INLINE_APPEND_BYTES_AMONG_READS;
+            let mut connection = Connection {
+                server,
+                stream,
+                received,
+                outbox,
+                tasks,
+                waiting,
+                inline_append_bytes,
+            };
             connection.begin(&first_read);
             connection.converse(|_| false).await
         });
@@ -98,6 +110,7 @@ struct Connection {
     tasks: JoinSet<(u64, Response, [Charge; 2])>,
     /// This connection's share of [`Server::waiting_reads`] and [`Server::waiting_log`].
     waiting: Meter,
+    inline_append_bytes: usize,
 }
 
 impl Connection {
@@ -159,7 +172,7 @@ impl Connection {
         let (bytes, is_heavy) = match &operation {
             Operation::Read { pages, .. } => (pages.len() * Pages::SLOT_BYTES, false),
             Operation::Append { entries, .. } => {
-                (entries.len(), entries.len() > INLINE_APPEND_BYTES)
+                (entries.len(), entries.len() > self.inline_append_bytes)
             }
             Operation::Flush { .. } | Operation::Watch { .. } => (0, false),
         };

@@ -159,9 +159,13 @@ impl OpenLayer {
         mut visit: impl FnMut(Version) -> Result<(), E>,
     ) -> Result<(), E> {
         let contents = self.contents.read();
-        contents.pages[&page].slots[versions].iter().try_for_each(|&Slot { buffer, placed }| {
-            let from_offset = &contents.buffers[buffer as usize][placed.offset as usize..];
-            visit(Version { page, lsn: placed.lsn, record: &from_offset[..placed.length.into()] })
+        let slots = &contents.pages[&page].slots[versions];
+        // Records lie all over memory. Touching them first lets their cache misses overlap.
+        let ends =
+            slots.iter().map(|&slot| contents.record(slot)).map(|it| it.first().zip(it.last()));
+        std::hint::black_box(ends.flatten().fold(0, |all, (first, last)| all | first | last));
+        slots.iter().try_for_each(|&slot| {
+            visit(Version { page, lsn: slot.placed.lsn, record: contents.record(slot) })
         })
     }
 
@@ -197,6 +201,10 @@ impl OpenLayer {
 }
 
 impl Contents {
+    fn record(&self, Slot { buffer, placed }: Slot) -> &[u8] {
+        &self.buffers[buffer as usize][placed.offset as usize..][..placed.length.into()]
+    }
+
     fn adopt(&mut self, buffer: Box<[u8]>) -> u32 {
         // Allocators round sizes up, by an eighth on average.
         self.memory.add((buffer.len() + buffer.len() / 8 + 2 * size_of_val(&buffer)) as u64);

@@ -16,7 +16,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use smallvec::SmallVec;
 use tidewell_layer::{Block, Chain, Layer, Version};
-use tidewell_residency::{Error, KeptPage, OpenTable, PageSet};
+use tidewell_residency::{Error, KeptPage, OpenTable};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
 
 use crate::context::Context;
@@ -26,6 +26,8 @@ use crate::view::{Source, View};
 /// How many tables one read loads at once.
 const CONCURRENT_TABLES: usize = 64;
 
+/// A read that applies this many records to a kept page keeps the result in its place.
+const REFRESH_RECORDS: u32 = 12;
 /// One in this many reads of kept pages is counted for the files that it would have needed.
 const KEPT_SAMPLE: u32 = 251;
 
@@ -72,7 +74,14 @@ pub async fn read_page(
 ) -> Result<Effort, Error> {
     let kept = view.kept.as_ref().and_then(|kept| kept.get(page));
     match kept.filter(|kept| kept.changed_at() <= lsn) {
-        Some(kept) => Ok(Read::from_kept(context, view, page, lsn, kept).apply(out)?.0),
+        Some(kept) => {
+            let (effort, changed_at) =
+                Read::from_kept(context, view, page, lsn, kept).apply(out)?;
+            if effort.records >= REFRESH_RECORDS {
+                keep(view, page, lsn, changed_at, out);
+            }
+            Ok(effort)
+        }
         None => Box::pin(read_from_layers(context, view, page, lsn, out)).await,
     }
 }
@@ -84,14 +93,20 @@ async fn read_from_layers(
     lsn: Lsn,
     out: &mut Page,
 ) -> Result<Effort, Error> {
-    let keeper: Option<&PageSet> = view.kept.as_ref().filter(|kept| kept.takes(lsn));
     let mut read = Read::locate(context, view, page, lsn).await?;
-    read.load_blocks(keeper.is_some()).await?;
+    read.load_blocks(view.kept.as_ref().is_some_and(|kept| kept.takes(lsn))).await?;
     let (effort, changed_at) = read.apply(out)?;
-    if let (Some(keeper), Some(changed_at)) = (keeper, changed_at) {
-        keeper.offer(page, lsn, KeptPage::new(changed_at, out));
-    }
+    keep(view, page, lsn, changed_at, out);
     Ok(effort)
+}
+
+/// Keeps a page that was built at `lsn`. One that no record made has no known last change.
+fn keep(view: &View, page: PageNo, lsn: Lsn, changed_at: Option<Lsn>, contents: &Page) {
+    if let (Some(kept), Some(changed_at)) = (&view.kept, changed_at)
+        && kept.takes(lsn)
+    {
+        kept.offer(page, lsn, KeptPage::new(changed_at, contents));
+    }
 }
 
 impl<'a> Read<'a> {
@@ -242,7 +257,7 @@ impl<'a> Read<'a> {
         for step in self.steps.iter().rev() {
             match step {
                 Step::Kept(kept) => {
-                    kept.unpack(out);
+                    kept.unpack(redo, out);
                     records += 1;
                 }
                 Step::Open(layer, chain) => {

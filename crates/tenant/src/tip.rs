@@ -12,8 +12,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_layer::Version;
 use tidewell_residency::KeptPage;
-use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
+use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo, Redo};
 
 use crate::attachment::Attachment;
 use crate::open::OpenLayer;
@@ -22,7 +23,7 @@ use crate::open::OpenLayer;
 const LINGER: Duration = Duration::from_millis(300);
 /// Every read looks in each recent layer, so a tenant that flushes without pause keeps few.
 const MAX_LINGERING: usize = 4;
-const PAGES_A_TURN: usize = 32;
+const PAGES_A_TURN: usize = 64;
 
 /// A job for each layer that is frozen. It retires the oldest, which is that one or is frozen too.
 pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -37,13 +38,13 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
 
     // If an eviction begins a new set after this, all its pages will be from above the floor.
     let pages = pages();
-    let mut contents = Box::new([0; PAGE_BYTES]);
+    let (redo, mut scratch) = (&*attachment.context.redo, Box::new([0; PAGE_BYTES]));
     for turn in layer.pages().chunks(PAGES_A_TURN) {
         for &(page, _) in turn {
             if let Some(old) = pages.peek(page)
-                && let Some(changed_at) = advance(&attachment, &layer, page, &old, &mut contents)
+                && let Some(new) = advance(redo, &layer, page, &old, &mut scratch)
             {
-                pages.replace(page, KeptPage::new(changed_at, &contents));
+                pages.replace(page, new);
             }
         }
         tokio::task::yield_now().await;
@@ -52,17 +53,24 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
     Ok(())
 }
 
-/// Builds in `out` what `layer` makes of `kept`, and returns its last change, if it has any.
+/// What `layer` makes of `kept`, if it changes it.
 fn advance(
-    attachment: &Attachment,
+    redo: &dyn Redo,
     layer: &OpenLayer,
     page: PageNo,
     kept: &KeptPage,
-    out: &mut Page,
-) -> Option<Lsn> {
+    scratch: &mut Page,
+) -> Option<KeptPage> {
     let chain = layer.chain(page, kept.changed_at(), Lsn(u64::MAX))?;
     if !chain.has_base {
-        kept.unpack(out);
+        let extended = kept.extended(|pending| {
+            let push = |version: Version| pending.push(version.lsn, version.record).ok_or(());
+            layer.visit(page, chain.versions.clone(), push).ok()
+        });
+        if extended.is_some() {
+            return extended;
+        }
+        kept.unpack(redo, scratch);
     }
-    Some(layer.apply(&*attachment.context.redo, page, &chain, out))
+    Some(KeptPage::new(layer.apply(redo, page, &chain, scratch), scratch))
 }
