@@ -88,6 +88,12 @@ impl Context {
         self.layer_memory.bytes() + self.residency.staged_bytes()
     }
 
+    /// Whether flushes in progress have used up half of the room that is kept for them.
+    pub fn flushes_are_behind(&self) -> bool {
+        let Config { log_memory_bytes, .. } = self.config;
+        self.log_memory_bytes() > log_memory_bytes.midpoint(self.config.open_bytes_target())
+    }
+
     /// A number from 0 up to 1.
     pub fn jitter(&self) -> f64 {
         self.random.lock().f64()

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_layer::{Block, Layer, Stratum, Version};
@@ -20,6 +21,9 @@ const FILE_COST_BYTES: u64 = 256 << 10;
 /// How many inputs load their first window at once.
 const CONCURRENT_OPENS: usize = 16;
 
+const COURTESY: Duration = Duration::from_millis(20);
+const MOST_COURTESIES: usize = 10;
+
 /// How a job reads.
 #[derive(Clone, Copy)]
 pub struct Reading<'a> {
@@ -32,6 +36,10 @@ impl Reading<'_> {
     async fn pace(&self, bytes: u64) {
         if let Some(pacer) = self.pacer {
             pacer.wait_for(bytes).await;
+            // Flushes that fall behind hold up ingest and every read at the tip. This can wait.
+            for _ in (0..MOST_COURTESIES).take_while(|_| self.context.flushes_are_behind()) {
+                tokio::time::sleep(COURTESY).await;
+            }
         }
     }
 }
