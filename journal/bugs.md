@@ -12,6 +12,7 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 0b87b12 | A controller restored from a backup that was taken during a deletion deleted the next tenant of that name. |
 | 0b87b12 | A controller restored from a backup answered `no_such_tenant` for a later tenant of a name that it knew. |
 | 0c55947 | Only the controller kept an old deletion off a later tenant, and not if its second read of the index failed. A deletion that spared one reported success. |
+| ec85964 | A controller restored from a backup vouched for a replaced owner that was cut off from the store, and a read at a bare durable position got its lost log. |
 | a0e5f7c | A sweep could delete layers that readers of an earlier attachment still held. |
 
 ## Work that stopped for good
