@@ -45,7 +45,8 @@ refused only while its replacement is heard from. The bad case costs three secon
 processes with one number do not take turns fencing each other.
 
 **Creating a name that is being deleted.** Before the tombstone is in, a create would adopt the old
-tenant. After it, the one record would forget the purge. The create waits for both.
+tenant. After it, the one record would forget the purge. At first the create waited for both;
+now the purge is a field of its own ([failover.md](failover.md)).
 
 **Redirect loops.** A server that has lost a tenant redirects to the controller, which believes for up
 to a heartbeat that the server still has it. A request cannot be known as a returning one by its
