@@ -13,7 +13,7 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use reqwest::Method;
-use tidewell_protocol::http::{Route, RouteAnswer};
+use tidewell_protocol::http::{Located, Route, RouteAnswer};
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, Generation, TenantName};
 use tokio::sync::{Notify, watch};
@@ -57,7 +57,8 @@ pub(crate) struct Whereabouts {
     generation: AtomicU64,
     /// The end of the last append of this client's own that was acknowledged.
     pub written: AtomicU64,
-    /// Whether the controller, when last asked, could rule out a higher generation than it gave.
+    /// Whether the controller, when last asked, could rule out a higher generation than it gave,
+    /// or that the tenant exists if it gave none.
     pub is_confirmed: AtomicBool,
     /// Whether some request is pausing until the tenant answers again.
     missed: AtomicBool,
@@ -220,9 +221,12 @@ impl Router {
         let mut outcome = self.enqueue(tenant);
         let outcome = outcome.wait_for(Option::is_some).await.ok().and_then(|done| done.clone());
         outcome.unwrap_or_else(|| Err(Error::unavailable("a lookup ended with its runtime")))?;
-        tenant
-            .owner()
-            .ok_or_else(|| Error::no_such_tenant(format!("{} does not exist", tenant.name)))
+        tenant.owner().ok_or_else(|| match tenant.is_confirmed.load(SeqCst) {
+            true => Error::no_such_tenant(format!("{} does not exist", tenant.name)),
+            false => {
+                Error::unavailable(format!("the controller is still looking for {}", tenant.name))
+            }
+        })
     }
 
     fn enqueue(
@@ -261,17 +265,26 @@ impl Router {
         for names in names.chunks(LOOKUP_TENANTS) {
             let call = Call::new(Method::POST, "/v1/routes").with_body(&names);
             let answer = timeout(LOOKUP_TIMEOUT, self.controllers.ask(&call)).await;
-            let routes: Vec<RouteAnswer> = answer.map_err(|_| {
+            let routes: Vec<Located> = answer.map_err(|_| {
                 Error::unavailable(format!("the controller at {} is silent", self.controllers.name))
             })??;
-            for RouteAnswer { route, unconfirmed } in routes {
-                if let Some(tenant) = tenants.remove(&route.tenant) {
-                    self.learn(&tenant, route);
-                    tenant.is_confirmed.store(!unconfirmed, SeqCst);
+            for located in routes {
+                let (name, route, is_confirmed) = match located {
+                    Located::At(RouteAnswer { route, unconfirmed }) => {
+                        (route.tenant.clone(), Some(route), !unconfirmed)
+                    }
+                    Located::Undecided { undecided } => (undecided, None, false),
+                };
+                if let Some(tenant) = tenants.remove(&name) {
+                    route.into_iter().for_each(|route| self.learn(&tenant, route));
+                    tenant.is_confirmed.store(is_confirmed, SeqCst);
                 }
             }
         }
-        tenants.values().for_each(|missing| missing.forget_owner());
+        for missing in tenants.values() {
+            missing.forget_owner();
+            missing.is_confirmed.store(true, SeqCst);
+        }
         Ok(())
     }
 }

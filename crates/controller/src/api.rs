@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use tidewell_protocol::control::{
     Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
 };
-use tidewell_protocol::http::{Route, RouteAnswer, ServerInfo, TenantState};
+use tidewell_protocol::http::{Located, Route, RouteAnswer, ServerInfo, TenantState};
 use tidewell_protocol::serving::{Named, Refusal, parse_body};
 use tidewell_types::{Error, ServerId, TenantName};
 use tokio::time::Instant;
@@ -123,18 +123,21 @@ async fn tenants(api: Shared) -> Answer<Vec<Route>> {
     Ok(Json(api.lifecycle.ledger.with(|placement| placement.routes()).await?))
 }
 
-async fn routes(api: Shared, body: Body) -> Answer<Vec<RouteAnswer>> {
+/// It holds up no name for the sake of another.
+async fn routes(api: Shared, body: Body) -> Answer<Vec<Located>> {
     let names: Vec<TenantName> = parse(body).await?;
-    api.lifecycle.know(&names).await?;
-    let routes = api
-        .lifecycle
-        .ledger
-        .with(|placement| names.iter().filter_map(|name| placement.answer(name)).collect());
-    Ok(Json(routes.await?))
+    let located = api.lifecycle.ledger.with(|placement| {
+        let locate = |name| match placement.knows(&name) {
+            true => placement.answer(&name).map(Located::At),
+            false => Some(Located::Undecided { undecided: name }),
+        };
+        names.into_iter().filter_map(locate).collect()
+    });
+    Ok(Json(located.await?))
 }
 
 async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {
-    api.lifecycle.know(std::slice::from_ref(&name)).await?;
+    api.lifecycle.know(&name).await?;
     let route = api.lifecycle.ledger.with(|placement| placement.answer(&name)).await?;
     Ok(Json(route.ok_or_else(|| no_such_tenant(&name))?))
 }

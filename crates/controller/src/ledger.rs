@@ -95,15 +95,6 @@ impl Ledger {
         }
     }
 
-    /// Waits until it is known whether each of these tenants exists.
-    pub(crate) async fn know(&self, names: &[TenantName], deadline: Instant) -> Result<(), Error> {
-        let unknown = |placement: &mut Placement| names.iter().find(|it| !placement.knows(it));
-        while let Some(name) = self.with(unknown).await? {
-            self.wait_for(name, deadline, |it| Ok(it.knows(name).then_some(()))).await?;
-        }
-        Ok(())
-    }
-
     /// Has every waiter check again, after a change that is in no record.
     pub(crate) fn wake_everybody(&self) {
         self.bells.iter().for_each(Notify::notify_waiters);

@@ -25,9 +25,10 @@ pub(crate) struct Lifecycle {
 }
 
 impl Lifecycle {
-    /// Holds a request until it can be said whether these tenants exist.
-    pub(crate) async fn know(&self, names: &[TenantName]) -> Result<(), Error> {
-        self.ledger.know(names, Instant::now() + self.timing.hold).await
+    /// Holds a request until it can be said whether the tenant exists.
+    pub(crate) async fn know(&self, name: &TenantName) -> Result<(), Error> {
+        let deadline = Instant::now() + self.timing.hold;
+        self.ledger.wait_for(name, deadline, |it| Ok(it.knows(name).then_some(()))).await
     }
 
     /// Answers once the tenant's index is in the store and its owner serves it.
@@ -73,7 +74,7 @@ impl Lifecycle {
         name: &TenantName,
         request: &Migrate,
     ) -> Result<TenantState, Error> {
-        self.know(std::slice::from_ref(name)).await?;
+        self.know(name).await?;
         self.mover.prepare(name, request).await?;
         let deadline = Instant::now() + self.timing.operation;
         self.ledger.with(|placement| placement.migrate(name, request)).await??;

@@ -250,6 +250,19 @@ pub struct RouteAnswer {
     pub unconfirmed: bool,
 }
 
+/// One element of the answer to `POST /v1/routes`. A tenant that does not exist has none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Located {
+    /// The tenant is here.
+    At(RouteAnswer),
+    /// The controller cannot say yet whether it exists.
+    Undecided {
+        /// Its name.
+        undecided: TenantName,
+    },
+}
+
 /// One element of the controller's answer to `GET /v1/servers`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ServerInfo {

@@ -193,3 +193,24 @@ async fn old_records_do_not_vouch_for_a_replaced_owner_that_cannot_reach_the_sto
     shop.tenant = rig.new_client().tenant(shop.tenant.name());
     shop.assert_exact_from(doomed.lsn).await;
 }
+
+#[tokio::test]
+async fn a_name_that_a_new_controller_cannot_look_up_is_not_denied_and_holds_up_no_other() {
+    let rig = &Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save(10).await;
+    rig.store().set_faults(&outage()).await.unwrap();
+    rig.restart(Node::Controller).await;
+
+    let client = rig.new_client();
+    let (known, unknown) =
+        (client.tenant(shop.tenant.name()), client.tenant(&"x".parse().unwrap()));
+    let mut asking = std::pin::pin!(unknown.route());
+    tokio::select! {
+        biased;
+        answer = &mut asking => panic!("the controller cannot know, yet said {answer:?}"),
+        route = known.route() => assert_eq!(route.unwrap().server, ServerId(0)),
+    }
+    rig.store().set_faults(&Default::default()).await.unwrap();
+    assert_eq!(refusal(asking.await), ErrorCode::NoSuchTenant);
+}
