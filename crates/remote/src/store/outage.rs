@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, Notify};
+use tokio::time::{Instant, sleep_until};
 
 /// So many failures in a row do not happen by chance, even when every second request fails.
 const FAILURES_IN_AN_OUTAGE: u32 = 32;
@@ -17,7 +18,9 @@ const TURN: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(super) struct Outage {
     failures_in_a_row: AtomicU32,
-    turn: Mutex<()>,
+    /// When the next request may go. It is a time and not a pause, because readers give up while
+    /// they wait, and if each began the pause anew none would ever reach its end.
+    next_turn: Mutex<Option<Instant>>,
     ended: Notify,
 }
 
@@ -35,8 +38,9 @@ impl Outage {
         let ended = self.ended.notified();
         if self.is_on() {
             let turn = async {
-                let _turn = self.turn.lock().await;
-                tokio::time::sleep(TURN).await;
+                let mut next_turn = self.next_turn.lock().await;
+                sleep_until(*next_turn.get_or_insert_with(|| Instant::now() + TURN)).await;
+                *next_turn = Some(Instant::now() + TURN);
             };
             tokio::select! { biased; () = ended => {}, () = turn => {} }
         }

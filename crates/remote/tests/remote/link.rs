@@ -124,6 +124,21 @@ async fn four_thousand_tenants_do_not_storm_a_store_that_is_down_and_all_resume_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_steady_stream_of_readers_notices_that_an_outage_is_over() {
+    let bucket = TestBucket::new(1);
+    let (store, object) = (bucket.store(), plant(&bucket, "t", &noise(100)));
+    let mut reads = JoinSet::new();
+    for tick in 0..1000 {
+        bucket.set_down(tick < 800);
+        let (reader, object) = (store.clone(), object.clone());
+        reads.spawn(async move { reader.read(&object, 0..1, Priority::Reader).await });
+        sleep(Duration::from_millis(7)).await;
+        assert!(tick != 799 || store.seems_down());
+    }
+    assert!(!store.seems_down(), "every reader gave up just before its turn");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_store_that_takes_no_writes_still_serves_readers() {
     let bucket = TestBucket::new(1);
     let (store, object) = (bucket.store(), plant(&bucket, "t", &noise(100)));
