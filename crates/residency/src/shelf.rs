@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::{Mutex, MutexGuard};
+use rustix::io::Errno;
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -23,7 +24,6 @@ use crate::extent::{ExtentFile, ExtentKey};
 use crate::ledger::{Ledger, Removal, Room};
 use crate::metrics::Metrics;
 
-const CONCURRENT_READS: usize = 64;
 const CONCURRENT_CHANGES: usize = 16;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
@@ -42,7 +42,6 @@ pub struct Arrival {
 pub struct Shelf {
     ledger: Mutex<Ledger<Arrival>>,
     disk: Disk,
-    reads: Arc<Semaphore>,
     changes: Semaphore,
     failed_at: Mutex<Option<Instant>>,
     background: Handle,
@@ -54,7 +53,6 @@ impl Shelf {
         Shelf {
             ledger: Mutex::new(ledger),
             disk,
-            reads: Arc::new(Semaphore::new(CONCURRENT_READS)),
             changes: Semaphore::new(CONCURRENT_CHANGES),
             failed_at: Mutex::new(None),
             background,
@@ -85,9 +83,15 @@ impl Shelf {
                 read.await
             }
             None => {
-                let (shelf, turn) = (self.clone(), self.reads.clone().acquire_owned().await);
-                let read = move || (shelf.disk.read(&file, range), turn).0;
-                tokio::task::spawn_blocking(read).await?
+                // The pool's own queue is the only limit. Taking turns here would need this thread
+                // between every two reads, and it is busiest when the pool is needed most.
+                let (shelf, (reply, read)) = (self.clone(), oneshot::channel());
+                tokio::task::spawn_blocking(move || {
+                    if !reply.is_canceled() {
+                        let _ = reply.send(shelf.disk.read(&file, range));
+                    }
+                });
+                read.await.unwrap_or_else(|_| Err(Errno::CANCELED.into()))
             }
         };
         if let Some(error) = read.as_ref().err().filter(|error| !is_transient(error)) {

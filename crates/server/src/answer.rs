@@ -9,10 +9,12 @@ use tidewell_types::{Error, ErrorCode, Lsn, PageNo};
 
 use crate::server::Server;
 
+/// Unless it `may_wait`, a read that would have to is refused before it has started any fetch.
 pub async fn answer(
     server: Arc<Server>,
     Target { tenant, incarnation, generation }: Target,
     wait: Duration,
+    may_wait: bool,
     operation: Operation,
 ) -> Response {
     let tenant = match server.find(&tenant, Some(incarnation), Some(generation), wait).await {
@@ -20,6 +22,9 @@ pub async fn answer(
         Err(error) => return refusal(error),
     };
     let progress = match operation {
+        Operation::Read { lsn, pages } if !may_wait && !tenant.has_at_hand(lsn, &pages) => {
+            return too_many_waiting();
+        }
         Operation::Read { lsn, pages } => {
             return read(&tenant, lsn, &pages, wait).await.map_or_else(refusal, Response::Pages);
         }
@@ -40,6 +45,10 @@ pub async fn answer(
         }
         Err(error) => refusal(error),
     }
+}
+
+pub fn too_many_waiting() -> Response {
+    refusal(Error::overloaded("too many requests are waiting"))
 }
 
 pub fn refusal(error: Error) -> Response {

@@ -25,7 +25,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::answer::{answer, refusal};
+use crate::answer::{answer, refusal, too_many_waiting};
 use crate::outbox::Outbox;
 use crate::server::Server;
 
@@ -177,19 +177,18 @@ impl Connection {
             Operation::Flush { .. } | Operation::Watch { .. } => (0, false),
         };
         let wait = Duration::from_millis(wait_ms.into());
-        let mut answer = Box::pin(answer(self.server.clone(), target, wait, operation));
+        // A connection may hold as much as is still free, so floods always leave room for others.
+        let Server { config, waiting_reads, waiting_log, .. } = &*self.server;
+        let all = if frame.is_read() { waiting_reads } else { waiting_log };
+        let may_wait = self.waiting.bytes() <= config.waiting_bytes().saturating_sub(all.bytes());
+        let mut answer = Box::pin(answer(self.server.clone(), target, wait, may_wait, operation));
         if !is_heavy && let Some(response) = answer.as_mut().now_or_never() {
             return self.outbox.push(id, response);
         }
-
-        let all =
-            if frame.is_read() { &self.server.waiting_reads } else { &self.server.waiting_log };
-        // A connection may hold as much as is still free, so floods always leave room for others.
-        let free = self.server.config.waiting_bytes().saturating_sub(all.bytes());
-        if self.waiting.bytes() > free {
-            let error = Error::overloaded("too many requests are waiting");
-            return self.outbox.push(id, refusal(error));
+        if !may_wait {
+            return self.outbox.push(id, too_many_waiting());
         }
+
         let meters = [all, &self.waiting];
         let charges = meters.map(|meter| meter.charge((bytes + TASK_BYTES) as u64));
         let task = async move { (id, answer.await, charges) };

@@ -42,7 +42,7 @@ impl Config {
         let percent = |share: u64| memory_bytes / 100 * share;
         // The cache does not borrow what the log leaves unused, because it could not give it back:
         // what it evicts is scattered, and frees no whole page of the allocator's.
-        let divided = percent(86) - FIXED_MEMORY_BYTES.min(percent(56));
+        let divided = percent(78) - FIXED_MEMORY_BYTES.min(percent(48));
         let log_memory_bytes = (divided / 20 * 11).min(MOST_LOG_MEMORY_BYTES);
         Config {
             cache_memory_bytes: divided - log_memory_bytes,

@@ -89,6 +89,14 @@ impl Tenant {
         self.0.traffic.take()
     }
 
+    /// Whether a read of these pages is likely to need no waiting, and so to start no other work.
+    pub fn has_at_hand(&self, lsn: Lsn, pages: &[PageNo]) -> bool {
+        let view = self.0.view.load();
+        let kept = |&page| view.kept.as_ref().and_then(|kept| kept.peek(page));
+        self.0.has_ingested(lsn)
+            && pages.iter().all(|page| kept(page).is_some_and(|kept| kept.changed_at() <= lsn))
+    }
+
     /// Builds each page as of `lsn` in the buffer that comes with it, and sets the flag beside that
     /// if it had to wait for the store. It waits up to `wait` for `lsn` to be ingested.
     pub async fn read(
