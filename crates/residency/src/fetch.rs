@@ -13,7 +13,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use quick_cache::sync::Cache;
 use tidewell_layer::{Layer, LayerId};
 use tidewell_remote::{Priority, Store};
 use tokio::runtime::Handle;
@@ -28,6 +27,7 @@ use crate::heat::Pattern;
 use crate::ledger::Whereabouts;
 use crate::metrics::Metrics;
 use crate::shelf::{Arrival, Shelf};
+use crate::window::Windows;
 
 /// A crowd is at least this many readers, and one for each [`BYTES_A_READER`] that is missing.
 const CROWD_READERS: usize = 32;
@@ -37,9 +37,6 @@ const GATHER_STEP: Duration = Duration::from_millis(2);
 const GATHER_STEPS: usize = 10;
 /// An extent this small is fetched whole even if it cannot stay: its table and blocks come at once.
 const TINY_BYTES: u64 = 64 << 10;
-/// How far a scan reads ahead in an extent that is not worth keeping.
-const WINDOW_BYTES: u64 = 512 << 10;
-const WINDOW_OVERLAP_BYTES: u64 = 16 << 10;
 
 /// The duty to download one extent and to tell its readers how that went.
 struct Claim {
@@ -54,8 +51,7 @@ pub struct Fetcher {
     shelf: Arc<Shelf>,
     crowds: Crowds,
     ranges: Flights<(LayerId, Range<u64>), Bytes>,
-    /// What scans have read ahead, unchecked.
-    windows: Cache<(LayerId, Range<u64>), Bytes>,
+    windows: Windows,
     /// Bytes of extents that are on their way from the store to the disk.
     buffers: Arc<Semaphore>,
     buffer_bytes: usize,
@@ -79,7 +75,7 @@ impl Fetcher {
             shelf,
             crowds: Crowds::default(),
             ranges: Flights::default(),
-            windows: Cache::new(buffer_bytes / 4 / WINDOW_BYTES as usize),
+            windows: Windows::new(buffer_bytes as u64 / 4),
             buffers: Arc::new(Semaphore::new(buffer_bytes)),
             buffer_bytes,
             download_parts: download_parts.max(1),
@@ -121,7 +117,10 @@ impl Fetcher {
                 let data = data.await.unwrap_or_else(|_| Err(Error::interrupted()));
                 Some(data.map(|data| extent.slice(&data, &range)))
             }
-            Whereabouts::Store if scanning => Some(self.read_ahead(layer, extent, range).await),
+            Whereabouts::Store if scanning => {
+                let request = |window| self.request(layer, window, Priority::Reader);
+                Some(self.windows.read(extent, range, &self.background, request).await)
+            }
             Whereabouts::Arriving(_) | Whereabouts::Store => {
                 Some(self.fetch_range(layer, range, Priority::Reader).await)
             }
@@ -137,37 +136,21 @@ impl Fetcher {
         priority: Priority,
     ) -> Result<Bytes, Error> {
         let key = (layer.id, range.clone());
-        let request = || {
-            self.metrics.ranged_fetches.inc();
-            let (store, layer) = (self.store.clone(), layer.clone());
-            async move {
-                let read = store.read(&layer.object, range, priority).await;
-                read.map_err(|error| Error::from_store(&layer.object, error))
-            }
-        };
-        self.ranges.join(key, &self.background, request).await
+        self.ranges.join(key, &self.background, || self.request(layer, range, priority)).await
     }
 
-    /// Gets `range` out of a window that the next reads of a scan will share.
-    async fn read_ahead(
+    fn request(
         &self,
         layer: &Arc<Layer>,
-        extent: &Extent,
         range: Range<u64>,
-    ) -> Result<Bytes, Error> {
-        let start = extent.range.start.max(range.start - range.start % WINDOW_BYTES);
-        // Windows overlap a little, so that a block is whole in the one where it starts.
-        let end = extent.range.end.min(start + WINDOW_BYTES + WINDOW_OVERLAP_BYTES).max(range.end);
-        let key = (layer.id, start..end);
-        let window = match self.windows.get(&key) {
-            Some(window) => window,
-            None => {
-                let window = self.fetch_range(layer, start..end, Priority::Reader).await?;
-                self.windows.insert(key, window.clone());
-                window
-            }
-        };
-        Ok(window.slice((range.start - start) as usize..(range.end - start) as usize))
+        priority: Priority,
+    ) -> impl Future<Output = Result<Bytes, Error>> + use<> {
+        self.metrics.ranged_fetches.inc();
+        let (store, layer) = (self.store.clone(), layer.clone());
+        async move {
+            let read = store.read(&layer.object, range, priority).await;
+            read.map_err(|error| Error::from_store(&layer.object, error))
+        }
     }
 
     /// Waits a few milliseconds, which are little beside a request, while a crowd is forming.

@@ -6,18 +6,32 @@
 //! - it is read clearly more often, for each byte; or
 //! - the other has lain unread for much longer than this one took to earn its download.
 //!
-//! A loop over more than the disk holds does neither, so it leaves the cache as it is. Time is
+//! A loop over more than the disk holds does neither, because a pass over an extent counts as one
+//! read and one visit, even if it arrives out of order. So it leaves the cache as it is. Time is
 //! counted in reads, not seconds, so the cache adapts as fast as its traffic allows and forgets
 //! nothing while it is idle.
+
+#[cfg(test)]
+mod tests;
+
+use tidewell_types::PAGE_BYTES;
 
 use crate::extent::{SMALL_BYTES, footprint};
 
 /// A request costs about as much time as transferring this much.
 const REQUEST_WORTH_BYTES: u64 = 2 << 20;
-/// A read this close to the one before it continues a scan.
-const SCAN_DISTANCE_BYTES: u64 = 256 << 10;
-/// A scan reads an extent a thousand times in a row, and that counts as about four reads.
-const SCAN_WEIGHT: f32 = 1.0 / 256.0;
+/// A read continues a scan if it is a little ahead of one of this many before it.
+const RECENT_READS: usize = 8;
+/// "A little" is this part of the extent, so that chance does it as seldom in any size.
+const STEPS_AN_EXTENT: u64 = 64;
+/// But it is never less than one block.
+const MIN_STEP_BYTES: u64 = PAGE_BYTES as u64 * 3 / 2;
+/// A run grows with each read that continues it and halves with any other. This long, it is a scan.
+const SCAN_RUN: u8 = 4;
+/// A scan survives three reads in a row that are out of place.
+const MAX_RUN: u8 = SCAN_RUN << 3;
+/// A pause of this many half-lives ends a visit. What is read with shorter ones wins by its rate.
+const VISIT_PAUSE: f64 = 1.0 / 16.0;
 /// A layer that was just written has not had its chance yet.
 const FRESH_READS: f32 = 4.0;
 /// The half-life, in reads for each extent. A typical extent then remembers about 46 reads.
@@ -37,10 +51,11 @@ impl Age {
 /// How a read follows from those before it in the same extent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pattern {
-    Random,
-    /// Beside the last read, which may be chance.
-    Near,
-    /// Beside the last, several times running.
+    /// After a pause, and not where they left off.
+    Visit,
+    /// Soon after them, or just ahead of them, which may be chance.
+    Burst,
+    /// Just ahead of them, most of the time.
     Scan,
 }
 
@@ -50,15 +65,15 @@ pub struct Heat {
     reads: f32,
     last_read: Age,
     born: Option<Age>,
-    last_offset: Option<u32>,
-    near_reads: u8,
+    recent_offsets: [u32; RECENT_READS],
+    run: u8,
 }
 
 impl Default for Heat {
     /// Never read.
     fn default() -> Heat {
         let last_read = Age(f64::NEG_INFINITY);
-        Heat { reads: 0.0, last_read, born: None, last_offset: None, near_reads: 0 }
+        Heat { reads: 0.0, last_read, born: None, recent_offsets: [u32::MAX; RECENT_READS], run: 0 }
     }
 }
 
@@ -69,15 +84,26 @@ impl Heat {
 
     /// Counts a read at `offset` of an extent of `bytes`.
     pub fn note_read(&mut self, now: Age, offset: u64, bytes: u64) -> Pattern {
-        let near = |last: u32| offset.abs_diff(last.into()) <= SCAN_DISTANCE_BYTES;
-        let near = self.last_offset.replace(offset as u32).is_some_and(near) && bytes > SMALL_BYTES;
-        self.near_reads = if near { self.near_reads.saturating_add(1) } else { 0 };
-        self.reads = self.reads(now) + if near { SCAN_WEIGHT } else { 1.0 };
+        // Readers of one block of a large extent are often neighbours in a scan over small records.
+        let steps = u64::from(bytes <= SMALL_BYTES)..=MIN_STEP_BYTES.max(bytes / STEPS_AN_EXTENT);
+        let continues = (self.recent_offsets.iter())
+            .any(|&last| offset.checked_sub(last.into()).is_some_and(|by| steps.contains(&by)));
+        let visits = !continues && now.0 - self.last_read.0 > VISIT_PAUSE;
+        self.recent_offsets.rotate_right(1);
+        self.recent_offsets[0] = offset as u32;
+        self.run = match (continues, visits) {
+            (true, _) => MAX_RUN.min(self.run + 1),
+            (false, false) => self.run / 2,
+            (false, true) => 0,
+        };
+        let scans = self.run >= SCAN_RUN;
+        let share_of_a_pass = (PAGE_BYTES as f32 / bytes as f32).min(1.0);
+        self.reads = self.reads(now) + if continues || scans { share_of_a_pass } else { 1.0 };
         self.last_read = now;
-        match self.near_reads {
-            0 => Pattern::Random,
-            1..4 => Pattern::Near,
-            _ => Pattern::Scan,
+        match (scans, visits) {
+            (true, _) => Pattern::Scan,
+            (false, true) => Pattern::Visit,
+            (false, false) => Pattern::Burst,
         }
     }
 
@@ -99,10 +125,10 @@ impl Heat {
     /// Whether this extent is read so much more than the other that chance cannot explain it.
     ///
     /// When equally hot extents do not all fit, swapping them gains nothing and costs a download
-    /// each time. Hence two standard deviations, and then a factor of two.
+    /// each time. Hence three standard deviations, and then a factor of two.
     pub fn outweighs(&self, now: Age, bytes: u64, other: &Heat, other_bytes: u64) -> bool {
         let reads = self.reads(now);
-        let surely = (reads - 2.0 * reads.sqrt()) / footprint(bytes) as f32;
+        let surely = (reads - 3.0 * reads.sqrt()) / footprint(bytes) as f32;
         other.last_read.0.is_infinite() || surely > 2.0 * other.worth(now, other_bytes)
     }
 }
@@ -111,7 +137,6 @@ impl Heat {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rent {
     requests: u32,
-    /// Those that did not merely continue the one before.
     visits: u32,
     since: Age,
 }
@@ -122,7 +147,7 @@ impl Rent {
             self.since = now;
         }
         self.requests = self.requests.saturating_add(1);
-        self.visits = self.visits.saturating_add((pattern == Pattern::Random).into());
+        self.visits = self.visits.saturating_add((pattern == Pattern::Visit).into());
     }
 
     pub fn pays_for(&self, bytes: u64) -> bool {
@@ -138,8 +163,8 @@ impl Rent {
             return false;
         }
         // Among many extents that are read alike, some take a short time or a long one by chance.
-        let margin =
-            if self.requests > self.visits + 16 { 2.0 } else { 64.0 / f64::from(self.visits) };
+        let scanned = self.requests > self.visits.saturating_add(16);
+        let margin = if scanned { 2.0 } else { 256.0 / f64::from(self.visits).powi(2) };
         let outpaces = now.0 - other.last_read.0 > margin * (now.0 - self.since.0);
         if !outpaces {
             *self = Rent { requests: 1, visits: 1, since: now };

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 
-use crate::extent::{Extent, ExtentFile, ExtentKey, footprint};
+use crate::extent::{Extent, ExtentFile, ExtentKey, SMALL_BYTES, footprint};
 use crate::heat::{Age, Heat, Pattern, Rent};
 
 /// How many extents are compared to choose one to evict.
@@ -163,8 +163,11 @@ impl<A: Clone> Ledger<A> {
     /// Whether an extent that is in memory is worth room on the disk.
     pub fn deserves_room(&mut self, key: ExtentKey) -> bool {
         let Entry { heat, bytes, .. } = self.entries[&key];
-        self.admits(bytes, |ledger, other, other_bytes| {
-            heat.outweighs(ledger.now, bytes, other, other_bytes)
+        let now = self.now;
+        self.admits(bytes, |_, other, other_bytes| match bytes > SMALL_BYTES {
+            // It took a crowd to bring it, and to refuse it would waste the download.
+            true => heat.worth(now, bytes) > 2.0 * other.worth(now, other_bytes),
+            false => heat.outweighs(now, bytes, other, other_bytes),
         })
     }
 

@@ -27,6 +27,7 @@ mod residency;
 mod ring;
 mod shelf;
 mod stage;
+mod window;
 
 pub use error::{Error, OnlyCopyLost};
 pub use extent::EXTENT_BYTES;
