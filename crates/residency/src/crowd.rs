@@ -1,4 +1,7 @@
 //! Counts the readers that wait for each large layer, so that a stampede can be seen coming.
+//!
+//! A stampede is spread over its layer. Readers who pile up in one place, as those of a scan do
+//! after a stall, say nothing about the rest of it.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -7,18 +10,23 @@ use parking_lot::Mutex;
 use tidewell_layer::LayerId;
 use tokio::time::Instant;
 
+use crate::extent::{EXTENT_BYTES, Extent};
+
 /// After a download fails, readers gather for this long and then share the next one.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 /// After a download that the disk had no room for, ranged reads must do for this long.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(10);
 
-/// A scan keeps many reads waiting too, but they share their requests. So each counts for less.
-const READER_SHARES: usize = 8;
+/// The readers of one extent speak for no more than this many of the layer's extents.
+const REACH_EXTENTS: u64 = 2;
+/// A download is worth it if it has a reader for every so many bytes.
+const BYTES_A_READER: u64 = 1 << 20;
 
 #[derive(Default)]
 struct Crowd {
-    /// In shares, of which a reader has [`READER_SHARES`].
     readers: usize,
+    /// How many of them wait for each extent. `None` is for those that still need the table.
+    places: HashMap<Option<u32>, u64>,
     no_requests_until: Option<Instant>,
     no_downloads_until: Option<Instant>,
 }
@@ -37,14 +45,16 @@ pub struct Crowds(Mutex<HashMap<LayerId, Crowd>>);
 pub struct Member<'a> {
     crowds: &'a Crowds,
     layer: LayerId,
-    shares: usize,
+    extent: Option<u32>,
 }
 
 impl Crowds {
-    pub fn join(&self, layer: LayerId, scanning: bool) -> Member<'_> {
-        let shares = if scanning { 1 } else { READER_SHARES };
-        self.0.lock().entry(layer).or_default().readers += shares;
-        Member { crowds: self, layer, shares }
+    pub fn join(&self, layer: LayerId, extent: Option<u32>) -> Member<'_> {
+        let mut crowds = self.0.lock();
+        let crowd = crowds.entry(layer).or_default();
+        crowd.readers += 1;
+        *crowd.places.entry(extent).or_default() += 1;
+        Member { crowds: self, layer, extent }
     }
 
     pub fn note_failure(&self, layer: LayerId) {
@@ -70,7 +80,16 @@ impl Crowds {
 impl Member<'_> {
     /// How many readers wait for the layer, this one included.
     pub fn readers(&self) -> usize {
-        self.crowds.0.lock()[&self.layer].readers.div_ceil(READER_SHARES)
+        self.crowds.0.lock()[&self.layer].readers
+    }
+
+    /// Whether the crowd is worth a download of all these extents.
+    pub fn is_worth(&self, missing: &[Extent]) -> bool {
+        let crowds = self.crowds.0.lock();
+        let worth = |place| crowds[&self.layer].places.get(&place).unwrap_or(&0) * BYTES_A_READER;
+        let of_extent = |it: &Extent| worth(Some(it.key.number)).min(REACH_EXTENTS * EXTENT_BYTES);
+        worth(None) + missing.iter().map(of_extent).sum::<u64>()
+            >= missing.iter().map(Extent::bytes).sum()
     }
 
     pub fn may_download(&self) -> bool {
@@ -84,7 +103,8 @@ impl Drop for Member<'_> {
     fn drop(&mut self) {
         let mut crowds = self.crowds.0.lock();
         let crowd = crowds.get_mut(&self.layer).expect("a crowd outlives its members");
-        crowd.readers -= self.shares;
+        crowd.readers -= 1;
+        crowd.places.entry(self.extent).and_modify(|readers| *readers -= 1);
         if crowd.is_over() {
             crowds.remove(&self.layer);
         }

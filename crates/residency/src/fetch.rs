@@ -29,9 +29,8 @@ use crate::metrics::Metrics;
 use crate::shelf::{Arrival, Shelf};
 use crate::window::Windows;
 
-/// A crowd is at least this many readers, and one for each [`BYTES_A_READER`] that is missing.
+/// A crowd is at least this many readers.
 const CROWD_READERS: usize = 32;
-const BYTES_A_READER: u64 = 1 << 20;
 /// While readers pour in, each waits this long at a time to see whether they make a crowd.
 const GATHER_STEP: Duration = Duration::from_millis(2);
 const GATHER_STEPS: usize = 10;
@@ -85,8 +84,13 @@ impl Fetcher {
     }
 
     /// Counts a reader that has to wait for a large layer, and downloads it if that makes a crowd.
-    pub fn join_crowd(self: &Arc<Self>, layer: &Arc<Layer>, scanning: bool) -> Option<Member<'_>> {
-        let member = (layer.bytes > SMALL_BYTES).then(|| self.crowds.join(layer.id, scanning))?;
+    /// One that needs the table does not yet know its `extent`.
+    pub fn join_crowd(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+        extent: Option<u32>,
+    ) -> Option<Member<'_>> {
+        let member = (layer.bytes > SMALL_BYTES).then(|| self.crowds.join(layer.id, extent))?;
         self.download_for_crowd(layer, &member);
         Some(member)
     }
@@ -101,7 +105,8 @@ impl Fetcher {
         pattern: Pattern,
     ) -> Option<Result<Bytes, Error>> {
         let scanning = pattern == Pattern::Scan;
-        let member = self.join_crowd(layer, scanning);
+        // A scan keeps many reads waiting too, but they already share their requests.
+        let member = if scanning { None } else { self.join_crowd(layer, Some(extent.key.number)) };
         if let Some(until) = self.crowds.paused_until(layer.id) {
             sleep_until(until).await;
         }
@@ -170,8 +175,7 @@ impl Fetcher {
     }
 
     fn download_for_crowd(self: &Arc<Self>, layer: &Arc<Layer>, member: &Member) {
-        let readers = member.readers();
-        if readers < CROWD_READERS || !member.may_download() {
+        if member.readers() < CROWD_READERS || !member.may_download() {
             return;
         }
         // One hold of the lock, so that two readers cannot each claim a part of the layer.
@@ -179,7 +183,7 @@ impl Fetcher {
         let missing: Vec<Extent> = Extent::covering(layer, 0..layer.tail().start)
             .filter(|extent| matches!(ledger.whereabouts(extent.key), Whereabouts::Store))
             .collect();
-        if (readers as u64) < missing.iter().map(Extent::bytes).sum::<u64>() / BYTES_A_READER {
+        if !member.is_worth(&missing) {
             return;
         }
         let part_extents = missing.len().div_ceil(self.download_parts);

@@ -166,7 +166,9 @@ impl<A: Clone> Ledger<A> {
         let now = self.now;
         self.admits(bytes, |_, other, other_bytes| match bytes > SMALL_BYTES {
             // It took a crowd to bring it, and to refuse it would waste the download.
-            true => heat.worth(now, bytes) > 2.0 * other.worth(now, other_bytes),
+            true => {
+                !heat.is_cold(now) && heat.worth(now, bytes) > 2.0 * other.worth(now, other_bytes)
+            }
             false => heat.outweighs(now, bytes, other, other_bytes),
         })
     }

@@ -144,7 +144,7 @@ impl Residency {
         if let Some(value) = self.table_at_hand(layer) {
             return Ok(Sourced { value, waited_on_store: false });
         }
-        let _counted = self.fetcher.join_crowd(layer, false);
+        let _counted = self.fetcher.join_crowd(layer, None);
         let load = || self.clone().load_table(layer.clone(), Priority::Reader);
         let is_large = layer.tail_bytes > INLINE_TABLE_BYTES;
         let runtime = if is_large { self.background.clone() } else { Handle::current() };

@@ -5,5 +5,6 @@
 
 mod damage;
 mod rig;
+mod scan;
 mod space;
 mod stampede;
