@@ -25,13 +25,21 @@ const LISTING_LIMIT: Duration = Duration::from_secs(600);
 #[derive(Clone)]
 pub(crate) struct Servers {
     http: reqwest::Client,
+    /// Keeps one connection to each server. A machine that loses power closes none of the many that
+    /// `http` keeps, and each would fail a probe of the server that has come back.
+    prober: reqwest::Client,
 }
 
 impl Servers {
     pub(crate) fn new() -> Result<Servers, reqwest::Error> {
-        let builder =
-            reqwest::Client::builder().no_proxy().tls_certs_only([]).redirect(Policy::none());
-        Ok(Servers { http: builder.connect_timeout(CONNECT_LIMIT).timeout(CALL_LIMIT).build()? })
+        let builder = || {
+            let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
+            builder.redirect(Policy::none()).connect_timeout(CONNECT_LIMIT).timeout(CALL_LIMIT)
+        };
+        Ok(Servers {
+            http: builder().build()?,
+            prober: builder().pool_max_idle_per_host(1).build()?,
+        })
     }
 
     /// Makes a call. A detach and a purge have no outcome.
@@ -69,7 +77,7 @@ impl Servers {
     }
 
     pub(crate) async fn probe(&self, run: &Run, patience: Duration) -> Probed {
-        let request = self.http.get(format!("{}/healthz", run.url)).timeout(patience);
+        let request = self.prober.get(format!("{}/healthz", run.url)).timeout(patience);
         // The body is read so that the connection is kept.
         match async { request.send().await?.error_for_status()?.bytes().await }.await {
             Ok(_) => Probed::Answered,
@@ -116,4 +124,55 @@ async fn send<T: DeserializeOwned>(server: ServerId, request: RequestBuilder) ->
         return response.json().await.map_err(no_answer);
     }
     Err(response.json::<ErrorBody>().await.map_err(no_answer)?.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(60);
+
+    async fn take_request(stream: &mut TcpStream) {
+        let mut request = Vec::new();
+        while !request.ends_with(b"\r\n\r\n") {
+            let Ok(byte) = stream.read_u8().await else { return };
+            request.push(byte);
+        }
+    }
+
+    async fn answer(stream: &mut TcpStream) {
+        stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}").await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn connections_that_a_power_loss_left_open_fail_one_probe_at_most() {
+        const CALLS: usize = 20;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            let mut streams = Vec::new();
+            for _ in 0..=CALLS {
+                streams.push(listener.accept().await.unwrap().0);
+            }
+            for mut stream in streams {
+                take_request(&mut stream).await;
+                answer(&mut stream).await;
+                // From here on it looks open, until something is sent on it.
+                tokio::spawn(async move { take_request(&mut stream).await });
+            }
+            let mut stream = listener.accept().await.unwrap().0;
+            take_request(&mut stream).await;
+            answer(&mut stream).await;
+        });
+        let (servers, run) = (Servers::new().unwrap(), Run { server: ServerId(0), boot: 1, url });
+        let calls = join_all((0..CALLS).map(|_| servers.census(&run)));
+        assert_eq!(tokio::join!(calls, servers.probe(&run, PATIENCE)).1, Probed::Answered);
+
+        let probes = [servers.probe(&run, PATIENCE).await, servers.probe(&run, PATIENCE).await];
+        assert!(probes.contains(&Probed::Answered), "{probes:?}");
+    }
 }
