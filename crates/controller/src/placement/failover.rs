@@ -3,13 +3,18 @@
 //! The busiest go first, each to whichever survivor is then the lightest, which evens out the load
 //! and ends the most waiting soonest. They go in batches, so the first need not wait for the last to
 //! be saved, and a server that returns half way keeps the rest.
+//!
+//! No survivor takes more than about twice an even share, however light it is. Taking over costs far
+//! more than serving, so an empty server that got them all would be the slowest way to end the wait.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use tokio::time::Instant;
 
 use super::Placement;
 use crate::records::Life;
+use crate::weight::Weight;
 
 const BATCH: usize = 1024;
 
@@ -22,12 +27,19 @@ impl Placement {
         // A tenant that does not exist yet has nobody to serve, and its user chose the server.
         stranded.retain(|(name, _)| !matches!(self.tenants[*name].life, Life::Creating(_)));
         stranded.sort_by_key(|&(_, &weight)| Reverse(weight));
-        let batch = stranded.into_iter().take(BATCH).map(|(name, _)| name.clone());
+        let batch = stranded.into_iter().take(BATCH).map(|(name, &weight)| (name.clone(), weight));
+        let batch: Vec<_> = batch.collect();
 
+        let mut taken: BTreeMap<_, Weight> = self.roster.takers(now).map(|id| (id, 0)).collect();
+        let total: Weight = batch.iter().map(|(_, weight)| weight).sum();
+        let enough = 2 * total / taken.len().max(1) as Weight;
         let mut moved = 0;
-        for name in batch.collect::<Vec<_>>() {
+        for (name, weight) in batch {
+            let with_room = taken.iter().filter(|&(_, &taken)| taken < enough).map(|(&id, _)| id);
+            let lightest = with_room.min_by_key(|&id| self.roster.burden(id).weight);
             // A failure is declared only while some server is well.
-            let Some(survivor) = self.roster.first_owner(now) else { break };
+            let Some(survivor) = lightest.or_else(|| self.roster.first_owner(now)) else { break };
+            taken.entry(survivor).and_modify(|taken| *taken += weight);
             self.transfer(&name, self.tenants[&name].clone(), survivor);
             moved += 1;
         }

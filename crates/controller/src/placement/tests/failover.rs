@@ -103,6 +103,14 @@ fn the_busiest_go_first_and_are_spread_by_load() {
 }
 
 #[test]
+fn an_empty_survivor_takes_twice_its_share_and_no_more() {
+    let mut world = World::with_tenants(&[50, 50, 50, 50, 50, 0], false);
+    world.pass(10, &[Well; 6]);
+    world.pass(5, &[Dead, Well, Well, Well, Well, Well]);
+    assert_eq!(world.counts(), [0, 58, 58, 57, 57, 20]);
+}
+
+#[test]
 fn a_quick_restart_keeps_its_tenants() {
     let mut world = World::with_tenants(&[4, 4], false);
     world.pass(10, &[Well; 2]);
