@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidewell_protocol::http::{Migrate, ServerInfo};
 use tidewell_types::ServerId;
+use tokio_util::sync::CancellationToken;
 
 use super::run::run_all;
 use super::stage::Stage;
@@ -50,35 +51,49 @@ pub(super) struct Uprooted {
 pub(super) async fn uproot(stage: &Arc<Stage>) -> Result<Uprooted, Error> {
     let progress = &stage.run.progress;
     progress.stage("audit: moving tenants", stage.handles.len());
-    let servers = Arc::new(alive_servers(stage.client.servers().await?));
+    let servers = match stage.client.with_deadline(stage.run.plan.timeout()).servers().await {
+        Ok(servers) => Arc::new(alive_servers(servers)),
+        Err(why) => {
+            progress.note("no tenant was uprooted", why);
+            return Ok(Uprooted { moved: 0, failed: stage.handles.len() });
+        }
+    };
     if servers.len() < 2 {
         progress.note("the audit is weaker", "with one server, no tenant is attached afresh");
     }
+    // The first failure fails the audit, and waiting for each other one would hold back the report.
+    let gave_up = CancellationToken::new();
     let jobs = (0..stage.handles.len()).map(|tenant| {
-        let (stage, servers) = (stage.clone(), servers.clone());
+        let (stage, servers, gave_up) = (stage.clone(), servers.clone(), gave_up.clone());
         async move {
-            let moved = uproot_one(&stage, tenant, &servers).await;
+            let moved = gave_up.run_until_cancelled(uproot_one(&stage, tenant, &servers)).await;
+            if let Some(Err(why)) = &moved {
+                stage.run.progress.note("a tenant was not uprooted", why);
+                gave_up.cancel();
+            }
             stage.run.progress.step();
-            Ok(moved.inspect_err(|why| stage.run.progress.note("a tenant was not uprooted", why)))
+            Ok(moved.and_then(Result::ok))
         }
     });
     let mut uprooted = Uprooted::default();
     for moved in run_all(CALLS_AT_ONCE, jobs).await? {
         match moved {
-            Ok(moved) => uprooted.moved += usize::from(moved),
-            Err(_) => uprooted.failed += 1,
+            Some(moved) => uprooted.moved += usize::from(moved),
+            None => uprooted.failed += 1,
         }
     }
     Ok(uprooted)
 }
 
 async fn uproot_one(stage: &Stage, tenant: usize, servers: &[ServerId]) -> Result<bool, Error> {
-    let (handle, known) = (&stage.handles[tenant], &stage.run.known[tenant]);
+    let (client, known) =
+        (stage.client.with_deadline(stage.run.plan.timeout()), &stage.run.known[tenant]);
+    let handle = client.tenant(stage.handles[tenant].name());
     let owner = handle.route().await?.server;
     let others: Vec<_> = servers.iter().copied().filter(|&server| server != owner).collect();
     if !others.is_empty() {
         let migrate = Migrate { server: others[tenant % others.len()], force: true };
-        known.generation.raise(stage.client.migrate(handle.name(), &migrate).await?.generation.0);
+        known.generation.raise(client.migrate(handle.name(), &migrate).await?.generation.0);
     }
     handle.evict().await?;
     Ok(!others.is_empty())

@@ -102,6 +102,21 @@ async fn the_audit_finds_what_the_store_has_lost_though_the_servers_still_hold_i
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_loses_its_store_or_its_controller_for_good_still_reports() {
+    let lose = async |node| {
+        let (cluster, _dir) = launch(2).await;
+        let mut bench = Bench::guest(&workload(1000, 5), &cluster.url(), "host");
+        let tool = bench.start_until("phase p");
+        cluster.kill(node).await;
+        let finished = bench.wait_for(tool);
+        assert!(finished.failures().contains(&"audit.failed".into()));
+        assert_eq!(finished.figure("audit.moved"), 0.0);
+    };
+    lose(Node::Emulator).await;
+    lose(Node::Controller).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_with_too_few_servers_is_refused() {
     let (cluster, _dir) = launch(1).await;
     let finished = Bench::guest(&workload(1000, 1), &cluster.url(), "host").run();
