@@ -2,8 +2,8 @@
 //!
 //! After a fault a busy tenant has seconds' worth of reads open. If all of them kept asking, refusing
 //! them would take the processor that their log needs, and the backlog would never clear. So they
-//! queue here, oldest first, and a few at a time go on. The window doubles with each round that
-//! succeeds at once, and narrows again when they do not or when the queue is gone.
+//! queue here, oldest first, and a few at a time go on. The window grows fourfold with each round
+//! that succeeds at once, and narrows again when they do not or when the queue is gone.
 //!
 //! First attempts never come here, so a read that can be served is not kept behind one that cannot.
 
@@ -15,6 +15,8 @@ use tokio::time::sleep;
 
 const NARROWEST: usize = 4;
 const WIDEST: usize = 1024;
+/// The places that each success adds. Rounds are slow just when the window matters.
+const GROWTH: usize = 3;
 /// Those in the window may be waiting at the server for long, so others pass it at this pace.
 const OVERTAKING_PAUSE: Duration = Duration::from_millis(25);
 
@@ -67,7 +69,7 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let Place { window, permit, has_failed } = self;
         if !*has_failed && window.places.available_permits() == 0 {
-            window.places.add_permits(window.resize(1).into());
+            window.places.add_permits(if window.resize(GROWTH as isize) { GROWTH } else { 0 });
         } else if let Some(permit) = permit.take_if(|_| window.resize(-1)) {
             permit.forget();
         }
@@ -82,7 +84,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn the_window_doubles_while_a_backlog_succeeds_and_narrows_when_it_fails() {
+    async fn the_window_grows_while_a_backlog_succeeds_and_narrows_when_it_fails() {
         let window = Window::new();
         let round = |has_failed| {
             let mut places: Vec<_> =
@@ -93,6 +95,6 @@ mod tests {
             places.iter_mut().for_each(|place| place.has_failed = has_failed);
             places.drain(..).count()
         };
-        assert_eq!([false, false, true, true].map(round), [4, 8, 16, 4]);
+        assert_eq!([false, false, true, true].map(round), [4, 16, 64, 4]);
     }
 }
