@@ -35,6 +35,7 @@ mod redirect;
 mod roster;
 mod run;
 mod servers;
+mod standby;
 mod storage;
 mod weight;
 
