@@ -22,7 +22,6 @@ use crate::mover::Mover;
 use crate::placement::Placement;
 use crate::probe::keep_probing;
 use crate::servers::Servers;
-use crate::standby::keep_standbys_warm;
 use crate::storage::{Standing, Storage, StorageError};
 
 const CAMPAIGN_PAUSE: Duration = Duration::from_millis(200);
@@ -106,7 +105,6 @@ impl Candidate {
             let _close = closed.drop_guard_ref();
             tokio::try_join!(
                 converger.run(),
-                keep_standbys_warm(&ledger, servers),
                 mover.keep_balancing(),
                 keep_probing(&ledger, servers, timing.silence),
                 take_census(&ledger, servers, timing.silence),

@@ -35,7 +35,6 @@ mod redirect;
 mod roster;
 mod run;
 mod servers;
-mod standby;
 mod storage;
 mod weight;
 

@@ -12,7 +12,6 @@ mod calls;
 mod duty;
 mod failover;
 mod rebuild;
-mod standby;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -44,8 +43,6 @@ pub(crate) struct Placement {
     /// The names whose last purge must wait, and until when, if that has been set.
     resting: BTreeMap<TenantName, Option<Instant>>,
     unsaved: BTreeSet<TenantName>,
-    /// The server that is kept warm for each busy tenant.
-    standbys: HashMap<TenantName, ServerId>,
     /// Whether every index in the bucket is known to have a record.
     has_census: bool,
     /// The tenants whose index may have a higher generation than their record.
@@ -62,7 +59,6 @@ impl Placement {
             unfinished: BTreeMap::new(),
             resting: BTreeMap::new(),
             unsaved: BTreeSet::new(),
-            standbys: HashMap::new(),
             has_census: false,
             unconfirmed: saved.tenants.iter().map(|(name, _)| name.clone()).collect(),
         };

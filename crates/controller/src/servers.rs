@@ -76,11 +76,6 @@ impl Servers {
             .await
     }
 
-    pub(crate) async fn warm_standby(&self, url: &str, warm: &Warm) -> reqwest::Result<()> {
-        let response = self.http.post(format!("{url}{WARM_PATH}")).json(warm).send().await?;
-        response.error_for_status()?.bytes().await.map(drop)
-    }
-
     pub(crate) async fn probe(&self, run: &Run, patience: Duration) -> Probed {
         let request = self.prober.get(format!("{}/healthz", run.url)).timeout(patience);
         // The body is read so that the connection is kept.

@@ -37,8 +37,6 @@ impl Placement {
         for (name, weight) in batch {
             let with_room = taken.iter().filter(|&(_, &taken)| taken < enough).map(|(&id, _)| id);
             let lightest = with_room.min_by_key(|&id| self.roster.burden(id).weight);
-            let standby = self.standbys.get(&name).copied().filter(|id| taken.contains_key(id));
-            let lightest = standby.or(lightest);
             // A failure is declared only while some server is well.
             let Some(survivor) = lightest.or_else(|| self.roster.first_owner(now)) else { break };
             taken.entry(survivor).and_modify(|taken| *taken += weight);
