@@ -1,7 +1,7 @@
 //! The cache's policy: what an extent is worth keeping, and when one is worth a download.
 //!
 //! An extent is downloaded once ranged reads of it have cost as much as the download would. If the
-//! disk is full it must also beat the extent that would go, in one of two ways:
+//! disk is full it must also beat the best of those that would go, in one of two ways:
 //!
 //! - it is read clearly more often, for each byte; or
 //! - the other has lain unread for much longer than this one took to earn its download.

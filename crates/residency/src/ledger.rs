@@ -28,7 +28,7 @@ use indexmap::IndexMap;
 use crate::extent::{Extent, ExtentFile, ExtentKey, SMALL_BYTES, footprint};
 use crate::heat::{Age, Heat, Pattern, Rent};
 
-/// How many extents are compared to choose one to evict.
+/// How many extents are drawn for each choice of what to evict, and how many are kept for the next.
 const SAMPLE: usize = 32;
 /// How many extents that are not here have their reads counted.
 const MAX_GHOSTS: usize = 1 << 16;
@@ -94,6 +94,8 @@ impl fmt::Display for Removal {
 pub struct Ledger<A> {
     entries: IndexMap<ExtentKey, Entry<A>, FixedState>,
     ghosts: IndexMap<ExtentKey, Ghost, FixedState>,
+    /// The least worthy that samples have turned up, so that what is judged is what goes.
+    next_to_go: Vec<ExtentKey>,
     budget_bytes: u64,
     used_bytes: u64,
     /// What downloads in progress will want, so that they do not all count on the same free space.
@@ -108,6 +110,7 @@ impl<A: Clone> Ledger<A> {
         Ledger {
             entries: IndexMap::default(),
             ghosts: IndexMap::default(),
+            next_to_go: Vec::new(),
             budget_bytes,
             used_bytes: 0,
             arriving_bytes: 0,
@@ -326,36 +329,50 @@ impl<A: Clone> Ledger<A> {
         self.leaving += 1;
     }
 
-    /// Whether there is room for `bytes`, or else they `beat` the extent that would make room.
+    /// Whether there is room for `bytes`, or else they `beat` the best of what would make room.
     fn admits(&mut self, bytes: u64, beat: impl FnOnce(&mut Self, &Heat, u64) -> bool) -> bool {
-        if self.used_bytes + self.arriving_bytes + footprint(bytes) <= self.budget_bytes {
-            return true;
+        let wanted = self.used_bytes + self.arriving_bytes + footprint(bytes);
+        let mut lacking = wanted.saturating_sub(self.budget_bytes);
+        if lacking == 0 || footprint(bytes) > self.budget_bytes {
+            return lacking == 0;
         }
-        let other = self.least_worthy().map(|(_, entry)| (entry.heat, entry.bytes));
-        footprint(bytes) <= self.budget_bytes
-            && other.is_some_and(|(heat, other_bytes)| beat(self, &heat, other_bytes))
+        let ranked = self.least_worthy();
+        let suffices = ranked.iter().find(|&&at| {
+            lacking = lacking.saturating_sub(footprint(self.entries[at].bytes));
+            lacking == 0
+        });
+        // If all of them are too small, there are many more like them.
+        let last = suffices.or(ranked.iter().take(SAMPLE).next_back());
+        let other = last.map(|&at| (self.entries[at].heat, self.entries[at].bytes));
+        other.is_some_and(|(heat, other_bytes)| beat(self, &heat, other_bytes))
     }
 
     fn evict_least_worthy(&mut self) -> Option<Removal> {
-        let key = *self.least_worthy()?.0;
-        self.condemn(key)
+        self.least_worthy();
+        self.condemn(*self.next_to_go.first()?)
     }
 
-    /// The least worthy of a sample. Keeping them all in order would cost every read far more.
-    fn least_worthy(&mut self) -> Option<(&ExtentKey, &Entry<A>)> {
-        let (entries, now) = (&self.entries, self.now);
+    /// The places of some files that may go, least worthy first. Keeping them all in order would
+    /// cost every read far more.
+    fn least_worthy(&mut self) -> Vec<usize> {
+        let (entries, count) = (&self.entries, self.entries.len());
         let evictable =
-            |(_, entry): &(_, &Entry<A>)| !entry.pinned && matches!(entry.state, State::OnDisk(_));
-        let worth = |(_, entry): &(_, &Entry<A>)| entry.heat.worth(now, entry.bytes);
-        let least = |left: &_, right: &_| worth(left).total_cmp(&worth(right));
-        if entries.len() <= SAMPLE {
-            return entries.iter().filter(evictable).min_by(least);
+            |&at: &usize| !entries[at].pinned && matches!(entries[at].state, State::OnDisk(_));
+        let known = self.next_to_go.iter().filter_map(|key| entries.get_index_of(key));
+        let drawn = (0..SAMPLE.min(count))
+            .map(|at| if count <= SAMPLE { at } else { self.random.usize(..count) });
+        let mut places: Vec<usize> = known.chain(drawn).filter(evictable).collect();
+        if places.is_empty() {
+            places.extend((0..count).find(evictable));
         }
-        (0..SAMPLE)
-            .filter_map(|_| entries.get_index(self.random.usize(..entries.len())))
-            .filter(evictable)
-            .min_by(least)
-            .or_else(|| entries.iter().find(evictable))
+        // The bits of a float that is not negative sort as it does.
+        places.sort_by_cached_key(|&at| {
+            (entries[at].heat.worth(self.now, entries[at].bytes).to_bits(), at)
+        });
+        places.dedup();
+        let keys = places.iter().filter_map(|&at| Some(*entries.get_index(at)?.0));
+        self.next_to_go = keys.take(SAMPLE).collect();
+        places
     }
 
     fn forget(&mut self, key: ExtentKey) {

@@ -59,11 +59,15 @@ impl Cache {
             tally.downloads += 1;
             assert!(self.ledger.begin_fetch(&extent, ()));
             self.ledger.hold(file.key, Bytes::new());
-            while let Room::After(removal) = self.ledger.reserve(file.key) {
-                self.ledger.removed(removal);
-            }
-            self.ledger.written(file);
+            self.write(file);
         }
+    }
+
+    fn write(&mut self, file: ExtentFile) {
+        while let Room::After(removal) = self.ledger.reserve(file.key) {
+            self.ledger.removed(removal);
+        }
+        self.ledger.written(file);
     }
 
     fn read_among(&mut self, extents: Range<u64>, tally: &mut Tally) {
@@ -165,6 +169,25 @@ fn even_reads_of_a_little_more_than_the_disk_swap_nothing() {
         (0..300_000).for_each(|_| cache.read_among(0..ROOM * 6 / 5, &mut tally));
         assert!(tally.missed() < 0.17 && tally.downloads <= 2, "{bytes}: {tally:?}");
     }
+}
+
+#[test]
+fn a_little_that_is_dead_does_not_let_in_much_that_is_no_better_than_the_rest() {
+    let (mut cache, mut tally) = (Cache::full(EXTENT_BYTES), Tally::default());
+    for number in 0..50 {
+        let dead = file(1000 + number, 20_000);
+        cache.ledger.hold_new(dead.key, Bytes::from(vec![0; 20_000]), false);
+        cache.write(dead);
+        (0..10_000).for_each(|_| cache.read_among(0..ROOM * 6 / 5, &mut tally));
+    }
+    assert!(tally.missed() < 0.18 && tally.downloads <= 2, "{tally:?}");
+}
+
+#[test]
+fn what_a_download_was_judged_against_is_what_makes_room_for_it() {
+    let (mut cache, mut tally) = (Cache::full(EXTENT_BYTES), Tally::default());
+    (0..300_000).for_each(|_| cache.read_among(5..ROOM * 6 / 5, &mut tally));
+    assert_eq!(tally.downloads, 5, "only five extents are dead");
 }
 
 #[test]
