@@ -1,6 +1,7 @@
 //! What a run writes down while it goes on. It is checked and summed only afterwards, so that
 //! neither competes with the reads that are being timed.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crc_fast::CrcAlgorithm;
@@ -166,15 +167,73 @@ pub struct Totals {
     pub store_deletes: u64,
     pub store_get_bytes: u64,
     pub store_put_bytes: u64,
-    /// What the store holds, which alone can fall.
+    /// What the store holds, which can fall.
     pub store_bytes: u64,
+    /// How many objects those bytes are in.
+    pub store_objects: u64,
     pub disk_read_bytes: u64,
     pub disk_write_bytes: u64,
     pub cpu_s: f64,
 }
 
-/// What was measured from outside the servers at one moment.
-#[derive(Clone, Copy, Debug, Default)]
+/// A histogram of a server's, or the sum of several.
+#[derive(Clone, Debug, Default)]
+pub struct Buckets {
+    /// How many values were at most each bound. The last bound, `u64::MAX`, has them all.
+    pub at_most: BTreeMap<u64, u64>,
+    pub sum: f64,
+}
+
+impl Buckets {
+    pub fn add(&mut self, more: &Buckets) {
+        for (&bound, count) in &more.at_most {
+            *self.at_most.entry(bound).or_default() += count;
+        }
+        self.sum += more.sum;
+    }
+
+    pub fn since(mut self, before: &Buckets) -> Buckets {
+        for (bound, count) in &mut self.at_most {
+            *count = count.saturating_sub(before.at_most.get(bound).copied().unwrap_or(0));
+        }
+        Buckets { sum: self.sum - before.sum, ..self }
+    }
+
+    pub fn mean(&self) -> f64 {
+        self.sum / self.count().max(1) as f64
+    }
+
+    /// Rounded up to a bound.
+    pub fn p99(&self) -> f64 {
+        let all = self.count();
+        match self.at_most.iter().find(|&(_, count)| all > 0 && 100 * count >= 99 * all) {
+            None => 0.0,
+            Some((&u64::MAX, _)) => f64::INFINITY,
+            Some((&bound, _)) => bound as f64,
+        }
+    }
+
+    fn count(&self) -> u64 {
+        self.at_most.values().next_back().copied().unwrap_or(0)
+    }
+}
+
+/// The layers and the records that reads took, as the servers tell it.
+#[derive(Clone, Debug, Default)]
+pub struct Effort {
+    pub layers: Buckets,
+    pub records: Buckets,
+}
+
+impl Effort {
+    pub fn add(&mut self, more: &Effort) {
+        self.layers.add(&more.layers);
+        self.records.add(&more.records);
+    }
+}
+
+/// What was measured at one moment: from outside the servers, apart from `effort`.
+#[derive(Clone, Debug, Default)]
 pub struct Sample {
     /// When it was due, from the start of the first phase.
     pub at_s: f64,
@@ -183,4 +242,6 @@ pub struct Sample {
     pub disk_bytes: u64,
     /// Of the server that has the most.
     pub memory_bytes: u64,
+    /// Of the reads since the sample before.
+    pub effort: Effort,
 }

@@ -5,6 +5,7 @@
 mod ask;
 mod audit;
 mod backlog;
+mod effort;
 mod events;
 pub mod guest;
 mod horizon;

@@ -1,7 +1,8 @@
-//! Measures the servers and the store from outside, each second and at the end of each phase.
+//! Measures the servers and the store, each second and at the end of each phase.
 
 use futures::future::try_join_all;
 
+use super::effort::follow_effort;
 use super::run::{Run, blocking};
 use super::servers::node;
 use super::stage::OwnCluster;
@@ -35,8 +36,14 @@ impl<'a> Sampler<'a> {
         // Walking a server's files takes a while, and must not make the totals late.
         let surveys = self.surveys.into_iter().enumerate();
         let held = surveys.map(|(server, survey)| follow_server(run, own, server, survey, &times));
-        let (mut samples, held) =
-            tokio::try_join!(follow_totals(run, own, &times), try_join_all(held))?;
+        let servers = 0..run.plan.workload.cluster.servers;
+        let efforts = servers.map(|server| follow_effort(run, &own.servers, server, &times));
+        let totals = follow_totals(run, own, &times);
+        let (mut samples, held, efforts) =
+            tokio::try_join!(totals, try_join_all(held), try_join_all(efforts))?;
+        for of_server in efforts {
+            samples.iter_mut().zip(of_server).for_each(|(sample, it)| sample.effort.add(&it));
+        }
         for of_server in held {
             for (sample, (disk_bytes, memory_bytes)) in samples.iter_mut().zip(of_server) {
                 sample.disk_bytes = sample.disk_bytes.max(disk_bytes);
@@ -62,6 +69,7 @@ async fn follow_totals(run: &Run, own: &OwnCluster, times: &[f64]) -> Result<Vec
             store_get_bytes: requests.get_bytes,
             store_put_bytes: requests.put_bytes,
             store_bytes: stats.bytes,
+            store_objects: stats.objects,
             disk_read_bytes: read_bytes,
             disk_write_bytes: write_bytes,
             cpu_s,

@@ -1,6 +1,6 @@
-//! The figures that were measured outside the servers.
+//! The figures of what the servers and the store used.
 
-use crate::record::Sample;
+use crate::record::{Effort, Sample};
 use crate::workload::MB;
 
 const SECONDS_A_MONTH: f64 = 30.0 * 24.0 * 3600.0;
@@ -8,7 +8,7 @@ const USD_A_GET: f64 = 0.0004 / 1000.0;
 const USD_A_PUT_OR_LIST: f64 = 0.005 / 1000.0;
 
 /// What was used from the sample `first` to the last of `samples`, which hold the peaks.
-pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 13] {
+pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 18] {
     let last = samples.last().unwrap_or(first);
     let (from, to, seconds) = (first.totals, last.totals, last.at_s - first.at_s);
     let grown = |from: u64, to: u64| to.saturating_sub(from) as f64;
@@ -17,6 +17,8 @@ pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 13] 
     let puts = grown(from.store_puts, to.store_puts);
     let lists = grown(from.store_lists, to.store_lists);
     let usd = gets * USD_A_GET + (puts + lists) * USD_A_PUT_OR_LIST;
+    let mut effort = Effort::default();
+    samples.iter().filter(|it| it.at_s > first.at_s).for_each(|it| effort.add(&it.effort));
     [
         ("store_gets", gets),
         ("store_puts", puts),
@@ -25,11 +27,16 @@ pub fn figures(first: &Sample, samples: &[Sample]) -> [(&'static str, f64); 13] 
         ("store_get_mb", grown(from.store_get_bytes, to.store_get_bytes) / MB),
         ("store_put_mb", grown(from.store_put_bytes, to.store_put_bytes) / MB),
         ("store_mb", to.store_bytes as f64 / MB),
+        ("store_objects", to.store_objects as f64),
         ("store_usd_month", usd / seconds * SECONDS_A_MONTH),
         ("disk_peak_mb", peak(|sample| sample.disk_bytes)),
         ("mem_peak_mb", peak(|sample| sample.memory_bytes)),
         ("disk_read_mb", grown(from.disk_read_bytes, to.disk_read_bytes) / MB),
         ("disk_write_mb", grown(from.disk_write_bytes, to.disk_write_bytes) / MB),
         ("cpu_cores", (to.cpu_s - from.cpu_s) / seconds),
+        ("read_layers_mean", effort.layers.mean()),
+        ("read_layers_p99", effort.layers.p99()),
+        ("read_records_mean", effort.records.mean()),
+        ("read_records_p99", effort.records.p99()),
     ]
 }

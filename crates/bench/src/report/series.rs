@@ -54,9 +54,9 @@ impl Series {
             let ends = samples.get(index - 1..=index);
             let used = ends.into_iter().flat_map(|ends| resources::figures(&ends[0], &ends[1..]));
             let used = used.map(|(key, value)| match key {
-                "store_mb" | "store_usd_month" | "disk_peak_mb" | "mem_peak_mb" | "cpu_cores" => {
-                    (key, value)
-                }
+                "store_mb" | "store_objects" | "store_usd_month" => (key, value),
+                "disk_peak_mb" | "mem_peak_mb" | "cpu_cores" => (key, value),
+                _ if key.starts_with("read_") => (key, value),
                 _ => (key, value / seconds),
             });
             let groups = plan.workload.groups.iter().enumerate().map(|(index, group)| {

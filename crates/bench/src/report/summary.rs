@@ -40,7 +40,7 @@ pub fn summarise(plan: &Plan, phases: &Phases, report: &mut Report) -> Series {
             (scope.group, samples.iter().find(|sample| sample.at_s >= scope.time.start))
         {
             let within = samples.iter().filter(|sample| scope.has_sample(sample.at_s));
-            figures.extend(resources::figures(first, &within.copied().collect::<Vec<_>>()));
+            figures.extend(resources::figures(first, &within.cloned().collect::<Vec<_>>()));
         }
         (scope.prefix, figures)
     };

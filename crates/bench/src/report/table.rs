@@ -17,11 +17,20 @@ const READ_COLUMNS: [&str; 10] = [
 ];
 const LOG_COLUMNS: [&str; 4] =
     ["ingest_mb", "ingest_lag_p99_ms", "undurable_peak_mb", "durable_lag_max_s"];
+const EFFORT_COLUMNS: [&str; 4] =
+    ["read_layers_mean", "read_layers_p99", "read_records_mean", "read_records_p99"];
 const OUTAGE_COLUMNS: [&str; 2] = ["unanswered_max_s", "unanswered_tenants"];
 const MACHINE_COLUMNS: [&str; 6] =
     ["cpu_cores", "mem_peak_mb", "disk_peak_mb", "disk_read_mb", "disk_write_mb", "gen_lag_p99_ms"];
-const STORE_COLUMNS: [&str; 6] =
-    ["store_gets", "store_puts", "store_get_mb", "store_put_mb", "store_mb", "store_usd_month"];
+const STORE_COLUMNS: [&str; 7] = [
+    "store_gets",
+    "store_puts",
+    "store_get_mb",
+    "store_put_mb",
+    "store_mb",
+    "store_objects",
+    "store_usd_month",
+];
 const OTHER_PREFIXES: [&str; 6] =
     ["event.", "setup.", "audit.", "run.dangling", "run.false_durable", "run.connections"];
 
@@ -33,9 +42,14 @@ pub fn render(plan: &Plan, report: &Report) -> String {
     scopes.retain(|scope| !(one_phase && scope.prefix.starts_with("phase.")));
 
     let mut tables = Vec::new();
-    for columns in
-        [&READ_COLUMNS[..], &OUTAGE_COLUMNS, &LOG_COLUMNS, &MACHINE_COLUMNS, &STORE_COLUMNS]
-    {
+    for columns in [
+        &READ_COLUMNS[..],
+        &OUTAGE_COLUMNS,
+        &EFFORT_COLUMNS,
+        &LOG_COLUMNS,
+        &MACHINE_COLUMNS,
+        &STORE_COLUMNS,
+    ] {
         let mut columns = columns.to_vec();
         columns.retain(|key| figure(&format!("run.{key}")).is_some());
         let mut rows = vec![[""].iter().chain(&columns).map(|name| name.to_string()).collect()];
