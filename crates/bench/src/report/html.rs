@@ -2,21 +2,21 @@
 
 use super::figures::INFINITY;
 use super::series::Series;
-use super::table::number;
 use crate::plan::Plan;
 
 const WIDTH: f64 = 960.0;
 const HEIGHT: f64 = 230.0;
 const LEFT: f64 = 70.0;
-const RIGHT: f64 = WIDTH - 16.0;
+const RIGHT: f64 = WIDTH - 24.0;
 const TOP: f64 = 30.0;
 const BOTTOM: f64 = HEIGHT - 24.0;
 const COLOURS: [&str; 6] = ["#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"];
 const STYLE: &str =
-    "body{font:15px system-ui,sans-serif;color:#222;max-width:960px;margin:2em auto}
-h2{font-size:16px;margin:1.6em 0 0}h2 span{font-weight:400;font-size:13px;margin-left:1em}
+    "body{font:15px system-ui,sans-serif;color:#222;max-width:960px;margin:2em auto;padding:0 1em}
+h2{font-size:16px;margin:1.6em 0 0}
+h2 span{font-weight:400;font-size:13px;margin-left:.7em;white-space:nowrap}
 pre{font-size:12px;overflow-x:auto}text{font-size:11px;fill:#555}.event{fill:#b00020}
-polyline{fill:none;stroke-width:1.6}";
+.line{fill:none;stroke-width:1.4;stroke-linejoin:round;stroke-linecap:round}";
 
 pub fn render(plan: &Plan, series: &Series, table: &str) -> String {
     let groups = plan.workload.groups.iter().map(|group| format!("group.{}.p99_ms", group.name));
@@ -93,12 +93,33 @@ fn chart(
     let axis = axis(&values.filter(|&value| value < INFINITY).collect::<Vec<_>>());
     let (mut legend, mut drawing) = (String::new(), backdrop(plan, &axis));
     for (key, colour) in keys.iter().zip(COLOURS.iter().cycle()) {
-        let points = series.column("end_s").iter().zip(series.column(key));
-        let points = points.map(|(&at_s, &v)| format!("{:.1},{:.1} ", x(plan, at_s), axis.y(v)));
-        drawing += &format!("<polyline stroke='{colour}' points='{}'/>", String::from_iter(points));
-        legend += &format!("<span style='color:{colour}'>&#9632; {key}</span>");
+        let times = series.column("end_s").iter().map(|&at_s| x(plan, at_s));
+        let line = line(&axis, times.zip(series.column(key).iter().copied()));
+        if !line.is_empty() {
+            drawing += &format!("<path class='line' stroke='{colour}' d='{line}'/>");
+            legend += &format!(" <span style='color:{colour}'>&#9632; {key}</span>");
+        }
     }
     format!("<h2>{title}{legend}</h2><svg viewBox='0 0 {WIDTH} {HEIGHT}'>{drawing}</svg>\n")
+}
+
+/// A path through `points`. A second without reads has a wait of 0, which leaves a gap.
+fn line(axis: &Axis, points: impl Iterator<Item = (f64, f64)>) -> String {
+    let (mut path, mut is_drawing) = (String::new(), false);
+    for (x, value) in points {
+        let has_place = (axis.scale)(value) > f64::NEG_INFINITY;
+        if has_place {
+            let place = format!("{x:.1} {:.1}", axis.y(value));
+            path += &if is_drawing { format!("L{place}") } else { format!("M{place}h0") };
+        }
+        is_drawing = has_place;
+    }
+    path
+}
+
+/// A tick's value, with no needless zeros.
+fn label(tick: f64) -> f64 {
+    (tick * 1e6).round() / 1e6
 }
 
 fn x(plan: &Plan, at_s: f64) -> f64 {
@@ -109,7 +130,7 @@ fn x(plan: &Plan, at_s: f64) -> f64 {
 fn backdrop(plan: &Plan, axis: &Axis) -> String {
     let mut drawing = String::new();
     for &tick in &axis.ticks {
-        let (y, label) = (axis.y(tick), number(tick));
+        let (y, label) = (axis.y(tick), label(tick));
         drawing += &format!(
             "<path d='M{LEFT} {y:.1}H{RIGHT}' stroke='#e4e4e4'/>\
              <text x='{LEFT}' y='{y:.1}' dx='-6' dy='4' text-anchor='end'>{label}</text>"
@@ -117,7 +138,7 @@ fn backdrop(plan: &Plan, axis: &Axis) -> String {
     }
     let step = round_step(plan.end_s() / 12.0);
     for at_s in (0..=(plan.end_s() / step) as u32).map(|tick| f64::from(tick) * step) {
-        let (x, label) = (x(plan, at_s), number(at_s));
+        let (x, label) = (x(plan, at_s), label(at_s));
         drawing +=
             &format!("<text x='{x:.1}' y='{BOTTOM}' dy='16' text-anchor='middle'>{label} s</text>");
     }
@@ -137,4 +158,16 @@ fn backdrop(plan: &Plan, axis: &Axis) -> String {
         );
     }
     drawing
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_without_reads_is_a_gap_and_a_failed_read_is_at_the_top() {
+        let points = [(1.0, 0.01), (2.0, 1.0), (3.0, 0.0), (4.0, INFINITY)];
+        let path = line(&Axis::logarithmic(&[1.0]), points.into_iter());
+        assert_eq!(path, "M1.0 206.0h0L2.0 30.0M4.0 30.0h0");
+    }
 }

@@ -26,7 +26,16 @@ fn the_smoke_workload_passes() {
         finished.figure("group.ahead.reads_due")
     );
     assert!(finished.figure("audit.reads") >= 10_040.0);
-    for measured in ["mem_peak_mb", "disk_peak_mb", "cpu_cores", "store_gets", "remote_frac"] {
+    for measured in [
+        "mem_peak_mb",
+        "disk_peak_mb",
+        "cpu_cores",
+        "store_gets",
+        "remote_frac",
+        "store_objects",
+        "read_layers_p99",
+        "read_records_mean",
+    ] {
         assert!(finished.figure(&format!("run.{measured}")) > 0.0, "{measured}");
     }
     assert!(fs::read_to_string(bench.path("page.html")).unwrap().contains(">lose_disk</text>"));
