@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use tidewell_remote::{Edit, Upload, UploadError, Uploaded};
 use tidewell_residency::{EXTENT_BYTES, Staged};
 use tidewell_types::{Error, Lsn, PageNo};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::attachment::Attachment;
 use crate::condense::condense_layer;
@@ -70,16 +70,33 @@ pub async fn flush_through(
 /// A standing job that bounds the age of the open layer.
 ///
 /// Each tenant has its own moment in the period. A timer that began with the first write would
-/// make tenants that start together flush together for ever.
+/// make tenants that start together flush together for ever. A flush for want of memory moves the
+/// moment to its own, or the timer would pay for a second, nearly empty flush soon after it.
 pub async fn flush_by_age(attachment: Arc<Attachment>) -> Result<(), Error> {
     let context = &attachment.context;
-    let (period, phase) = (context.config.flush_period(), context.jitter());
+    let period = context.config.flush_period();
+    let mut due = context.started + period.mul_f64(1.0 - context.jitter());
     loop {
         attachment.wake.flush_timer.notified().await;
-        let periods = context.started.elapsed().div_duration_f64(period) + phase;
-        sleep(period.mul_f64(1.0 - periods.fract())).await;
-        freeze(&attachment, &mut attachment.log.lock());
+        if let Some(late) = Instant::now().checked_duration_since(due) {
+            due += period * (late.div_duration_f64(period) as u32 + 1);
+        }
+        loop {
+            sleep_until(due).await;
+            let mut log = attachment.log.lock();
+            match log.squeezed_at.take() {
+                Some(squeezed_at) => due = squeezed_at + period,
+                None => break freeze(&attachment, &mut log),
+            }
+        }
     }
+}
+
+/// Flushes the open layer for want of memory.
+pub fn squeeze(attachment: &Arc<Attachment>) {
+    let mut log = attachment.log.lock();
+    log.squeezed_at = Some(Instant::now());
+    freeze(attachment, &mut log);
 }
 
 async fn flush(attachment: Arc<Attachment>, stretch: Stretch, end: Lsn) -> Result<(), Error> {

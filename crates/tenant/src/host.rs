@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::attachment::Attachment;
 use crate::config::Config;
 use crate::context::Context;
-use crate::flush::freeze;
+use crate::flush::squeeze;
 use crate::heat;
 use crate::tenant::Tenant;
 
@@ -381,7 +381,7 @@ impl Host {
         while total > self.context.config.open_bytes_target() / 32 * 31
             && let Some((bytes, Tenant(attachment))) = open.pop()
         {
-            freeze(&attachment, &mut attachment.log.lock());
+            squeeze(&attachment);
             total -= bytes;
         }
     }

@@ -7,6 +7,7 @@ use tidewell_layer::Stratum;
 use tidewell_remote::Uploaded;
 use tidewell_residency::Charge;
 use tidewell_types::{Lsn, Mark};
+use tokio::time::Instant;
 
 use crate::open::{Chains, OpenLayer};
 
@@ -31,6 +32,8 @@ pub struct Log {
     pub marks: VecDeque<Mark>,
     /// The stretch that appends go to. There is none while the tenant is idle.
     pub open: Option<Stretch>,
+    /// When it was last flushed for want of memory, until the flush timer has taken note.
+    pub squeezed_at: Option<Instant>,
     /// What the next open layer inherits.
     pub chains: Chains,
     /// By the position that each starts from. Uploads finish in any order.

@@ -83,6 +83,36 @@ fn memory_pressure_flushes_the_largest_tenants_and_ingest_goes_on() {
 }
 
 #[test]
+fn a_flush_for_want_of_memory_puts_off_the_next_by_age_for_a_whole_period() {
+    simulate(async {
+        let server = Server::new(Setup::manual().with(|config| {
+            (config.max_undurable_age, config.log_memory_bytes) = (MINUTE, 1 << 20);
+        }));
+        let mut large = Checked::create(&server, "large").await;
+        let mut others = Vec::new();
+        for name in ["a", "b", "c"] {
+            others.push(Checked::create(&server, name).await);
+        }
+        // Each round starts at another point in the period.
+        for round in 0..5 {
+            large.fill(0..40).await;
+            for other in &mut others {
+                other.fill(0..24).await;
+            }
+            sleep(SECOND).await;
+            let squeezed = large.end();
+            assert_eq!(large.tenant.progress().durable, squeezed);
+            large.touch([0]).await;
+            sleep(40 * SECOND).await;
+            assert_eq!(large.tenant.progress().durable, squeezed, "in round {round}");
+            sleep(10 * SECOND).await;
+            assert_eq!(large.tenant.progress().durable, large.end(), "in round {round}");
+            sleep(10 * SECOND).await;
+        }
+    });
+}
+
+#[test]
 fn an_outage_holds_ingest_back_within_each_budget_and_its_end_releases_it() {
     const LIMIT: u64 = 1 << 20;
     let by_undurable_log = patient().with(|config| config.max_undurable_bytes = LIMIT);
