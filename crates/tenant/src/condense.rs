@@ -3,18 +3,40 @@
 //! When a page has had many records since its last base, the newest is replaced by the page
 //! itself. The flush writes that like any other record, so this one step bounds reads at the tip
 //! and, for ever after, in the past. It changes no answer, so it may fail or come late.
+//!
+//! The append itself makes every cut that needs only memory. A job that fell behind would make
+//! reads dearer, and they would leave it still less time.
 
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
 
 use crate::attachment::Attachment;
 use crate::open::OpenLayer;
 use crate::read::read_page;
+use crate::view::View;
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
+
+/// Makes those of `cuts` that need no waiting, and leaves the others to [`condense_when_woken`].
+pub fn cut_or_defer(attachment: &Attachment, layer: &OpenLayer, cuts: Vec<(PageNo, Lsn)>) {
+    for (page, lsn) in cuts {
+        let is_made = is_in_memory(&attachment.view.load(), page, lsn)
+            && cut(attachment, layer, page, lsn).now_or_never().is_some();
+        if !is_made {
+            layer.defer_cut(page, lsn);
+            attachment.wake.condenser.notify_one();
+        }
+    }
+}
+
+fn is_in_memory(view: &View, page: PageNo, lsn: Lsn) -> bool {
+    let has_base = |layer: &OpenLayer| layer.chain(page, Lsn(0), lsn).is_some_and(|it| it.has_base);
+    view.kept.as_ref().is_some_and(|kept| kept.peek(page).is_some())
+        || view.open_layers().any(|layer| has_base(layer))
+}
 
 /// A standing job.
 pub async fn condense_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {

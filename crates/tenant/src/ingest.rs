@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use crate::attachment::{Attachment, Progress};
 use crate::log::{Log, Stretch};
 use crate::open::{OpenLayer, Placed};
-use crate::{compact, flush};
+use crate::{compact, condense, flush};
 
 /// How often an append that waits for room looks again.
 const ROOM_POLL: Duration = Duration::from_millis(2);
@@ -42,7 +42,8 @@ pub async fn append(
     let mut log = attachment.log.lock();
     check_continues(attachment, previous, log.ingested)?;
     let stretch = open_stretch(attachment, &mut log);
-    let chains_are_long = stretch.layer.insert(buffer, &records);
+    let long_chains = stretch.layer.insert(buffer, &records);
+    condense::cut_or_defer(attachment, &stretch.layer, long_chains);
     stretch.undurable.iter_mut().for_each(|charge| charge.add(entries.len() as u64));
     let is_full = stretch.undurable[0].bytes() >= flush_bytes(attachment);
     log.ingested = reached;
@@ -52,8 +53,6 @@ pub async fn append(
     attachment.traffic.note_log(entries.len());
     if is_full {
         flush::freeze(attachment, &mut log);
-    } else if chains_are_long {
-        attachment.wake.condenser.notify_one();
     }
     Ok(attachment.progress())
 }

@@ -58,7 +58,7 @@ pub struct OpenLayer {
     start: Lsn,
     end: OnceLock<Lsn>,
     contents: RwLock<Contents>,
-    /// The versions at which chains have grown long, oldest first.
+    /// The versions at which long chains have yet to be cut, oldest first.
     cuts: Mutex<VecDeque<(PageNo, Lsn)>>,
 }
 
@@ -97,8 +97,8 @@ impl OpenLayer {
         self.contents.read().memory.bytes()
     }
 
-    /// Adds the `records` that lie in `buffer`, and says whether a chain has grown long.
-    pub fn insert(&self, buffer: Box<[u8]>, records: &[(PageNo, Placed)]) -> bool {
+    /// Adds the `records` that lie in `buffer`, and returns where chains have grown long.
+    pub fn insert(&self, buffer: Box<[u8]>, records: &[(PageNo, Placed)]) -> Vec<(PageNo, Lsn)> {
         let buffer = self.contents.write().adopt(buffer);
         let mut cuts = Vec::new();
         for records in records.chunks(RECORDS_A_LOCK) {
@@ -122,8 +122,7 @@ impl OpenLayer {
             memory.add(grown as u64);
         }
         cuts.dedup();
-        self.cuts.lock().extend(&cuts);
-        !cuts.is_empty()
+        cuts
     }
 
     /// What this layer has of `page` above `after` and up to `lsn`, from its last base on.
@@ -182,6 +181,11 @@ impl OpenLayer {
         let contents = self.contents.read();
         let chains = contents.pages.iter().map(|(&page, history)| (page, history.chain));
         chains.filter(|&(_, chain)| chain >= REMEMBERED_CHAIN).collect()
+    }
+
+    /// Leaves a version to be replaced by a base later.
+    pub fn defer_cut(&self, page: PageNo, lsn: Lsn) {
+        self.cuts.lock().push_back((page, lsn));
     }
 
     /// The oldest version that is waiting to be replaced by a base.

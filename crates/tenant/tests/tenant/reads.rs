@@ -200,6 +200,19 @@ fn a_read_of_a_hot_page_applies_at_most_128_records_at_any_position() {
 }
 
 #[test]
+fn a_hot_pages_chain_is_cut_by_the_time_that_its_append_is_answered() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill([7]).await;
+        // Nothing here waits, so no other job gets a turn.
+        checked.touch([7; 1200]).await;
+        assert_eq!(server.metric("condensed_chains_total"), 10);
+        checked.check_history().await;
+    });
+}
+
+#[test]
 fn a_read_of_a_page_that_trickles_applies_at_most_128_records_at_any_position() {
     // A large tenant gets merges where a small one gets images.
     for pages in [0, 400] {
