@@ -8,6 +8,7 @@ use tidewell_remote::LayerMap;
 use tidewell_types::{Generation, Incarnation, PageNo};
 
 use super::*;
+use crate::config::Strategy;
 
 /// Strata that have sizes and no contents. Each flush covers one position.
 #[derive(Default)]
@@ -117,7 +118,7 @@ fn check(planner: impl Fn(&Stack) -> Option<Plan>, script: &str) {
 
 /// With layers of 800 bytes, a file is small below 100 and an interval below 400.
 fn routine(stack: &Stack) -> Option<Plan> {
-    plan(stack.strata.iter(), stack.horizon, 800)
+    plan(stack.strata.iter(), stack.horizon, 800, Strategy::Tiered)
 }
 
 #[test]
@@ -246,7 +247,7 @@ proptest! {
     #[test]
     fn planning_always_ends_with_a_shallow_top(seed: u64, layer_shift in 0..32u32) {
         let mut stack = random_stack(seed);
-        exhaust(&mut stack, |stack| plan(stack.strata.iter(), stack.horizon, 1 << layer_shift));
+        exhaust(&mut stack, |stack| plan(stack.strata.iter(), stack.horizon, 1 << layer_shift, Strategy::Tiered));
         prop_assert!(stack.top_depth() < MAX_DEPTH);
     }
 
@@ -278,6 +279,14 @@ struct Costs {
 
 /// Sixty days of flushes of about `flush_bytes`, with thirty retained.
 fn live(database_bytes: u64, flush_bytes: u64, flush_seconds: u64) -> Costs {
+    use crate::config::Strategy::*;
+    for rival in [Leveled, ImagesAlone, RareImages, Thinned] {
+        println!("{rival:?}: {:.2?}", live_by(rival, database_bytes, flush_bytes, flush_seconds));
+    }
+    live_by(Tiered, database_bytes, flush_bytes, flush_seconds)
+}
+
+fn live_by(strategy: Strategy, database_bytes: u64, flush_bytes: u64, flush_seconds: u64) -> Costs {
     let (mut stack, mut costs) = (Stack::default(), Costs::default());
     let (mut random, mut flushed, mut written) = (fastrand::Rng::with_seed(1), 0, 0);
     let retained = 30 * DAY / flush_seconds;
@@ -288,7 +297,7 @@ fn live(database_bytes: u64, flush_bytes: u64, flush_seconds: u64) -> Costs {
         flushed += bytes;
         stack.horizon = Lsn(stack.tip().0.saturating_sub(retained).max(1));
         let mut jobs = 0;
-        while let Some(plan) = plan(stack.strata.iter(), stack.horizon, LAYER_BYTES) {
+        while let Some(plan) = plan(stack.strata.iter(), stack.horizon, LAYER_BYTES, strategy) {
             written += stack.apply(&plan, database_bytes);
             jobs += 1;
             assert!(jobs <= 64, "planning does not end");
@@ -309,7 +318,7 @@ fn live(database_bytes: u64, flush_bytes: u64, flush_seconds: u64) -> Costs {
 
 #[track_caller]
 fn assert_within(costs: Costs, bounds: Costs) {
-    println!("{costs:.1?}");
+    println!("{costs:.2?}");
     let within = costs.tip_depth <= bounds.tip_depth
         && costs.depth <= bounds.depth
         && costs.files <= bounds.files
