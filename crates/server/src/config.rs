@@ -51,9 +51,6 @@ pub struct Config {
     /// The most log that is not yet durable, in MB; beyond it, ingest is held back
     #[arg(long, default_value_t = 3500, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_undurable_mb: u32,
-    /// How to compact: tiered, leveled, images-alone, rare-images or thinned
-    #[arg(long, default_value = "tiered")]
-    pub compaction_strategy: tidewell_tenant::Strategy,
     /// Into how many requests the download of a layer for a crowd of readers is divided
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..))]
     pub download_parts: u16,
@@ -80,7 +77,6 @@ impl Config {
         tidewell_tenant::Config {
             max_undurable_age: Duration::from_secs(self.max_undurable_seconds.into()),
             max_undurable_bytes: u64::from(self.max_undurable_mb) * MB,
-            compaction_strategy: self.compaction_strategy,
             ..tidewell_tenant::Config::for_memory(self.memory_bytes(), threads, seed)
         }
     }

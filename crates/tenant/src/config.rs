@@ -7,36 +7,6 @@ const FIXED_MEMORY_BYTES: u64 = 300_000_000;
 /// Enough for thousands of slow tenants to be flushed by age alone. More does better in the cache.
 const MOST_LOG_MEMORY_BYTES: u64 = 2_800_000_000;
 
-/// The ways to compact that are being compared.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Strategy {
-    /// Deltas of similar size are merged, and images are made when they cost twice the deltas.
-    Tiered,
-    /// Each flush is merged at once into one delta above the image. Images are as in `Tiered`.
-    Leveled,
-    /// Images are made whenever the top is deep, and the top is never merged.
-    ImagesAlone,
-    /// As `Tiered`, but images wait until they cost half the deltas.
-    RareImages,
-    /// As `Tiered`, but old images that outweigh their deltas are merged away.
-    Thinned,
-}
-
-impl std::str::FromStr for Strategy {
-    type Err = &'static str;
-
-    fn from_str(name: &str) -> Result<Self, Self::Err> {
-        match name {
-            "tiered" => Ok(Strategy::Tiered),
-            "leveled" => Ok(Strategy::Leveled),
-            "images-alone" => Ok(Strategy::ImagesAlone),
-            "rare-images" => Ok(Strategy::RareImages),
-            "thinned" => Ok(Strategy::Thinned),
-            _ => Err("no such strategy"),
-        }
-    }
-}
-
 /// Limits and targets. [`Config::for_memory`] gives the defaults.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -54,8 +24,6 @@ pub struct Config {
     pub concurrent_flushes: usize,
     /// Memory for layers that are being uploaded.
     pub upload_memory_bytes: u64,
-    /// How to compact.
-    pub compaction_strategy: Strategy,
     /// Memory for compactions.
     pub compaction_memory_bytes: u64,
     /// How fast compaction reads, in bytes a second.
@@ -84,7 +52,6 @@ impl Config {
             layer_bytes: 64 << 20,
             concurrent_flushes: 4 * threads,
             upload_memory_bytes: percent(4),
-            compaction_strategy: Strategy::Tiered,
             compaction_memory_bytes: percent(6),
             compaction_rate: 60_000_000 * threads as u64,
             compaction_delay: Duration::from_secs(5),

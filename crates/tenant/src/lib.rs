@@ -30,7 +30,7 @@ mod traffic;
 mod view;
 
 pub use attachment::Progress;
-pub use config::{Config, Strategy};
+pub use config::Config;
 pub use host::{AttachFailure, Host, Loss, Usage};
 pub use tenant::{LayerReport, Tenant};
 pub use traffic::Traffic;

@@ -89,7 +89,7 @@ fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
         (index.map().iter(), index.horizon(), attachment.layer_bytes());
     match damaged {
         Some(damaged) => plan_around(strata, horizon, layer_bytes, damaged),
-        None => plan(strata, horizon, layer_bytes, attachment.context.config.compaction_strategy),
+        None => plan(strata, horizon, layer_bytes),
     }
 }
 

@@ -6,15 +6,15 @@
 //! 2. **Keep the top interval shallow**, since nearly all reads are there: cover it with images if
 //!    they would cost no more than twice its size, and otherwise merge deltas of similar size.
 //! 3. **Fold** expired deltas into an image once that frees more than it writes.
-//! 4. **Merge small files** under the newest image, first within an interval and then across
-//!    several, dropping the images between them. Each byte is merged only a few times.
+//! 4. **Thin the past** under the newest image. Merge small files within an interval. Then merge
+//!    intervals that are small, or are outweighed by their images, and drop the images between them.
+//!    Each byte is merged only a few times.
 
 use std::ops::Range;
 
 use tidewell_layer::{Stratum, StratumKind};
 use tidewell_types::Lsn;
 
-use crate::config::Strategy;
 use crate::damage::Place;
 
 /// This many deltas above the newest image are too many.
@@ -54,16 +54,11 @@ pub trait Strata<'a>: DoubleEndedIterator<Item = &'a Stratum> + Clone {}
 impl<'a, T: DoubleEndedIterator<Item = &'a Stratum> + Clone> Strata<'a> for T {}
 
 /// The next job that is worth its cost.
-pub fn plan<'a>(
-    strata: impl Strata<'a>,
-    horizon: Lsn,
-    layer_bytes: u64,
-    strategy: Strategy,
-) -> Option<Plan> {
+pub fn plan<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {
     collect(strata.clone(), horizon)
-        .or_else(|| flatten_top(strata.clone(), strategy))
+        .or_else(|| flatten_top(strata.clone()))
         .or_else(|| fold(strata.clone(), horizon))
-        .or_else(|| merge_small(strata, horizon, layer_bytes, strategy == Strategy::Thinned))
+        .or_else(|| merge_small(strata, horizon, layer_bytes))
 }
 
 /// As [`plan`], but reading nothing at or below `damaged`.
@@ -76,16 +71,11 @@ pub fn plan_around<'a>(
     let sound = strata.clone().filter(move |stratum| Place::of(stratum) > damaged);
     let top = Interval::top(sound.clone().rev());
     // Images need all that lies under them, down to the images before.
-    let flatten = || {
-        if top.base.is_some() {
-            flatten_top(sound.clone(), Strategy::Tiered)
-        } else {
-            top.merge_similar()
-        }
-    };
+    let flatten =
+        || if top.base.is_some() { flatten_top(sound.clone()) } else { top.merge_similar() };
     collect(strata, horizon)
         .or_else(flatten)
-        .or_else(|| merge_small(sound.clone(), horizon, layer_bytes, false))
+        .or_else(|| merge_small(sound.clone(), horizon, layer_bytes))
 }
 
 /// The next job towards images at `tip` and nothing expired, whatever that costs.
@@ -99,7 +89,7 @@ pub fn plan_thorough<'a>(
     collect(strata.clone(), horizon)
         .or_else(|| Interval::expired(strata.clone(), horizon).image())
         .or_else(|| Interval::top(up_to_tip).image())
-        .or_else(|| merge_small(strata, horizon, layer_bytes, false))
+        .or_else(|| merge_small(strata, horizon, layer_bytes))
 }
 
 /// A merge of deltas above `floor`, which can run beside a long job below it.
@@ -162,22 +152,13 @@ fn collect<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
     (under_an_image > 0).then(|| Plan::Collect(owned(&expired[..under_an_image])))
 }
 
-fn flatten_top<'a>(strata: impl Strata<'a>, strategy: Strategy) -> Option<Plan> {
+fn flatten_top<'a>(strata: impl Strata<'a>) -> Option<Plan> {
     let top = Interval::top(strata.rev());
-    if top.deltas.len() < if strategy == Strategy::Leveled { 2 } else { DEPTH } {
+    if top.deltas.len() < DEPTH {
         return None;
     }
     let batch = &top.deltas[..top.deltas.len().min(MAX_INPUTS)];
-    let images_are_cheap = match strategy {
-        Strategy::ImagesAlone => true,
-        Strategy::RareImages => bytes(batch) >= 2 * top.base_bytes(),
-        _ => 2 * bytes(batch) >= top.base_bytes(),
-    };
-    match strategy {
-        _ if images_are_cheap => top.image(),
-        Strategy::Leveled => Some(Plan::Merge(owned(batch))),
-        _ => top.merge_similar(),
-    }
+    if 2 * bytes(batch) >= top.base_bytes() { top.image() } else { top.merge_similar() }
 }
 
 fn fold<'a>(mut strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
@@ -188,12 +169,7 @@ fn fold<'a>(mut strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
     expired.image().filter(|_| bytes(&expired.deltas) >= worthwhile)
 }
 
-fn merge_small<'a>(
-    strata: impl Strata<'a>,
-    horizon: Lsn,
-    layer_bytes: u64,
-    thins: bool,
-) -> Option<Plan> {
+fn merge_small<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {
     // What the horizon has reached is about to go anyway.
     let under_newest_image = strata.rev().skip_while(|stratum| is_delta(stratum)).skip(1);
     let retained = under_newest_image.take_while(|stratum| stratum.start() >= horizon);
@@ -210,8 +186,8 @@ fn merge_small<'a>(
         interval.iter().filter(|it| is_delta(it)).map(|it| it.bytes()).sum::<u64>()
     };
     let is_large = |interval: &&[&Stratum]| {
-        let image = interval.last().filter(|it| thins && !is_delta(it)).map_or(0, |it| it.bytes());
-        !(1..image.max(layer_bytes / 2)).contains(&size(interval))
+        let images = interval.last().filter(|it| !is_delta(it)).map_or(0, |it| it.bytes());
+        !(1..images.max(layer_bytes / 2)).contains(&size(interval))
     };
     intervals.rsplit(is_large).find_map(|small| {
         let mut strata = 0;

@@ -8,7 +8,6 @@ use tidewell_remote::LayerMap;
 use tidewell_types::{Generation, Incarnation, PageNo};
 
 use super::*;
-use crate::config::Strategy;
 
 /// Strata that have sizes and no contents. Each flush covers one position.
 #[derive(Default)]
@@ -116,9 +115,9 @@ fn check(planner: impl Fn(&Stack) -> Option<Plan>, script: &str) {
     }
 }
 
-/// With layers of 800 bytes, a file is small below 100 and an interval below 400.
+/// With layers of 800 bytes, a file is small below 100, and an interval below 400 or its images.
 fn routine(stack: &Stack) -> Option<Plan> {
-    plan(stack.strata.iter(), stack.horizon, 800, Strategy::Tiered)
+    plan(stack.strata.iter(), stack.horizon, 800)
 }
 
 #[test]
@@ -179,7 +178,16 @@ fn small_files_under_the_newest_image_are_merged_but_not_where_the_horizon_has_r
          [900] 5 | 5 [900]
          [900] merge(5 [900] 5 [900] 5 [900] 5 [900] 5 [900] 5) [900]
          [900] 5 [900] 5 [900] 5 [900] 5 [900] 5 [900]
-         [900] 5 [900] 5 [900] 5 [900] 400 [900] 5 [900] 5 [900] 5 [900]",
+         [300] 5 [300] 5 [300] 5 [300] 400 [300] 5 [300] 5 [300] 5 [300]",
+    );
+}
+
+#[test]
+fn old_images_that_outweigh_their_deltas_are_merged_away() {
+    check(
+        routine,
+        "[900] merge(899 [900] 500 [900] 500 [900] 500 [900] 500 [900] 500) [900] 500 [900]
+         [900] 900 [900] 500 [900] 500 [900] 500 [900] 500 [900] 500 [900] 500 [900]",
     );
 }
 
@@ -247,7 +255,7 @@ proptest! {
     #[test]
     fn planning_always_ends_with_a_shallow_top(seed: u64, layer_shift in 0..32u32) {
         let mut stack = random_stack(seed);
-        exhaust(&mut stack, |stack| plan(stack.strata.iter(), stack.horizon, 1 << layer_shift, Strategy::Tiered));
+        exhaust(&mut stack, |stack| plan(stack.strata.iter(), stack.horizon, 1 << layer_shift));
         prop_assert!(stack.top_depth() < MAX_DEPTH);
     }
 
@@ -279,14 +287,6 @@ struct Costs {
 
 /// Sixty days of flushes of about `flush_bytes`, with thirty retained.
 fn live(database_bytes: u64, flush_bytes: u64, flush_seconds: u64) -> Costs {
-    use crate::config::Strategy::*;
-    for rival in [Leveled, ImagesAlone, RareImages, Thinned] {
-        println!("{rival:?}: {:.2?}", live_by(rival, database_bytes, flush_bytes, flush_seconds));
-    }
-    live_by(Tiered, database_bytes, flush_bytes, flush_seconds)
-}
-
-fn live_by(strategy: Strategy, database_bytes: u64, flush_bytes: u64, flush_seconds: u64) -> Costs {
     let (mut stack, mut costs) = (Stack::default(), Costs::default());
     let (mut random, mut flushed, mut written) = (fastrand::Rng::with_seed(1), 0, 0);
     let retained = 30 * DAY / flush_seconds;
@@ -297,7 +297,7 @@ fn live_by(strategy: Strategy, database_bytes: u64, flush_bytes: u64, flush_seco
         flushed += bytes;
         stack.horizon = Lsn(stack.tip().0.saturating_sub(retained).max(1));
         let mut jobs = 0;
-        while let Some(plan) = plan(stack.strata.iter(), stack.horizon, LAYER_BYTES, strategy) {
+        while let Some(plan) = plan(stack.strata.iter(), stack.horizon, LAYER_BYTES) {
             written += stack.apply(&plan, database_bytes);
             jobs += 1;
             assert!(jobs <= 64, "planning does not end");
@@ -318,7 +318,7 @@ fn live_by(strategy: Strategy, database_bytes: u64, flush_bytes: u64, flush_seco
 
 #[track_caller]
 fn assert_within(costs: Costs, bounds: Costs) {
-    println!("{costs:.2?}");
+    println!("{costs:.1?}");
     let within = costs.tip_depth <= bounds.tip_depth
         && costs.depth <= bounds.depth
         && costs.files <= bounds.files
@@ -341,7 +341,7 @@ fn a_large_tenant_that_trickles_stays_cheap() {
 
 #[test]
 fn an_average_tenant_stays_cheap() {
-    let bounds = Costs { tip_depth: 18, depth: 18, files: 2800, writes: 7.0, space: 3.2 };
+    let bounds = Costs { tip_depth: 18, depth: 18, files: 1300, writes: 8.0, space: 1.6 };
     assert_within(live(1 << 30, 850 << 10, 45), bounds);
 }
 
@@ -353,6 +353,6 @@ fn a_small_tenant_that_is_rewritten_all_the_time_stays_cheap() {
 
 #[test]
 fn a_huge_tenant_stays_cheap() {
-    let bounds = Costs { tip_depth: 20, depth: 20, files: 450_000, writes: 10.0, space: 3.2 };
+    let bounds = Costs { tip_depth: 20, depth: 20, files: 330_000, writes: 10.0, space: 2.2 };
     assert_within(live(1 << 40, LAYER_BYTES, 20), bounds);
 }
