@@ -12,7 +12,7 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
 
 use futures::channel::oneshot;
-use io_uring::{IoUring, opcode, types};
+use io_uring::{IoUring, Probe, opcode, types};
 use slab::Slab;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -46,10 +46,25 @@ struct Ring {
     in_flight: Slab<(Transfer, oneshot::Sender<Filled>)>,
 }
 
-/// Gives this thread a ring and serves it for ever. It must run on a runtime of one thread.
+/// Takes the thread's ring away when nothing serves it any more, so that no read waits for it.
+struct Served;
+
+impl Drop for Served {
+    fn drop(&mut self) {
+        let _ = RING.try_with(RefCell::take);
+    }
+}
+
+/// Gives this thread a ring for as long as this runs. It must run on a runtime of one thread.
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
 pub async fn serve_disk_reads() -> io::Result<()> {
     let uring = IoUring::new(DEPTH as u32)?;
+    // Linux 5.1 to 5.5 has rings that refuse every read, which would condemn every file.
+    let mut probe = Probe::new();
+    uring.submitter().register_probe(&mut probe)?;
+    if !probe.is_supported(opcode::Read::CODE) {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
     // SAFETY: `uring` keeps its descriptor open beyond this borrow.
     let descriptor = unsafe { BorrowedFd::borrow_raw(uring.as_raw_fd()) }.try_clone_to_owned()?;
     // SAFETY: an `OwnedFd` is the same open descriptor for as long as the `AsyncFd` owns it.
@@ -61,6 +76,7 @@ pub async fn serve_disk_reads() -> io::Result<()> {
         queued: queued.clone(),
         in_flight: Slab::new(),
     }));
+    let _served = Served;
     loop {
         tokio::select! {
             () = queued.notified() => {}
@@ -102,7 +118,8 @@ impl Ring {
             let read = read.offset(transfer.offset).build();
             let read = read.user_data(self.in_flight.insert((transfer, reply)) as u64);
             // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
-            // until the completion has been seen. A ring that is dropped before then leaks them.
+            // until the completion has been seen. A ring that is dropped before then leaks the
+            // buffer, and the kernel has its own hold on the file of a read that it has taken.
             unsafe { self.uring.submission().push(&read) }.expect("it is as deep as `in_flight`");
         }
         if !self.uring.submission().is_empty() {
@@ -121,6 +138,6 @@ impl Ring {
 
 impl Drop for Ring {
     fn drop(&mut self) {
-        self.in_flight.drain().for_each(std::mem::forget);
+        self.in_flight.drain().for_each(|(transfer, _)| std::mem::forget(transfer.buffer));
     }
 }

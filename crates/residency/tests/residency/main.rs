@@ -5,6 +5,7 @@
 
 mod damage;
 mod rig;
+mod ring;
 mod scan;
 mod space;
 mod stampede;
