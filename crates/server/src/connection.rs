@@ -70,7 +70,7 @@ async fn serve(server: Arc<Server>, mut stream: TcpStream) -> io::Result<()> {
         received: BytesMut::new(),
         outbox: Outbox::default(),
         tasks: JoinSet::new(),
-        waiting: Meter::default(),
+        waiting: Default::default(),
         inline_append_bytes: INLINE_APPEND_BYTES,
     };
     if greeting != GREETING {
@@ -108,8 +108,8 @@ struct Connection {
     outbox: Outbox,
     /// An answer stays charged until it is in the outbox.
     tasks: JoinSet<(u64, Response, [Charge; 2])>,
-    /// This connection's share of [`Server::waiting_reads`] and [`Server::waiting_log`].
-    waiting: Meter,
+    /// This connection's share of [`Server::waiting_reads`], and of [`Server::waiting_log`].
+    waiting: [Meter; 2],
     inline_append_bytes: usize,
 }
 
@@ -179,8 +179,11 @@ impl Connection {
         let wait = Duration::from_millis(wait_ms.into());
         // A connection may hold as much as is still free, so floods always leave room for others.
         let Server { config, waiting_reads, waiting_log, .. } = &*self.server;
-        let all = if frame.is_read() { waiting_reads } else { waiting_log };
-        let may_wait = self.waiting.bytes() <= config.waiting_bytes().saturating_sub(all.bytes());
+        let (all, own) = match frame.is_read() {
+            true => (waiting_reads, &self.waiting[0]),
+            false => (waiting_log, &self.waiting[1]),
+        };
+        let may_wait = own.bytes() <= config.waiting_bytes().saturating_sub(all.bytes());
         let mut answer = Box::pin(answer(self.server.clone(), target, wait, may_wait, operation));
         if !is_heavy && let Some(response) = answer.as_mut().now_or_never() {
             return self.outbox.push(id, response);
@@ -189,8 +192,7 @@ impl Connection {
             return self.outbox.push(id, too_many_waiting());
         }
 
-        let meters = [all, &self.waiting];
-        let charges = meters.map(|meter| meter.charge((bytes + TASK_BYTES) as u64));
+        let charges = [all, own].map(|meter| meter.charge((bytes + TASK_BYTES) as u64));
         let task = async move { (id, answer.await, charges) };
         let runtime = if is_heavy { &self.server.threads.ingest } else { &Handle::current() };
         self.tasks.spawn_on(task, runtime);

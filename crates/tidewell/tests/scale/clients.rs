@@ -1,17 +1,18 @@
 //! A client that floods, never reads or vanishes takes a bounded share, and others are served.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use tidewell_client::Tenant;
 use tidewell_emulator::{Hold, Method};
-use tidewell_protocol::wire::{GREETING, Pages, Response};
-use tidewell_types::{ErrorCode, Lsn, PageNo};
+use tidewell_protocol::wire::{GREETING, Operation, Pages, Request, Response};
+use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
-use crate::rig::{Pattern, Rig, SERVER, eventually, read_request};
+use crate::rig::{PATIENCE, Pattern, Rig, SERVER, eventually, read_request};
 use crate::wire::Wire;
 
 /// What a server of the default size lets waiting requests and their answers take.
@@ -65,14 +66,25 @@ async fn a_client_that_never_reads_is_not_read_from_and_others_are_served() {
     let (mut deaf, mut frame) = (Wire::open(&rig).await, BytesMut::new());
     read_request(&tenant.route().await.unwrap(), 0, 0..256).encode(1, &mut frame);
     // The kernel's buffers take a few thousand requests. A server that takes them all fails here.
-    let (before, mut sent) = (resident_bytes(&rig), 0);
-    while let Ok(written) = timeout(Duration::from_secs(1), deaf.stream.write_all(&frame)).await {
-        written.unwrap();
-        sent += 1;
-        assert!(resident_bytes(&rig) < before + BUDGET_BYTES, "it took {sent} requests");
-    }
-    assert_cold_reads_are_served(&rig, &mut Wire::open(&rig).await, &tenant).await;
-    assert!(resident_bytes(&rig) < before + BUDGET_BYTES, "it took {sent} requests");
+    let (before, sent) = (resident_bytes(&rig), Cell::new(0));
+    let assert_bounded =
+        || assert!(resident_bytes(&rig) < before + BUDGET_BYTES, "it took {} requests", sent.get());
+    // A pause could be a slow server. Only one that has stopped reading gives up the connection.
+    let until_closed = async {
+        while deaf.stream.write_all(&frame).await.is_ok() {
+            sent.set(sent.get() + 1);
+            assert_bounded();
+        }
+    };
+    let others = async {
+        let mut seen = None;
+        while seen.replace(sent.get()) != Some(sent.get()) {
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_cold_reads_are_served(&rig, &mut Wire::open(&rig).await, &tenant).await;
+        assert_bounded();
+    };
+    timeout(PATIENCE, async { tokio::join!(until_closed, others) }).await.unwrap();
 }
 
 #[tokio::test]
@@ -85,6 +97,51 @@ async fn floods_on_several_connections_are_bounded_and_leave_room_for_others() {
     }
     assert!(waiting_bytes <= BUDGET_BYTES + wires.len() * ANSWER_BYTES);
     assert_cold_reads_are_served(&rig, &mut Wire::open(&rig).await, &tenant).await;
+}
+
+#[tokio::test]
+async fn reads_that_wait_for_log_cannot_shut_out_the_append_that_they_wait_for() {
+    let (rig, tenant) = launch().await;
+    let Request::Tenant { target, .. } = read_request(&tenant.route().await.unwrap(), 0, []) else {
+        panic!("a read names its tenant")
+    };
+    let request =
+        |wait_ms, operation| Request::Tenant { target: target.clone(), wait_ms, operation };
+    let watch = |wait_ms| request(wait_ms, Operation::Watch { durable_above: Lsn(10) });
+    let mut wire = Wire::open(&rig).await;
+    wire.send([(1, watch(0))]).await;
+    let (_, Response::Marks(marks)) = wire.next().await else { panic!("no marks") };
+
+    // The writer's own connection takes all that it may for reads, and others take the rest.
+    let waiting_reads = flood(&mut wire, &tenant, 11).await / ANSWER_BYTES;
+    let mut others = Vec::new();
+    for _ in 0..8 {
+        others.push(Wire::open(&rig).await);
+        flood(others.last_mut().unwrap(), &tenant, 1000).await;
+    }
+    assert!(rig.metric("waiting_bytes").await >= BUDGET_BYTES as u64);
+    // One more takes all that it may of the allowance for log.
+    let mut watcher = Wire::open(&rig).await;
+    while watcher.early.is_empty() {
+        watcher.send((1..=1000).map(|id| (id, watch(u32::MAX)))).await;
+        watcher.barrier().await;
+    }
+
+    // It is too large to be taken on the spot.
+    let image = |page| (PageNo(page), Change::Image { data: Pattern::DENSE.page(page) });
+    let mut entries = Vec::new();
+    Entry { lsn: Lsn(11), changes: (10..256).map(image).collect() }.encode(&mut entries).unwrap();
+    let append = Operation::Append { previous: marks.ingested, entries: entries.into() };
+    wire.send([(1000, request(u32::MAX, append))]).await;
+    for _ in 0..=waiting_reads {
+        match wire.next().await {
+            (1000, Response::Marks(marks)) => assert_eq!(marks.ingested.lsn, Lsn(11)),
+            (_, Response::Pages(pages)) => {
+                assert!(pages.iter().map(|it| it.0).eq((0..256).map(|it| Pattern::DENSE.page(it))));
+            }
+            (id, response) => panic!("request {id} got {response:?}"),
+        }
+    }
 }
 
 #[tokio::test]
