@@ -14,4 +14,5 @@ mod random;
 mod reads;
 mod server;
 mod threads;
+mod tip;
 mod warming;
