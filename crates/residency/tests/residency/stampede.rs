@@ -45,6 +45,26 @@ async fn each_byte_is_fetched_once_in_as_many_requests_however_many_readers_ther
     }
 }
 
+/// They look like a scan, and nobody has to wait for the table while the crowd forms.
+#[tokio::test(start_paused = true)]
+async fn readers_who_arrive_in_page_order_make_no_more_requests_as_they_grow_in_number() {
+    let mut counts = Vec::new();
+    for readers in [500, 2500, 5000] {
+        let rig = Rig::new();
+        let layer = rig.remote(1, LARGE);
+        rig.cache.table(&layer).await.unwrap();
+        let read = |reader| tokio::spawn(rig.read(&layer, reader * LARGE / readers));
+        crate::rig::Crowd((0..readers).map(read).collect()).all_served().await;
+        settle().await;
+
+        let requests = rig.body_requests(&layer);
+        let bytes: u64 = requests.iter().map(|range| range.end - range.start).sum();
+        assert!(bytes <= layer.bytes + layer.bytes / 10, "{readers} asked for {requests:?}");
+        counts.push(requests.len());
+    }
+    assert!(counts.iter().all(|&count| count <= counts[0].min(4)), "{counts:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn readers_of_one_block_share_its_request() {
     let rig = Rig::new();

@@ -76,8 +76,7 @@ async fn five_thousand_readers_make_one_request_for_the_body_while_eviction_is_a
 #[tokio::test]
 async fn a_cold_read_across_many_layers_takes_two_rounds_of_requests() {
     const LAYERS: u64 = 20;
-    // With no disk there is no warming, so every request in the log is one that the read needs.
-    let rig = Rig::launch_with(|options| options.disk_mb = Some(0)).await;
+    let rig = Rig::launch().await;
     let tenant = rig.create("deep", None).await;
     let writer = tenant.open_writer(WriterOptions::default()).await.unwrap();
     for lsn in 1..=LAYERS {
