@@ -231,7 +231,8 @@ impl Bucket {
             Action::Tombstone(_) => None,
         };
         if attach.is_none() && call.generation <= self.generation {
-            return Some(self.found().unwrap_or(Outcome::Deleted));
+            let superseded = Outcome::Superseded { stored: self.generation };
+            return Some(if self.tenant.is_some() { superseded } else { Outcome::Deleted });
         }
         if call.generation < self.generation {
             return Some(Outcome::Superseded { stored: self.generation });
@@ -313,6 +314,7 @@ proptest! {
             if let Some(call) = given.as_ref().filter(writes) {
                 // Any server may write a tombstone, but none in a generation that one attaches with.
                 let run = (call.run.server, world.boots[call.run.server.0 as usize]);
+                prop_assert_eq!(call.run.boot, run.1, "the call is for a run that was replaced");
                 let holder = Some(run).filter(|_| !matches!(call.action, Action::Tombstone(_)));
                 prop_assert_eq!(*holders.entry(call.generation).or_insert(holder), holder);
             }

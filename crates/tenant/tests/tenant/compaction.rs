@@ -82,6 +82,7 @@ fn images_of_pages_that_have_not_changed_are_shared_and_outlive_their_first_stra
             checked.compact().await;
             let after = objects(&checked);
             assert!(after.len() >= 12);
+            assert_eq!(checked.tenant.index().map().iter().count(), 1, "the first stratum is left");
             assert_eq!(before.difference(&after).count(), 1);
             assert!(after.difference(&before).count() <= 2);
             server.assert_bucket_is_tidy().await;
@@ -163,9 +164,10 @@ fn fresh_deltas_are_merged_beside_a_long_job() {
             checked.touch(0..4).await;
             checked.flush().await;
             sleep(SECOND / 50).await;
+            assert!(depth(&checked) <= 6 + 12, "{} deltas have piled up", depth(&checked));
         }
         assert!(checked.tenant.layers().iter().all(|layer| layer.kind == StratumKind::Delta));
-        assert!(depth(&checked) <= 6 + 12, "{} deltas have piled up", depth(&checked));
+        checked.check_history().await;
 
         job.release();
         settle().await;

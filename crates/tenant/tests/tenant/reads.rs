@@ -138,7 +138,11 @@ fn a_cold_read_among_a_thousand_layers_fetches_only_those_that_hold_its_page() {
         checked.tenant.evict().await;
         server.bucket.take_log();
         checked.try_check(PageNo(7), checked.tip()).await.unwrap();
-        let fetched: BTreeSet<_> = server.bucket.take_log().into_iter().map(|it| it.key).collect();
+        settle().await;
+        let requests = server.bucket.take_log().into_iter();
+        let requests: Vec<_> = requests.map(|it| it.key).collect();
+        assert!(requests.len() <= 4, "more than a table and a block of each: {requests:?}");
+        let fetched: BTreeSet<_> = requests.into_iter().collect();
         assert_eq!(fetched.len(), 2, "one delta and one image");
     });
 }
@@ -158,6 +162,9 @@ fn only_an_answer_from_the_store_makes_a_layer_corrupt_and_only_for_its_own_page
         let silence = server.bucket.hold(is_layer_read);
         assert_eq!(refusal(check(0).await), ErrorCode::Unavailable);
         silence.release();
+        check(0).await.unwrap();
+        settle().await;
+        checked.tenant.evict().await;
         let key = |layer: usize| layers[layer].layer.object.to_string();
         server.bucket.lose(&key(0));
         let mut damaged = server.bucket.object(&key(1)).unwrap().to_vec();
@@ -167,6 +174,14 @@ fn only_an_answer_from_the_store_makes_a_layer_corrupt_and_only_for_its_own_page
         assert_eq!(refusal(check(1).await), ErrorCode::Corrupt);
         check(2).await.unwrap();
         assert_eq!(refusal(checked.tenant.compact(WAIT).await), ErrorCode::Corrupt);
+
+        checked.tenant.evict().await;
+        for page in (0..6).map(PageNo) {
+            // The flipped bit spoils one block, and not the rest of its layer.
+            let is_spoilt = layers[0].pages.contains(&page) || page == first_page(1);
+            let refused = checked.try_check(page, checked.tip()).await.err().map(|it| it.code);
+            assert_eq!(refused, is_spoilt.then_some(ErrorCode::Corrupt), "page {page}");
+        }
     });
 }
 

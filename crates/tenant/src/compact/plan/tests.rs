@@ -213,6 +213,17 @@ fn a_thorough_compaction_collects_then_folds_then_covers_its_tip_and_nothing_abo
 }
 
 #[test]
+fn a_thorough_compaction_merges_small_deltas_last_and_only_under_an_image() {
+    check(
+        |stack| plan_thorough(stack.strata.iter(), stack.horizon, Lsn(4), 1000),
+        "collect(5) [900] | 5 5 [900]
+         [900] 5 5 image([900] 5) 5 5
+         [900] merge(5 5 5) [900] 5*9
+         [900] 500 500 500 [900] 5*9",
+    );
+}
+
+#[test]
 fn a_merge_beside_a_long_job_leaves_that_jobs_inputs_alone() {
     check(
         |stack| plan_above(stack.strata.iter(), Lsn(7)),
@@ -260,9 +271,14 @@ proptest! {
     }
 
     #[test]
-    fn thorough_planning_always_ends_with_images_at_the_tip_and_nothing_expired(seed: u64) {
+    fn thorough_planning_always_ends_with_images_at_the_tip_and_nothing_expired(
+        seed: u64,
+        layer_shift in 0..32u32,
+    ) {
         let mut stack = random_stack(seed);
-        exhaust(&mut stack, |stack| plan_thorough(stack.strata.iter(), stack.horizon, stack.tip(), 64 << 20));
+        exhaust(&mut stack, |stack| {
+            plan_thorough(stack.strata.iter(), stack.horizon, stack.tip(), 1 << layer_shift)
+        });
         prop_assert_eq!(stack.top_depth(), 0);
         prop_assert!(stack.strata[1..].iter().all(|stratum| stratum.end() > stack.horizon));
     }
