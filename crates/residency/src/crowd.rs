@@ -1,7 +1,8 @@
 //! Counts the readers that wait for each large layer, so that a stampede can be seen coming.
 //!
 //! A stampede is spread over its layer. Readers who pile up in one place, as those of a scan do
-//! after a stall, say nothing about the rest of it.
+//! after a stall, say nothing about the rest of it. A stampede that arrives in page order looks like
+//! a scan, but for this: it is waiting for every extent at once.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -21,12 +22,23 @@ const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(10);
 const REACH_EXTENTS: u64 = 2;
 /// A download is worth it if it has a reader for every so many bytes.
 const BYTES_A_READER: u64 = 1 << 20;
+/// The waiting reads of a real scan may lie on both sides of one boundary, but hardly of two.
+const BEYOND_A_SCAN_EXTENTS: usize = 3;
+
+/// What a reader waits for.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Place {
+    Table,
+    Extent(u32),
+    /// An extent, for one who seems to be scanning it.
+    Scanned(u32),
+}
 
 #[derive(Default)]
 struct Crowd {
     readers: usize,
-    /// How many of them wait for each extent. `None` is for those that still need the table.
-    places: HashMap<Option<u32>, u64>,
+    places: HashMap<Place, u64>,
+    gathers_until: Option<Instant>,
     no_requests_until: Option<Instant>,
     no_downloads_until: Option<Instant>,
 }
@@ -45,16 +57,21 @@ pub struct Crowds(Mutex<HashMap<LayerId, Crowd>>);
 pub struct Member<'a> {
     crowds: &'a Crowds,
     layer: LayerId,
-    extent: Option<u32>,
+    place: Place,
 }
 
 impl Crowds {
-    pub fn join(&self, layer: LayerId, extent: Option<u32>) -> Member<'_> {
+    pub fn join(&self, layer: LayerId, place: Place) -> Member<'_> {
         let mut crowds = self.0.lock();
         let crowd = crowds.entry(layer).or_default();
         crowd.readers += 1;
-        *crowd.places.entry(extent).or_default() += 1;
-        Member { crowds: self, layer, extent }
+        *crowd.places.entry(place).or_default() += 1;
+        Member { crowds: self, layer, place }
+    }
+
+    /// Whether readers of `layer` are holding back their requests to see if they make a crowd.
+    pub fn is_gathering(&self, layer: LayerId) -> bool {
+        self.0.lock().get(&layer).is_some_and(|crowd| crowd.gathers_until > Some(Instant::now()))
     }
 
     pub fn note_failure(&self, layer: LayerId) {
@@ -87,9 +104,21 @@ impl Member<'_> {
     pub fn is_worth(&self, missing: &[Extent]) -> bool {
         let crowds = self.crowds.0.lock();
         let worth = |place| crowds[&self.layer].places.get(&place).unwrap_or(&0) * BYTES_A_READER;
-        let of_extent = |it: &Extent| worth(Some(it.key.number)).min(REACH_EXTENTS * EXTENT_BYTES);
-        worth(None) + missing.iter().map(of_extent).sum::<u64>()
+        let of_extent =
+            |it: &Extent| worth(Place::Extent(it.key.number)).min(REACH_EXTENTS * EXTENT_BYTES);
+        let is_scanned = |it: &Extent| worth(Place::Scanned(it.key.number)) >= it.bytes();
+        worth(Place::Table) + missing.iter().map(of_extent).sum::<u64>()
             >= missing.iter().map(Extent::bytes).sum()
+            || (missing.len() >= BEYOND_A_SCAN_EXTENTS && missing.iter().all(is_scanned))
+    }
+
+    /// Notes that it holds back its request for `time`. A scan alone keeps no gathering going.
+    pub fn gather_for(&self, time: Duration) {
+        if !matches!(self.place, Place::Scanned(_))
+            && let Some(crowd) = self.crowds.0.lock().get_mut(&self.layer)
+        {
+            crowd.gathers_until = Some(Instant::now() + time);
+        }
     }
 
     pub fn may_download(&self) -> bool {
@@ -104,7 +133,7 @@ impl Drop for Member<'_> {
         let mut crowds = self.crowds.0.lock();
         let crowd = crowds.get_mut(&self.layer).expect("a crowd outlives its members");
         crowd.readers -= 1;
-        crowd.places.entry(self.extent).and_modify(|readers| *readers -= 1);
+        crowd.places.entry(self.place).and_modify(|readers| *readers -= 1);
         if crowd.is_over() {
             crowds.remove(&self.layer);
         }

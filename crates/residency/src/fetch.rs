@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, sleep_until};
 
-use crate::crowd::{Crowds, Member};
+use crate::crowd::{Crowds, Member, Place};
 use crate::error::Error;
 use crate::extent::{EXTENT_BYTES, Extent, SMALL_BYTES};
 use crate::flight::Flights;
@@ -84,13 +84,8 @@ impl Fetcher {
     }
 
     /// Counts a reader that has to wait for a large layer, and downloads it if that makes a crowd.
-    /// One that needs the table does not yet know its `extent`.
-    pub fn join_crowd(
-        self: &Arc<Self>,
-        layer: &Arc<Layer>,
-        extent: Option<u32>,
-    ) -> Option<Member<'_>> {
-        let member = (layer.bytes > SMALL_BYTES).then(|| self.crowds.join(layer.id, extent))?;
+    pub fn join_crowd(self: &Arc<Self>, layer: &Arc<Layer>, place: Place) -> Option<Member<'_>> {
+        let member = (layer.bytes > SMALL_BYTES).then(|| self.crowds.join(layer.id, place))?;
         self.download_for_crowd(layer, &member);
         Some(member)
     }
@@ -106,7 +101,13 @@ impl Fetcher {
     ) -> Option<Result<Bytes, Error>> {
         let scanning = pattern == Pattern::Scan;
         // A scan keeps many reads waiting too, but they already share their requests.
-        let member = if scanning { None } else { self.join_crowd(layer, Some(extent.key.number)) };
+        let member = match scanning {
+            false => self.join_crowd(layer, Place::Extent(extent.key.number)),
+            true if self.crowds.is_gathering(layer.id) => {
+                self.join_crowd(layer, Place::Scanned(extent.key.number))
+            }
+            true => None,
+        };
         if let Some(until) = self.crowds.paused_until(layer.id) {
             sleep_until(until).await;
         }
@@ -170,6 +171,7 @@ impl Fetcher {
                 return;
             }
             before = readers;
+            member.gather_for(GATHER_STEP);
             sleep(GATHER_STEP).await;
         }
     }

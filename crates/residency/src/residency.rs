@@ -16,6 +16,7 @@ use tidewell_remote::{Priority, Store};
 use tidewell_types::{Lsn, Malformed, TenantName};
 use tokio::runtime::Handle;
 
+use crate::crowd::Place;
 use crate::disk::Disk;
 use crate::error::Error;
 use crate::extent::{Extent, ExtentKey};
@@ -144,7 +145,7 @@ impl Residency {
         if let Some(value) = self.table_at_hand(layer) {
             return Ok(Sourced { value, waited_on_store: false });
         }
-        let _counted = self.fetcher.join_crowd(layer, None);
+        let _counted = self.fetcher.join_crowd(layer, Place::Table);
         let load = || self.clone().load_table(layer.clone(), Priority::Reader);
         let is_large = layer.tail_bytes > INLINE_TABLE_BYTES;
         let runtime = if is_large { self.background.clone() } else { Handle::current() };
