@@ -1,7 +1,7 @@
-//! Extents: the slices of a layer that each have a file. A layer comes and goes with all of them.
+//! Extents: the slices of a layer that are downloaded, kept and evicted as one, each in a file.
 //!
 //! A small layer is a single extent. A larger one has its blocks cut every [`EXTENT_BYTES`] and its
-//! table as a last extent of its own.
+//! table as a last extent of its own, so that the table can stay when the blocks go.
 
 use std::fmt;
 use std::ops::Range;
@@ -26,7 +26,6 @@ pub struct Extent {
     pub key: ExtentKey,
     /// Where it is in its layer.
     pub range: Range<u64>,
-    pub layer_bytes: u64,
 }
 
 impl Extent {
@@ -41,11 +40,7 @@ impl Extent {
             let number = offset / EXTENT_BYTES;
             (number, number * EXTENT_BYTES..tail.start.min((number + 1) * EXTENT_BYTES))
         };
-        Extent {
-            key: ExtentKey { layer: layer.id, number: number as u32 },
-            range,
-            layer_bytes: layer.bytes,
-        }
+        Extent { key: ExtentKey { layer: layer.id, number: number as u32 }, range }
     }
 
     /// The extents that hold `range`, in order.

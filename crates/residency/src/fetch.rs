@@ -1,7 +1,7 @@
 //! Gets bytes from the store, in the cheapest of three ways.
 //!
 //! - A lone reader asks for just its own range, and a scan for a window at a time.
-//! - A layer whose ranged reads have cost as much as it would is downloaded, if it may stay.
+//! - An extent whose ranged reads have cost as much as it would is downloaded, if it may stay.
 //! - A crowd on one layer gets a single download of all its blocks, in a fixed number of parts.
 //!
 //! A download belongs to no reader. It wakes each one as that reader's extent arrives.
@@ -13,7 +13,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use parking_lot::MutexGuard;
 use tidewell_layer::{Layer, LayerId};
 use tidewell_remote::{Priority, Store};
 use tokio::runtime::Handle;
@@ -25,7 +24,7 @@ use crate::error::Error;
 use crate::extent::{EXTENT_BYTES, Extent, SMALL_BYTES};
 use crate::flight::Flights;
 use crate::heat::Pattern;
-use crate::ledger::{Ledger, Whereabouts};
+use crate::ledger::Whereabouts;
 use crate::metrics::Metrics;
 use crate::shelf::{Arrival, Shelf};
 use crate::window::Windows;
@@ -182,29 +181,17 @@ impl Fetcher {
             return;
         }
         // One hold of the lock, so that two readers cannot each claim a part of the layer.
-        let ledger = self.shelf.ledger();
+        let mut ledger = self.shelf.ledger();
         let missing: Vec<Extent> = Extent::covering(layer, 0..layer.tail().start)
             .filter(|extent| matches!(ledger.whereabouts(extent.key), Whereabouts::Store))
             .collect();
         if !member.is_worth(&missing) {
             return;
         }
-        self.download_all(ledger, layer, missing, false);
-    }
-
-    /// Downloads what is `missing` of a layer: for a crowd, or because it has been `admitted`.
-    fn download_all(
-        self: &Arc<Self>,
-        mut ledger: MutexGuard<Ledger<Arrival>>,
-        layer: &Arc<Layer>,
-        missing: Vec<Extent>,
-        admitted: bool,
-    ) {
-        let priority = if admitted { Priority::Background } else { Priority::Reader };
         let part_extents = missing.len().div_ceil(self.download_parts);
         let mut parts: Vec<Vec<Claim>> = Vec::new();
         for extent in missing {
-            let (claim, arrival) = Claim::new(extent, !admitted, admitted);
+            let (claim, arrival) = Claim::new(extent, true, false);
             if !ledger.begin_fetch(&claim.extent, arrival) {
                 continue;
             }
@@ -218,7 +205,7 @@ impl Fetcher {
         }
         drop(ledger);
         for part in parts {
-            let download = self.clone().download(layer.clone(), part, priority, None);
+            let download = self.clone().download(layer.clone(), part, Priority::Reader, None);
             self.background.spawn(download);
         }
     }
@@ -235,12 +222,6 @@ impl Fetcher {
         let takes_writes = self.shelf.takes_writes();
         let mut ledger = self.shelf.ledger();
         let admitted = takes_writes && ledger.deserves_download(extent);
-        if admitted && layer.bytes > SMALL_BYTES {
-            let missing = Extent::all(layer)
-                .filter(|extent| matches!(ledger.whereabouts(extent.key), Whereabouts::Store))
-                .collect();
-            return self.download_all(ledger, layer, missing, true);
-        }
         if !admitted && extent.bytes() > TINY_BYTES {
             return;
         }

@@ -24,14 +24,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
-use tidewell_layer::LayerId;
 
 use crate::extent::{Extent, ExtentFile, ExtentKey, SMALL_BYTES, footprint};
 use crate::heat::{Age, Heat, Pattern, Rent};
 
 /// How many extents are drawn for each choice of what to evict, and how many are kept for the next.
 const SAMPLE: usize = 32;
-/// How many layers that are not here have their reads counted.
+/// How many extents that are not here have their reads counted.
 const MAX_GHOSTS: usize = 1 << 16;
 
 /// `A` lets readers wait for a download.
@@ -46,17 +45,15 @@ enum State<A> {
 struct Entry<A> {
     state: State<A>,
     bytes: u64,
+    heat: Heat,
     pinned: bool,
 }
 
-/// A layer, which is heated, admitted and evicted as one.
+/// What is remembered of an extent that is only in the store.
 #[derive(Default)]
-struct Unit {
+struct Ghost {
     heat: Heat,
     rent: Rent,
-    bytes: u64,
-    /// Its extents that have entries.
-    here: Vec<ExtentKey>,
 }
 
 /// Where a reader can get an extent's bytes.
@@ -96,9 +93,9 @@ impl fmt::Display for Removal {
 
 pub struct Ledger<A> {
     entries: IndexMap<ExtentKey, Entry<A>, FixedState>,
-    units: IndexMap<LayerId, Unit, FixedState>,
+    ghosts: IndexMap<ExtentKey, Ghost, FixedState>,
     /// The least worthy that samples have turned up, so that what is judged is what goes.
-    next_to_go: Vec<LayerId>,
+    next_to_go: Vec<ExtentKey>,
     budget_bytes: u64,
     used_bytes: u64,
     /// What downloads in progress will want, so that they do not all count on the same free space.
@@ -112,7 +109,7 @@ impl<A: Clone> Ledger<A> {
     pub fn new(budget_bytes: u64, seed: u64) -> Self {
         Ledger {
             entries: IndexMap::default(),
-            units: IndexMap::default(),
+            ghosts: IndexMap::default(),
             next_to_go: Vec::new(),
             budget_bytes,
             used_bytes: 0,
@@ -139,53 +136,44 @@ impl<A: Clone> Ledger<A> {
     /// Counts a read at `offset` in the layer.
     pub fn note_read(&mut self, extent: &Extent, offset: u64) -> Pattern {
         self.now.tick(self.entries.len());
-        let (now, missed) = (self.now, !self.entries.contains_key(&extent.key));
-        let unit = self.unit(extent.key.layer);
-        unit.bytes = extent.layer_bytes;
-        let pattern = unit.heat.note_read(now, offset, unit.bytes);
-        if missed {
-            unit.rent.note_read(now, pattern);
+        let (now, offset) = (self.now, offset - extent.range.start);
+        if let Some(entry) = self.entries.get_mut(&extent.key) {
+            return entry.heat.note_read(now, offset, extent.bytes());
         }
+        let ghost = self.ghost(extent.key);
+        let pattern = ghost.heat.note_read(now, offset, extent.bytes());
+        ghost.rent.note_read(now, pattern);
         pattern
     }
 
-    /// Makes an extent's layer the first to be evicted, unless it is read again.
+    /// Makes an extent the first to be evicted, unless it is read again.
     pub fn cool(&mut self, key: ExtentKey) {
-        if let Some(unit) = self.units.get_mut(&key.layer) {
-            unit.heat = Heat::default();
+        if let Some(entry) = self.entries.get_mut(&key) {
+            entry.heat = Heat::default();
         }
     }
 
-    /// Whether ranged reads of a layer have cost as much as a download would, and it would stay.
+    /// Whether ranged reads of an extent have cost as much as a download would, and it would stay.
     pub fn deserves_download(&mut self, extent: &Extent) -> bool {
-        let (layer, bytes, now) = (extent.key.layer, extent.layer_bytes, self.now);
-        let Some(unit) = self.units.get(&layer) else { return false };
-        let here: u64 = unit.here.iter().map(|key| self.entries[key].bytes).sum();
-        let missing = bytes.saturating_sub(here);
-        !self.entries.contains_key(&extent.key)
-            && unit.rent.pays_for(missing)
-            && self.admits(missing, |ledger, other, other_bytes| {
-                let Unit { heat, rent, .. } = &mut ledger.units[&layer];
+        let (key, bytes, now) = (extent.key, extent.bytes(), self.now);
+        self.ghosts.get(&key).is_some_and(|ghost| ghost.rent.pays_for(bytes))
+            && self.admits(bytes, |ledger, other, other_bytes| {
+                let Ghost { heat, rent } = &mut ledger.ghosts[&key];
                 heat.outweighs(now, bytes, other, other_bytes) || rent.outpaces(now, other)
             })
     }
 
     /// Whether an extent that is in memory is worth room on the disk.
     pub fn deserves_room(&mut self, key: ExtentKey) -> bool {
-        let (Unit { heat, bytes, .. }, now) = (&self.units[&key.layer], self.now);
-        let (heat, bytes) = (*heat, *bytes);
-        self.admits(self.entries[&key].bytes, |_, other, other_bytes| match bytes > SMALL_BYTES {
+        let Entry { heat, bytes, .. } = self.entries[&key];
+        let now = self.now;
+        self.admits(bytes, |_, other, other_bytes| match bytes > SMALL_BYTES {
             // It took a crowd to bring it, and to refuse it would waste the download.
             true => {
                 !heat.is_cold(now) && heat.worth(now, bytes) > 2.0 * other.worth(now, other_bytes)
             }
             false => heat.outweighs(now, bytes, other, other_bytes),
         })
-    }
-
-    /// The extents that must go with one that is evicted to make room.
-    pub fn siblings(&self, Removal(file): &Removal) -> Vec<ExtentKey> {
-        self.units[&file.key.layer].here.clone()
     }
 
     /// Whether there is room for `bytes` that are worth nothing yet: it is free, or has gone cold.
@@ -198,20 +186,17 @@ impl<A: Clone> Ledger<A> {
         if self.entries.contains_key(&file.key) {
             return Err(file);
         }
-        let (key, bytes) = (file.key, file.bytes);
-        let unit = self.unit(key.layer);
-        unit.bytes += bytes;
-        unit.here.push(key);
+        let (key, bytes, heat) = (file.key, file.bytes, Heat::default());
         self.used_bytes += footprint(bytes);
         let state = State::OnDisk(Arc::new(file));
-        self.entries.insert(key, Entry { state, bytes, pinned: false });
+        self.entries.insert(key, Entry { state, bytes, heat, pinned: false });
         Ok(())
     }
 
     /// A tenant that has been attached wants a file that was found.
     pub fn claim_found(&mut self, key: ExtentKey) {
-        if let Some(unit) = self.units.get_mut(&key.layer).filter(|it| it.heat.is_cold(self.now)) {
-            unit.heat = Heat::fresh(self.now);
+        if let Some(entry) = self.entries.get_mut(&key).filter(|it| it.heat.is_cold(self.now)) {
+            entry.heat = Heat::fresh(self.now);
         }
     }
 
@@ -220,20 +205,18 @@ impl<A: Clone> Ledger<A> {
         if self.entries.contains_key(&extent.key) {
             return false;
         }
-        let unit = self.unit(extent.key.layer);
-        (unit.rent, unit.bytes) = (Rent::default(), extent.layer_bytes);
-        unit.here.push(extent.key);
+        let heat = self.ghosts.swap_remove(&extent.key).unwrap_or_default().heat;
         let (state, bytes) = (State::Arriving(arrival), extent.bytes());
         self.arriving_bytes += footprint(bytes);
-        self.entries.insert(extent.key, Entry { state, bytes, pinned: false });
+        self.entries.insert(extent.key, Entry { state, bytes, heat, pinned: false });
         true
     }
 
     /// As [`Ledger::begin_fetch`], for an extent that has had no chance to be read here.
     pub fn begin_prefetch(&mut self, extent: &Extent, arrival: A) -> bool {
         let begun = self.begin_fetch(extent, arrival);
-        if begun && self.units[&extent.key.layer].heat.is_cold(self.now) {
-            self.units[&extent.key.layer].heat = Heat::fresh(self.now);
+        if begun && self.entries[&extent.key].heat.is_cold(self.now) {
+            self.entries[&extent.key].heat = Heat::fresh(self.now);
         }
         begun
     }
@@ -254,9 +237,8 @@ impl<A: Clone> Ledger<A> {
     /// Flush or compaction has made the extent.
     pub fn hold_new(&mut self, key: ExtentKey, data: Bytes, pinned: bool) {
         self.now.tick(self.entries.len());
-        let bytes = data.len() as u64;
-        self.note_fresh(key, bytes);
-        let entry = Entry { state: State::InMemory(data), bytes, pinned };
+        let (bytes, heat) = (data.len() as u64, Heat::fresh(self.now));
+        let entry = Entry { state: State::InMemory(data), bytes, heat, pinned };
         assert!(self.entries.insert(key, entry).is_none(), "a layer's identity is never reused");
     }
 
@@ -274,7 +256,7 @@ impl<A: Clone> Ledger<A> {
             entry.state = State::Writing(data.clone());
             return Room::Reserved;
         }
-        match self.evict_least_worthy(Some(key.layer)) {
+        match self.evict_least_worthy() {
             Some(removal) => Room::After(removal),
             None if self.leaving > 0 => Room::Soon,
             None => Room::None,
@@ -318,7 +300,7 @@ impl<A: Clone> Ledger<A> {
 
     /// Begins to remove a file while the disk is over its budget, as after a smaller one was set.
     pub fn evict_excess(&mut self) -> Option<Removal> {
-        if self.used_bytes > self.budget_bytes { self.evict_least_worthy(None) } else { None }
+        if self.used_bytes > self.budget_bytes { self.evict_least_worthy() } else { None }
     }
 
     /// Begins to remove an extent's file even if it is pinned, because it is damaged.
@@ -354,78 +336,59 @@ impl<A: Clone> Ledger<A> {
         if lacking == 0 || footprint(bytes) > self.budget_bytes {
             return lacking == 0;
         }
-        let ranked = self.least_worthy(None);
+        let ranked = self.least_worthy();
         let suffices = ranked.iter().find(|&&at| {
-            lacking = lacking.saturating_sub(
-                self.files(&self.units[at]).map(|key| footprint(self.entries[key].bytes)).sum(),
-            );
+            lacking = lacking.saturating_sub(footprint(self.entries[at].bytes));
             lacking == 0
         });
         // If all of them are too small, there are many more like them.
         let last = suffices.or(ranked.iter().take(SAMPLE).next_back());
-        let other = last.map(|&at| (self.units[at].heat, self.units[at].bytes));
+        let other = last.map(|&at| (self.entries[at].heat, self.entries[at].bytes));
         other.is_some_and(|(heat, other_bytes)| beat(self, &heat, other_bytes))
     }
 
-    fn evict_least_worthy(&mut self, except: Option<LayerId>) -> Option<Removal> {
-        let at = *self.least_worthy(except).first()?;
-        let key = *self.files(&self.units[at]).next()?;
-        self.condemn(key)
+    fn evict_least_worthy(&mut self) -> Option<Removal> {
+        self.least_worthy();
+        self.condemn(*self.next_to_go.first()?)
     }
 
-    /// The extents of a layer that may go.
-    fn files<'a>(&'a self, unit: &'a Unit) -> impl Iterator<Item = &'a ExtentKey> {
-        unit.here.iter().filter(|&key| {
-            matches!(self.entries[key], Entry { state: State::OnDisk(_), pinned: false, .. })
-        })
-    }
-
-    /// The places of some layers that may go, least worthy first.
-    fn least_worthy(&mut self, except: Option<LayerId>) -> Vec<usize> {
-        let count = self.entries.len();
-        let drawn: Vec<_> = (0..SAMPLE.min(count))
-            .map(|at| if count <= SAMPLE { at } else { self.random.usize(..count) })
-            .filter_map(|at| Some(self.entries.get_index(at)?.0.layer))
-            .collect();
-        let units = &self.units;
-        let place = |layer: &LayerId| {
-            let at = units.get_index_of(layer)?;
-            (except != Some(*layer) && self.files(&units[at]).next().is_some()).then_some(at)
-        };
-        let mut places: Vec<_> = self.next_to_go.iter().chain(&drawn).filter_map(place).collect();
+    /// The places of some files that may go, least worthy first. Keeping them all in order would
+    /// cost every read far more.
+    fn least_worthy(&mut self) -> Vec<usize> {
+        let (entries, count) = (&self.entries, self.entries.len());
+        let evictable =
+            |&at: &usize| !entries[at].pinned && matches!(entries[at].state, State::OnDisk(_));
+        let known = self.next_to_go.iter().filter_map(|key| entries.get_index_of(key));
+        let drawn = (0..SAMPLE.min(count))
+            .map(|at| if count <= SAMPLE { at } else { self.random.usize(..count) });
+        let mut places: Vec<usize> = known.chain(drawn).filter(evictable).collect();
         if places.is_empty() {
-            places.extend(units.keys().find_map(place));
+            places.extend((0..count).find(evictable));
         }
+        // The bits of a float that is not negative sort as it does.
         places.sort_by_cached_key(|&at| {
-            (units[at].heat.worth(self.now, units[at].bytes).to_bits(), at)
+            (entries[at].heat.worth(self.now, entries[at].bytes).to_bits(), at)
         });
         places.dedup();
-        let layers = places.iter().filter_map(|&at| Some(*units.get_index(at)?.0));
-        self.next_to_go = layers.take(SAMPLE).collect();
+        let keys = places.iter().filter_map(|&at| Some(*entries.get_index(at)?.0));
+        self.next_to_go = keys.take(SAMPLE).collect();
         places
     }
 
-    fn note_fresh(&mut self, key: ExtentKey, bytes: u64) {
-        let heat = Heat::fresh(self.now);
-        let unit = self.unit(key.layer);
-        (unit.heat, unit.bytes) = (heat, unit.bytes + bytes);
-        unit.here.push(key);
-    }
-
     fn forget(&mut self, key: ExtentKey) {
-        self.entries.swap_remove(&key);
-        self.units[&key.layer].here.retain(|&other| other != key);
+        if let Some(Entry { heat, .. }) = self.entries.swap_remove(&key)
+            && !heat.is_cold(self.now)
+        {
+            self.ghost(key).heat = heat;
+        }
     }
 
-    fn unit(&mut self, layer: LayerId) -> &mut Unit {
-        while self.units.len() >= self.entries.len() + MAX_GHOSTS
-            && !self.units.contains_key(&layer)
-        {
-            let at = self.random.usize(..self.units.len());
-            if self.units[at].here.is_empty() {
-                self.units.swap_remove_index(at);
-            }
+    fn ghost(&mut self, key: ExtentKey) -> &mut Ghost {
+        if self.ghosts.len() >= MAX_GHOSTS && !self.ghosts.contains_key(&key) {
+            let [one, other] = [(); 2].map(|()| self.random.usize(..MAX_GHOSTS));
+            let reads = |at: usize| self.ghosts[at].heat.reads(self.now);
+            self.ghosts.swap_remove_index(if reads(one) < reads(other) { one } else { other });
         }
-        self.units.entry(layer).or_default()
+        self.ghosts.entry(key).or_default()
     }
 }

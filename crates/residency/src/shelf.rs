@@ -148,8 +148,6 @@ impl Shelf {
                 Room::Reserved => return true,
                 Room::After(removal) => {
                     self.metrics.evictions.inc();
-                    let siblings = self.ledger().siblings(&removal);
-                    self.evict(siblings.into_iter()).await;
                     // Going on would condemn every file of a disk that refuses all changes.
                     if !self.clone().remove(removal).await {
                         *self.failed_at.lock() = Some(Instant::now());

@@ -48,7 +48,7 @@ impl Cache {
 
     fn read(&mut self, block: u64, tally: &mut Tally) {
         let file = file(block / self.blocks, self.bytes);
-        let extent = Extent { key: file.key, range: 0..self.bytes, layer_bytes: self.bytes };
+        let extent = Extent { key: file.key, range: 0..self.bytes };
         self.ledger.note_read(&extent, block % self.blocks * BLOCK_BYTES);
         tally.reads += 1;
         if matches!(self.ledger.whereabouts(file.key), Whereabouts::Disk(_)) {

@@ -194,7 +194,7 @@ impl Shared {
     }
 
     fn fetch(&self, actor: Actor) {
-        let extent = Extent { key: CONTESTED, range: 0..BYTES, layer_bytes: BYTES };
+        let extent = Extent { key: CONTESTED, range: 0..BYTES };
         if !self.at_once(|world| world.ledger.begin_fetch(&extent, ())) {
             return;
         }
