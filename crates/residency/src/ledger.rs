@@ -25,9 +25,11 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 
-use crate::extent::{Extent, ExtentFile, ExtentKey, footprint};
-use crate::heat::{Age, Heat, Pattern};
+use crate::extent::{Extent, ExtentFile, ExtentKey, SMALL_BYTES, footprint};
+use crate::heat::{Age, Heat, Pattern, Rent};
 
+/// How many extents are drawn for each choice of what to evict, and how many are kept for the next.
+const SAMPLE: usize = 32;
 /// How many extents that are not here have their reads counted.
 const MAX_GHOSTS: usize = 1 << 16;
 
@@ -51,6 +53,7 @@ struct Entry<A> {
 #[derive(Default)]
 struct Ghost {
     heat: Heat,
+    rent: Rent,
 }
 
 /// Where a reader can get an extent's bytes.
@@ -91,6 +94,8 @@ impl fmt::Display for Removal {
 pub struct Ledger<A> {
     entries: IndexMap<ExtentKey, Entry<A>, FixedState>,
     ghosts: IndexMap<ExtentKey, Ghost, FixedState>,
+    /// The least worthy that samples have turned up, so that what is judged is what goes.
+    next_to_go: Vec<ExtentKey>,
     budget_bytes: u64,
     used_bytes: u64,
     /// What downloads in progress will want, so that they do not all count on the same free space.
@@ -105,6 +110,7 @@ impl<A: Clone> Ledger<A> {
         Ledger {
             entries: IndexMap::default(),
             ghosts: IndexMap::default(),
+            next_to_go: Vec::new(),
             budget_bytes,
             used_bytes: 0,
             arriving_bytes: 0,
@@ -134,7 +140,10 @@ impl<A: Clone> Ledger<A> {
         if let Some(entry) = self.entries.get_mut(&extent.key) {
             return entry.heat.note_read(now, offset, extent.bytes());
         }
-        self.ghost(extent.key).heat.note_read(now, offset, extent.bytes())
+        let ghost = self.ghost(extent.key);
+        let pattern = ghost.heat.note_read(now, offset, extent.bytes());
+        ghost.rent.note_read(now, pattern);
+        pattern
     }
 
     /// Makes an extent the first to be evicted, unless it is read again.
@@ -144,14 +153,27 @@ impl<A: Clone> Ledger<A> {
         }
     }
 
-    /// Every miss deserves a download.
+    /// Whether ranged reads of an extent have cost as much as a download would, and it would stay.
     pub fn deserves_download(&mut self, extent: &Extent) -> bool {
-        self.admits(extent.bytes(), |_, _, _| true)
+        let (key, bytes, now) = (extent.key, extent.bytes(), self.now);
+        self.ghosts.get(&key).is_some_and(|ghost| ghost.rent.pays_for(bytes))
+            && self.admits(bytes, |ledger, other, other_bytes| {
+                let Ghost { heat, rent } = &mut ledger.ghosts[&key];
+                heat.outweighs(now, bytes, other, other_bytes) || rent.outpaces(now, other)
+            })
     }
 
-    /// Every download deserves room.
+    /// Whether an extent that is in memory is worth room on the disk.
     pub fn deserves_room(&mut self, key: ExtentKey) -> bool {
-        self.admits(self.entries[&key].bytes, |_, _, _| true)
+        let Entry { heat, bytes, .. } = self.entries[&key];
+        let now = self.now;
+        self.admits(bytes, |_, other, other_bytes| match bytes > SMALL_BYTES {
+            // It took a crowd to bring it, and to refuse it would waste the download.
+            true => {
+                !heat.is_cold(now) && heat.worth(now, bytes) > 2.0 * other.worth(now, other_bytes)
+            }
+            false => heat.outweighs(now, bytes, other, other_bytes),
+        })
     }
 
     /// Whether there is room for `bytes` that are worth nothing yet: it is free, or has gone cold.
@@ -307,28 +329,50 @@ impl<A: Clone> Ledger<A> {
         self.leaving += 1;
     }
 
-    /// Whether there is room for `bytes`, or else they `beat` the extent that would make room.
+    /// Whether there is room for `bytes`, or else they `beat` the best of what would make room.
     fn admits(&mut self, bytes: u64, beat: impl FnOnce(&mut Self, &Heat, u64) -> bool) -> bool {
-        if self.used_bytes + self.arriving_bytes + footprint(bytes) <= self.budget_bytes {
-            return true;
+        let wanted = self.used_bytes + self.arriving_bytes + footprint(bytes);
+        let mut lacking = wanted.saturating_sub(self.budget_bytes);
+        if lacking == 0 || footprint(bytes) > self.budget_bytes {
+            return lacking == 0;
         }
-        let other = self.least_worthy().map(|(_, entry)| (entry.heat, entry.bytes));
-        footprint(bytes) <= self.budget_bytes
-            && other.is_some_and(|(heat, other_bytes)| beat(self, &heat, other_bytes))
+        let ranked = self.least_worthy();
+        let suffices = ranked.iter().find(|&&at| {
+            lacking = lacking.saturating_sub(footprint(self.entries[at].bytes));
+            lacking == 0
+        });
+        // If all of them are too small, there are many more like them.
+        let last = suffices.or(ranked.iter().take(SAMPLE).next_back());
+        let other = last.map(|&at| (self.entries[at].heat, self.entries[at].bytes));
+        other.is_some_and(|(heat, other_bytes)| beat(self, &heat, other_bytes))
     }
 
     fn evict_least_worthy(&mut self) -> Option<Removal> {
-        let key = *self.least_worthy()?.0;
-        self.condemn(key)
+        self.least_worthy();
+        self.condemn(*self.next_to_go.first()?)
     }
 
-    /// The one that was read longest ago.
-    fn least_worthy(&self) -> Option<(&ExtentKey, &Entry<A>)> {
-        (self.entries.iter())
-            .filter(|(_, entry)| !entry.pinned && matches!(entry.state, State::OnDisk(_)))
-            .min_by(|(_, left), (_, right)| {
-                left.heat.last_read().total_cmp(&right.heat.last_read())
-            })
+    /// The places of some files that may go, least worthy first. Keeping them all in order would
+    /// cost every read far more.
+    fn least_worthy(&mut self) -> Vec<usize> {
+        let (entries, count) = (&self.entries, self.entries.len());
+        let evictable =
+            |&at: &usize| !entries[at].pinned && matches!(entries[at].state, State::OnDisk(_));
+        let known = self.next_to_go.iter().filter_map(|key| entries.get_index_of(key));
+        let drawn = (0..SAMPLE.min(count))
+            .map(|at| if count <= SAMPLE { at } else { self.random.usize(..count) });
+        let mut places: Vec<usize> = known.chain(drawn).filter(evictable).collect();
+        if places.is_empty() {
+            places.extend((0..count).find(evictable));
+        }
+        // The bits of a float that is not negative sort as it does.
+        places.sort_by_cached_key(|&at| {
+            (entries[at].heat.worth(self.now, entries[at].bytes).to_bits(), at)
+        });
+        places.dedup();
+        let keys = places.iter().filter_map(|&at| Some(*entries.get_index(at)?.0));
+        self.next_to_go = keys.take(SAMPLE).collect();
+        places
     }
 
     fn forget(&mut self, key: ExtentKey) {

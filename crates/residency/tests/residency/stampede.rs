@@ -66,6 +66,14 @@ async fn readers_who_arrive_in_page_order_make_no_more_requests_as_they_grow_in_
 }
 
 #[tokio::test(start_paused = true)]
+async fn readers_of_one_block_share_its_request() {
+    let rig = Rig::new();
+    let layer = rig.remote(1, LARGE);
+    rig.crowd(&layer, 1, 3).all_served().await;
+    assert_eq!(rig.body_requests(&layer).len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cut_part_resumes_where_it_was_cut() {
     let rig = Rig::new();
     let layer = rig.remote(1, LARGE);
