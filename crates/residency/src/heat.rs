@@ -1,4 +1,18 @@
-//! No admission: a download may use free room, and never displaces anything.
+//! The cache's policy: what an extent is worth keeping, and when one is worth a download.
+//!
+//! An extent is downloaded once ranged reads of it have cost as much as the download would. If the
+//! disk is full it must also beat the best of those that would go, in one of two ways:
+//!
+//! - it is read clearly more often, for each byte; or
+//! - the other has lain unread for much longer than this one took to earn its download.
+//!
+//! A loop over more than the disk holds does neither, because a pass over an extent counts as one
+//! read and one visit, even if it arrives out of order. So it leaves the cache as it is. Time is
+//! counted in reads, not seconds, so the cache adapts as fast as its traffic allows and forgets
+//! nothing while it is idle.
+
+#[cfg(test)]
+mod tests;
 
 use tidewell_types::PAGE_BYTES;
 
@@ -107,22 +121,54 @@ impl Heat {
         let exposure = self.born.map_or(1.0, |born| 1.0 - ((born.0 - now.0) as f32).exp2());
         self.reads(now) / exposure.max(1e-4) / footprint(bytes) as f32
     }
+
+    /// Whether this extent is read so much more than the other that chance cannot explain it.
+    ///
+    /// When equally hot extents do not all fit, swapping them gains nothing and costs a download
+    /// each time. Hence three standard deviations, and then a factor of two.
+    pub fn outweighs(&self, now: Age, bytes: u64, other: &Heat, other_bytes: u64) -> bool {
+        let reads = self.reads(now);
+        let surely = (reads - 3.0 * reads.sqrt()) / footprint(bytes) as f32;
+        other.last_read.0.is_infinite() || surely > 2.0 * other.worth(now, other_bytes)
+    }
 }
 
-/// What ranged reads of an extent have cost.
+/// What ranged reads of an extent have cost since it was last considered for a download.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Rent {
     requests: u32,
+    visits: u32,
+    since: Age,
 }
 
 impl Rent {
-    pub fn note_read(&mut self) {
+    pub fn note_read(&mut self, now: Age, pattern: Pattern) {
+        if self.requests == 0 {
+            self.since = now;
+        }
         self.requests = self.requests.saturating_add(1);
+        self.visits = self.visits.saturating_add((pattern == Pattern::Visit).into());
     }
 
     pub fn pays_for(&self, bytes: u64) -> bool {
         // A small extent is fetched in place of the first request, and any other beside it.
         let enough = u64::from(self.requests) * REQUEST_WORTH_BYTES >= bytes;
         enough && (bytes <= SMALL_BYTES || self.requests > 2)
+    }
+
+    /// Whether it ran up several times within the time for which `other` has lain unread. If not,
+    /// counting starts again. One visit says nothing of when the next will come, however long it is.
+    pub fn outpaces(&mut self, now: Age, other: &Heat) -> bool {
+        if self.visits < 2 {
+            return false;
+        }
+        // Among many extents that are read alike, some take a short time or a long one by chance.
+        let scanned = self.requests > self.visits.saturating_add(16);
+        let margin = if scanned { 2.0 } else { 256.0 / f64::from(self.visits).powi(2) };
+        let outpaces = now.0 - other.last_read.0 > margin * (now.0 - self.since.0);
+        if !outpaces {
+            *self = Rent { requests: 1, visits: 1, since: now };
+        }
+        outpaces
     }
 }

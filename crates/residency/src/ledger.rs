@@ -25,7 +25,7 @@ use bytes::Bytes;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
 
-use crate::extent::{Extent, ExtentFile, ExtentKey, footprint};
+use crate::extent::{Extent, ExtentFile, ExtentKey, SMALL_BYTES, footprint};
 use crate::heat::{Age, Heat, Pattern, Rent};
 
 /// How many extents are drawn for each choice of what to evict, and how many are kept for the next.
@@ -142,7 +142,7 @@ impl<A: Clone> Ledger<A> {
         }
         let ghost = self.ghost(extent.key);
         let pattern = ghost.heat.note_read(now, offset, extent.bytes());
-        ghost.rent.note_read();
+        ghost.rent.note_read(now, pattern);
         pattern
     }
 
@@ -153,15 +153,27 @@ impl<A: Clone> Ledger<A> {
         }
     }
 
-    /// Whether ranged reads of an extent have cost as much as a download would, and room is free.
+    /// Whether ranged reads of an extent have cost as much as a download would, and it would stay.
     pub fn deserves_download(&mut self, extent: &Extent) -> bool {
-        self.ghosts.get(&extent.key).is_some_and(|ghost| ghost.rent.pays_for(extent.bytes()))
-            && self.admits(extent.bytes(), |_, _, _| false)
+        let (key, bytes, now) = (extent.key, extent.bytes(), self.now);
+        self.ghosts.get(&key).is_some_and(|ghost| ghost.rent.pays_for(bytes))
+            && self.admits(bytes, |ledger, other, other_bytes| {
+                let Ghost { heat, rent } = &mut ledger.ghosts[&key];
+                heat.outweighs(now, bytes, other, other_bytes) || rent.outpaces(now, other)
+            })
     }
 
-    /// Whether room is free for an extent that is in memory.
+    /// Whether an extent that is in memory is worth room on the disk.
     pub fn deserves_room(&mut self, key: ExtentKey) -> bool {
-        self.admits(self.entries[&key].bytes, |_, _, _| false)
+        let Entry { heat, bytes, .. } = self.entries[&key];
+        let now = self.now;
+        self.admits(bytes, |_, other, other_bytes| match bytes > SMALL_BYTES {
+            // It took a crowd to bring it, and to refuse it would waste the download.
+            true => {
+                !heat.is_cold(now) && heat.worth(now, bytes) > 2.0 * other.worth(now, other_bytes)
+            }
+            false => heat.outweighs(now, bytes, other, other_bytes),
+        })
     }
 
     /// Whether there is room for `bytes` that are worth nothing yet: it is free, or has gone cold.
