@@ -12,7 +12,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use tidewell_layer::{Block, LayerId, Table};
 use tidewell_types::{Lsn, PageNo};
 
-use crate::pages::KeptPage;
+use crate::pages::{KeptPage, allocated};
 
 /// What the cache and the allocator add to each item.
 const OVERHEAD_BYTES: u64 = 160;
@@ -51,12 +51,9 @@ enum Item {
 
 impl Weighter<(u64, u64), Item> for ByBytes {
     fn weight(&self, _: &(u64, u64), item: &Item) -> u64 {
-        // Allocators have four sizes to each doubling.
-        let allocated =
-            |bytes: usize| (bytes + 16).next_multiple_of(1 << ((bytes + 16).ilog2() - 2));
         let bytes = match item {
             Item::Block(block) => allocated(block.bytes()),
-            Item::Page(page) => page.allocations().map(allocated).sum(),
+            Item::Page(page) => page.memory_bytes(),
         };
         bytes as u64 + OVERHEAD_BYTES
     }

@@ -6,6 +6,8 @@ use tidewell_types::{Cursor, Lsn, PAGE_BYTES, Page, Redo};
 
 /// Past this, applying a page's pending records at every read costs more than compressing it anew.
 const MAX_PENDING_BYTES: usize = 640;
+/// An `Arc`'s two counts.
+const ARC_BYTES: usize = 2 * size_of::<usize>();
 
 /// A whole page, compressed, and perhaps a few records that came after. Cloning is cheap.
 ///
@@ -14,9 +16,12 @@ const MAX_PENDING_BYTES: usize = 640;
 #[derive(Clone, Debug)]
 pub struct KeptPage {
     changed_at: Lsn,
-    packed: Arc<[u8]>,
-    /// Each record after its length.
-    pending: Option<Arc<[u8]>>,
+    /// As much of the compressed page as fills one of the allocator's sizes exactly. Rounding the
+    /// whole of it up would waste up to a fifth of the cache.
+    head: Arc<[u8]>,
+    /// The other `overflow_bytes` of it, and then each pending record after its length.
+    rest: Arc<[u8]>,
+    overflow_bytes: u16,
 }
 
 /// Records on their way to a [`KeptPage`].
@@ -34,7 +39,13 @@ impl KeptPage {
             Ok(length) if length < PAGE_BYTES => &packed[..length],
             _ => page,
         };
-        KeptPage { changed_at, packed: packed.into(), pending: None }
+        let (head, rest) = packed.split_at(fitting(packed.len()));
+        KeptPage {
+            changed_at,
+            head: head.into(),
+            rest: rest.into(),
+            overflow_bytes: rest.len() as u16,
+        }
     }
 
     /// The position of the last change that it reflects.
@@ -45,14 +56,18 @@ impl KeptPage {
     /// Writes the page to `out`.
     pub fn unpack(&self, redo: &dyn Redo, out: &mut Page) {
         const INTACT: &str = "it has never left memory";
-        // Decompression takes its cache misses one at a time. These overlap.
-        std::hint::black_box(self.packed.iter().step_by(64).fold(0, |all, byte| all | byte));
-        if self.packed.len() == PAGE_BYTES {
-            out.copy_from_slice(&self.packed);
+        // Copying first also lets the cache misses overlap, which decompression would take singly.
+        let (overflow, pending) = self.rest.split_at(self.overflow_bytes.into());
+        let mut packed = [0; PAGE_BYTES];
+        let packed = &mut packed[..self.head.len() + overflow.len()];
+        packed[..self.head.len()].copy_from_slice(&self.head);
+        packed[self.head.len()..].copy_from_slice(overflow);
+        if packed.len() == PAGE_BYTES {
+            out.copy_from_slice(packed);
         } else {
-            lz4_flex::decompress_into(&self.packed, out).expect(INTACT);
+            lz4_flex::decompress_into(packed, out).expect(INTACT);
         }
-        let mut pending = Cursor::new(self.pending.as_deref().unwrap_or_default());
+        let mut pending = Cursor::new(pending);
         while let Ok(length) = pending.u16() {
             redo.apply(pending.take(length.into()).expect(INTACT), out).expect(INTACT);
         }
@@ -60,19 +75,42 @@ impl KeptPage {
 
     /// This page with the records that `add` gives it, unless they do not fit.
     pub fn extended(&self, add: impl FnOnce(&mut Pending) -> Option<()>) -> Option<KeptPage> {
+        let (overflow, earlier) = self.rest.split_at(self.overflow_bytes.into());
         let (bytes, changed_at) = ([0; MAX_PENDING_BYTES], self.changed_at);
         let mut pending = Pending { bytes, length: 0, changed_at };
-        pending.put(self.pending.as_deref().unwrap_or_default())?;
+        pending.put(earlier)?;
         add(&mut pending)?;
-        let Pending { bytes, length, changed_at } = pending;
-        let pending = Some(bytes[..length].into());
-        Some(KeptPage { changed_at, packed: self.packed.clone(), pending })
+        let rest = [overflow, &pending.bytes[..pending.length]].concat().into();
+        let KeptPage { head, overflow_bytes, .. } = self;
+        Some(KeptPage {
+            changed_at: pending.changed_at,
+            head: head.clone(),
+            rest,
+            overflow_bytes: *overflow_bytes,
+        })
     }
 
-    /// The sizes of its allocations.
-    pub(crate) fn allocations(&self) -> impl Iterator<Item = usize> {
-        [&self.packed].into_iter().chain(&self.pending).map(|bytes| bytes.len())
+    /// The memory that it takes.
+    pub(crate) fn memory_bytes(&self) -> usize {
+        allocated(self.head.len()) + allocated(self.rest.len())
     }
+}
+
+/// The memory that an `Arc<[u8]>` of this length takes.
+pub(crate) fn allocated(length: usize) -> usize {
+    let wanted = length + ARC_BYTES;
+    wanted.next_multiple_of(size_step(wanted))
+}
+
+/// The longest `Arc<[u8]>`, up to `length`, that wastes nothing.
+fn fitting(length: usize) -> usize {
+    let wanted = length + ARC_BYTES;
+    wanted - wanted % size_step(wanted) - ARC_BYTES
+}
+
+/// Allocators have four sizes to each doubling.
+fn size_step(bytes: usize) -> usize {
+    1 << (bytes.ilog2() - 2)
 }
 
 impl Pending {
