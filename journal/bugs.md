@@ -22,6 +22,8 @@ that fixed each. Bugs that were planted to try a test are not here.
 | d64e04e | A tenant with two stuck uploads held all the memory for uploads, and no other tenant's log became durable. |
 | d9b04d6 | With deltas of sizes that were never similar, the planner had nothing to do while ingest waited for it. |
 | 330e550 | A layer that was damaged in the store failed every compaction above it, until the tenant took no more log. |
+| 7d65ea0 | A connection's own waiting reads could get the append that they waited for refused. |
+| 231c287 | A thread's `io_uring` outlived the task that served it, and reads then waited for ever. |
 | d0171f2 | Once the cache's directories were erased, every write to the disk failed until a restart. |
 
 ## Limits that did not hold
@@ -36,5 +38,6 @@ that fixed each. Bugs that were planted to try a test are not here.
 | f2f8a51 | Answers that a client did not take were not charged to the budget. |
 | fdcc3d7 | The requests of a client that had gone kept their memory for as long as they had asked to wait. |
 | 67309dc | Idle connections could take every descriptor, leaving none for the disk or the store. |
+| 3c53d55 | A stampede that arrived in page order passed for a scan: 15 requests for a layer of three extents. |
 | 319f89b | In an outage, each read that was served ended the pause of the refused ones, which then retried without rest. |
 | 3561161 | Time spent on a silent connection counted towards a read's pause, so a lost tenant's reads retried with no gap. |

@@ -176,7 +176,7 @@ fn no_page_that_one_attachment_kept_is_seen_by_the_next_on_the_same_server() {
 
 const END: u64 = 6000;
 const PAGES: u64 = 150;
-/// Entries between flushes. Each has three changes, so a layer takes several turns to retire.
+/// Entries between flushes. They touch more pages than retire in one turn.
 const STRETCH: u64 = 60;
 
 /// Reads at the tip, and as far behind it as the layers that are retiring.
