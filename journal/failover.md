@@ -1,0 +1,99 @@
+# Failover, leaders and old records
+
+All figures are from release builds on a 32-core VM that was shared, at load averages of 35 to 230.
+Each is one run.
+
+## When is a server dead?
+
+A failover makes writers send their log again and makes reads cold, so a wrong one is costly, and a
+hundred at once is an outage. But a dead server has 10 s in all, detection included.
+
+**Three signs.** Heartbeats alone miss a server that can call out and cannot be called, and one that has
+lost the store. So the controller also asks each server every second, and heartbeats say whether the
+store answers. Heartbeats have a thread of their own. The question does not, so a server that is only
+unreachable is given twice as long.
+
+**Witnesses, in place of special cases.** A restart of the controller, a pause of it, a cut that ends
+unevenly and an outage of the store all look like many deaths. One rule covers them: a server has failed
+only if others were well for all of the 4.5 s that it was not. There must be as many of those as there
+are servers in doubt, or a controller that is cut off with one server would give it everything. That alone
+would leave two killed servers of three waiting for an operator, so a refused connection counts as proof of
+death: the network evidently works.
+
+An idle server cannot be a witness for the store, since it would not notice an outage. So while one server
+has lost the store, the others are asked to try it, and only those that succeed count.
+
+**Load** is one number for each tenant: its shares of a server's design limits, added up. Each thread
+counts reads by itself and books 61 at a time to one tenant, so no cache line is shared on each read.
+
+## etcd without protoc
+
+`etcd-client` needs `protoc` to build, and the demo may need only Rust and a C compiler. A Cargo feature
+would have made two binaries, and generating the calls would have added `tonic` and `protox`. Neither was
+tried: etcd has a JSON gateway, and the controller needs five calls. What that costs is in the table.
+
+A save is never sent again, because the first try could land after a later save. Any failure ends the
+term. A former leader's saves are refused by etcd, but that is not enough: woken from a pause, it would
+deny tenants that its successor had made. So it also answers nothing once its lease may have run out.
+
+## How it grows
+
+`crates/tidewell/examples/growth.rs`: 40,000 tenants with no data, three controllers, three members of
+etcd, a store that takes 20 ms, and no load. The load average was above 100 throughout.
+
+| Servers | 10 | 30 | 100 |
+|---|---|---|---|
+| Creating every tenant, 512 at a time | 21.2 s | 21.5 s | 23.5 s |
+| The idle leader, in cores | 0.014 | 0.017 | 0.048 |
+| Its peak memory | 122 MB | 157 MB | 101 MB |
+| From killing a server until all its tenants answer | 6.0 s | 4.6 s | 4.7 s |
+| From killing the leader until a create works | 7.6 s | 7.0 s | 7.8 s |
+| … and until every record is checked against its index | 9.0 s | 7.1 s | 7.8 s |
+| Tenants that the change of leader moved | 0 | 0 | 0 |
+
+Only the idle cost grows with the servers. Of a change of leader, 3 s are the lease. The rest was not
+taken apart; it includes loading the records and listing the bucket.
+
+## Old records
+
+A controller cannot tell that its records were rolled back, so every new leader behaves as if they were.
+Servers register again with what they hold, and one lists `indexes/`. A tombstone is smaller than any
+root, so the listing tells them apart without a read. Until then no name is denied.
+
+Two things could go wrong that the fence does not stop.
+
+- **An old deletion.** The record says "deleting", the name has been created again since, and the
+  tombstone is refused as too low. Jumping past the stored generation, as attaches do, would bury the new
+  tenant. Restarts raised that generation blindly too. Now the record says which incarnation it means, and
+  the generation rises only to pass that one. Purges need no generation at all: the index says what is dead.
+- **An old owner.** A reader with only a position asks the controller whether the server that answered is
+  the owner. Old records and a replaced owner agreed, and the history check caught three reads with wrong
+  bytes. Now a route is `unconfirmed` until its server has read the index in this term. Having the server
+  read the index for each such read would be simpler, but would stop those reads in every outage of the store.
+
+## What went wrong
+
+**A client waited on a frozen leader until its deadline.** It checked on a long call by asking who leads.
+If the call was redirected just before the election, the new leader answered the check while the old one
+held the call. The race had been thought too narrow to matter; the first test hit it three times of three.
+Now the client checks on the very controller that has the call.
+
+**Retries kept a server from recovering.** In `failover.toml` the busiest tenant's log fell behind, its
+reads filled the server's room for waiting, and the rest were refused and retried: 500,000 to 1,000,000
+retries a second, for 30 s after the failover and until the run ended. That tenant's log never caught up.
+Now only a few of a tenant's reads are retried at once, and more as they succeed. The next run had 14,000 to 40,000
+retries a second in that stretch, but it proves little, because the load tool itself was 15 s behind.
+
+## Not shown yet
+
+Neither `failover.toml` nor `fleet.toml` has passed at its full rates. In four runs of the first, the load
+tool fell seconds behind, for want of a processor, in all but one before any fault; the one run of the second was
+failing reads before its fault too. No run that was checked had a wrong byte.
+
+| Workload | Rates | Load average | Every tenant served after | Failed reads |
+|---|---|---|---|---|
+| `fleet.toml` | 5% | 80 | 6.1 s | 0 |
+| `failover.toml` | 20% | 195 | 12.1 s | 4,989 |
+
+In the second of these the window of retries still only doubled. The reads that failed were the oldest, and
+seem not to have reached its head in time.
