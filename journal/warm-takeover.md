@@ -32,8 +32,8 @@ Both options need to know what is hot. These choices were made by reasoning, not
 
 Release builds on one 32-core VM that was badly overloaded by other work (load average 35 to 255).
 **Bytes, requests and remote reads can be trusted; seconds only roughly.** *Tool late* is the p99 of
-the load tool's own lateness, which shows how starved a run was. Every run that failed reads had it
-above 500 ms, whatever the option. No run had a wrong answer or a failed audit.
+the load tool's own lateness, which shows how starved a run was. Every run in the tables that failed
+reads had it above 500 ms, whatever the option. No run had a wrong answer or a failed audit.
 
 *Remote reads* are those of the dead server's tenants that waited for the store. The percentages are
 of all reads, by the second in which they were due; the first four or five seconds are the backlog
@@ -116,7 +116,7 @@ room: no remote reads, against about 30,000. It lost on what it costs while noth
   raises a read's p99, which is the first goal, all day; a death is rare.
 - Under that writing it is always behind, and still had about 55% of the remote reads of prefetch.
 - It holds the hot set twice, on a disk that is a hundredth of the history.
-- With many small tenants it gained nothing, and made up to three times the GETs.
+- With many small tenants it gained nothing, and made about three times the GETs.
 
 Its effect on that p99 could not be measured on this machine, so that step is an inference. A cluster
 that mostly reads and has disk to spare would be better off with it.
