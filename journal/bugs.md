@@ -25,6 +25,9 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 7d65ea0 | A connection's own waiting reads could get the append that they waited for refused. |
 | 231c287 | A thread's `io_uring` outlived the task that served it, and reads then waited for ever. |
 | d0171f2 | Once the cache's directories were erased, every write to the disk failed until a restart. |
+| 2203063 | Reads that waited for log filled the memory for waiting requests, and so shut out the appends that they waited for. |
+| af35ccf | After an outage, a steady stream of readers each gave up just before its turn, so no read was ever sent again. |
+| ea320ce | Refused reads started disk reads and dropped them, and the disk's turns passed through threads that were busy refusing. |
 
 ## Limits that did not hold
 
