@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,6 +24,8 @@ use crate::ring::{self, Transfer};
 const ALIGNMENT: usize = 4096;
 /// A read that queues behind a transfer of this size is barely delayed.
 const TRANSFER_BYTES: usize = 256 << 10;
+/// When reads fill the device, writes that went one at a time would fall behind the log.
+const LONGEST_TURN_WAIT: Duration = Duration::from_millis(2);
 /// Files are spread over directories because each directory has one lock.
 const DIRECTORIES: u8 = 16;
 
@@ -30,7 +33,7 @@ pub struct Disk {
     root: PathBuf,
     direct: OFlags,
     descriptors: Cache<ExtentKey, Arc<File>>,
-    /// Lets one large write reach the device at a time.
+    /// Lets one large write reach the device at a time, while that keeps up.
     write_turn: Mutex<()>,
 }
 
@@ -123,7 +126,8 @@ impl Disk {
             let padded = &mut buffer[..transfer.len().next_multiple_of(ALIGNMENT)];
             padded[..transfer.len()].copy_from_slice(transfer);
             padded[transfer.len()..].fill(0);
-            let _turn = (transfer.len() == TRANSFER_BYTES).then(|| self.write_turn.lock());
+            let _turn = (transfer.len() == TRANSFER_BYTES)
+                .then(|| self.write_turn.try_lock_for(LONGEST_TURN_WAIT));
             descriptor.write_all_at(padded, (number * TRANSFER_BYTES) as u64)?;
         }
         descriptor.sync_data()

@@ -5,6 +5,7 @@
 //! sockets' events. A thread with no ring, as where the kernel forbids them, uses the pool.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -20,7 +21,9 @@ use tokio::sync::Notify;
 
 use crate::extent::ExtentFile;
 
-const DEPTH: usize = 1024;
+/// More reads in the device would finish no sooner, and would leave flushes no room to write.
+const DEPTH: usize = 32;
+const MAX_QUEUED: usize = 16_384;
 
 thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) });
 
@@ -41,7 +44,7 @@ pub type Filled = io::Result<(Vec<u8>, usize)>;
 struct Ring {
     uring: IoUring,
     /// Not yet given to the kernel, so a read that is dropped at once costs nothing.
-    queue: Vec<(Transfer, oneshot::Sender<Filled>)>,
+    queue: VecDeque<(Transfer, oneshot::Sender<Filled>)>,
     queued: Arc<Notify>,
     in_flight: Slab<(Transfer, oneshot::Sender<Filled>)>,
 }
@@ -72,7 +75,7 @@ pub async fn serve_disk_reads() -> io::Result<()> {
     let queued = Arc::new(Notify::new());
     RING.set(Some(Ring {
         uring,
-        queue: Vec::new(),
+        queue: VecDeque::new(),
         queued: queued.clone(),
         in_flight: Slab::new(),
     }));
@@ -91,27 +94,29 @@ pub async fn serve_disk_reads() -> io::Result<()> {
 
 /// Whether [`read`] would take a transfer now.
 pub fn has_room() -> bool {
-    RING.with_borrow(|ring| {
-        ring.as_ref().is_some_and(|ring| ring.queue.len() + ring.in_flight.len() < DEPTH)
-    })
+    RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.queue.len() < MAX_QUEUED))
 }
 
 /// Queues a read, straight after [`has_room`]. Dropping the receiver is safe.
 pub fn read(transfer: Transfer) -> oneshot::Receiver<Filled> {
     RING.with_borrow_mut(|ring| {
         let (ring, (reply, filled)) = (ring.as_mut().expect("it has room"), oneshot::channel());
-        ring.queue.push((transfer, reply));
+        ring.queue.push_back((transfer, reply));
         ring.queued.notify_one();
         filled
     })
 }
 
 impl Ring {
-    /// Submits what is queued and hands out what has completed. True if the kernel left some.
+    /// Submits what is queued and hands out what has completed. True if more can go at once.
     #[expect(unsafe_code, reason = "the kernel writes to a buffer after the call has returned")]
     fn turn(&mut self) -> bool {
-        for (mut transfer, reply) in self.queue.drain(..).filter(|(_, reply)| !reply.is_canceled())
+        while self.in_flight.len() < DEPTH
+            && let Some((mut transfer, reply)) = self.queue.pop_front()
         {
+            if reply.is_canceled() {
+                continue;
+            }
             let descriptor = types::Fd(transfer.descriptor.as_raw_fd());
             let target = &mut transfer.buffer[transfer.target.clone()];
             let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
@@ -133,6 +138,7 @@ impl Ring {
             });
         }
         !self.uring.submission().is_empty()
+            || (self.in_flight.len() < DEPTH && !self.queue.is_empty())
     }
 }
 
