@@ -41,6 +41,8 @@ that fixed each. Bugs that were planted to try a test are not here.
 | f2f8a51 | Answers that a client did not take were not charged to the budget. |
 | fdcc3d7 | The requests of a client that had gone kept their memory for as long as they had asked to wait. |
 | 67309dc | Idle connections could take every descriptor, leaving none for the disk or the store. |
+| 8fa9b9e | On a busy machine the job that cut chains fell behind, and reads applied thousands of records. |
+| 81aaa7d | A tenant that memory pressure had just flushed was flushed again by its timer, which took the bill over its budget. |
 | 3c53d55 | A stampede that arrived in page order passed for a scan: 15 requests for a layer of three extents. |
 | 319f89b | In an outage, each read that was served ended the pause of the refused ones, which then retried without rest. |
 | 3561161 | Time spent on a silent connection counted towards a read's pause, so a lost tenant's reads retried with no gap. |
