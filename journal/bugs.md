@@ -46,3 +46,5 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 3c53d55 | A stampede that arrived in page order passed for a scan: 15 requests for a layer of three extents. |
 | 319f89b | In an outage, each read that was served ended the pause of the refused ones, which then retried without rest. |
 | 3561161 | Time spent on a silent connection counted towards a read's pause, so a lost tenant's reads retried with no gap. |
+| 2306892 | The connections that a power loss left open each failed a probe, so a server that was back at once was failed over. |
+| ff77c5c | A server that had come back empty was given every tenant of the next one to fail. |
