@@ -47,3 +47,8 @@ Its 6,000 MB of memory holds a little less than 45 s of log, so memory pressure 
 shortly before its moment. Then the timer flushed it again, nearly empty, and the extra files brought
 compaction on sooner. Now a flush for want of memory restarts the tenant's period. A flush that is
 asked for does not, because thousands may be asked for together and would then stay in step.
+
+After that the whole `cost.toml` billed $3,506, with a durable lag of 47 s and 1,712 MB undurable at
+most. That run had less memory for log than the default (a trial of 2,244 MB for 2,409), which can only
+raise the bill. It did not pass: 1% of its reads failed in stalls of the overloaded machine, and in
+those the server's resident memory rose from under 4,900 MB to 6,800.
