@@ -87,13 +87,15 @@ retries a second in that stretch, but it proves little, because the load tool it
 ## Not shown yet
 
 Neither `failover.toml` nor `fleet.toml` has passed at its full rates. In four runs of the first, the load
-tool fell seconds behind, for want of a processor, in all but one before any fault; the one run of the second was
-failing reads before its fault too. No run that was checked had a wrong byte.
+tool was short of a processor: 0.4 to 15 s behind before any fault, and seconds behind after it. The one
+run of the second was failing reads before its fault too. No run whose report was read had a wrong byte.
 
 | Workload | Rates | Load average | Every tenant served after | Failed reads |
 |---|---|---|---|---|
-| `fleet.toml` | 5% | 80 | 6.1 s | 0 |
-| `failover.toml` | 20% | 195 | 12.1 s | 4,989 |
+| `failover.toml`, pinned, with a window of retries that doubled | 30% | 75 to 190 | 20.7 s | 327,102 |
+| the same, not pinned | 20% | 195 | 12.1 s | 4,989 |
+| `failover.toml`, not pinned, with one that grows fourfold | 25% | 87 | 6.4 s | 0 |
+| `fleet.toml`, likewise | 5% | 80 | 6.1 s | 0 |
 
-In the second of these the window of retries still only doubled. The reads that failed were the oldest, and
-seem not to have reached its head in time.
+The reads that failed in the second row were the oldest, and seem not to have reached the window in time.
+That is why it now grows faster, though the lighter machine may explain the third row as well.
