@@ -78,3 +78,9 @@ They do not rise, and show no more than that.
 
 That run failed three thresholds: the 1 ms, 210 reads that were refused or late in the stall at 200 s,
 and memory (1,640 to 1,800 MB throughout the late phase, against 1,500).
+
+The unchanged `steady.toml` has not passed. Its one complete run, with a trial of a third less memory
+for log and cache, fell behind in the first minutes and never recovered, even while the tool itself
+was on time. Ingest lagged by minutes, 47% of reads failed, layers a read reached 32 at p99, and the
+store rose to 6 GB. No answer was wrong. Whether the machine, the smaller cache or the background
+threads' low priority is to blame is not known.
