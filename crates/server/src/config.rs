@@ -60,13 +60,13 @@ pub struct Config {
 }
 
 impl Config {
-    fn memory_bytes(&self) -> u64 {
+    pub(crate) fn memory_bytes(&self) -> u64 {
         u64::from(self.memory_mb) * MB
     }
 
     /// Memory for requests that wait, and for their answers.
     pub(crate) fn waiting_bytes(&self) -> u64 {
-        (self.memory_bytes() / 16).max(128 * MB)
+        (self.memory_bytes() / 16).max(64 * MB)
     }
 
     pub(crate) fn link_bytes_per_second(&self) -> u64 {

@@ -7,6 +7,7 @@ mod http;
 mod membership;
 mod metrics;
 mod outbox;
+mod resident;
 mod run;
 mod server;
 mod threads;

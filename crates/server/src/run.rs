@@ -27,6 +27,7 @@ use crate::connection::accept_connections;
 use crate::http::router;
 use crate::membership::Membership;
 use crate::metrics::Gauges;
+use crate::resident::watch_memory;
 use crate::server::Server;
 use crate::threads::Threads;
 
@@ -93,7 +94,9 @@ async fn serve(
         url: config.advertise_url.clone().unwrap_or_else(|| format!("http://{http_address}")),
         holding: Vec::new(),
     };
-    let mut options = StoreOptions::new(identity.boot).with_open_files(open_files);
+    // A connection to the store can keep 400 KB of buffer, so little memory means few of them.
+    let affordable = open_files.min(u64::from(config.memory_mb).max(512));
+    let mut options = StoreOptions::new(identity.boot).with_open_files(affordable);
     options.link_bytes_per_second = config.link_bytes_per_second();
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
     let store = Store::open(&config.store, options)?;
@@ -112,6 +115,7 @@ async fn serve(
     ingest.spawn(accept_connections(server.clone(), binary, connections));
     let http = http.tap_io(|stream| _ = stream.set_nodelay(true));
     background.spawn(axum::serve(http, router(server.clone())).into_future());
+    background.spawn(watch_memory(server.host.clone(), server.config.memory_bytes()));
     on_ready(&identity.url);
 
     let http = reqwest::Client::builder()

@@ -4,6 +4,7 @@
 //! slot before it; a lower one is refused.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -86,6 +87,7 @@ pub struct Host {
     context: Arc<Context>,
     slots: RwLock<HashMap<TenantName, Arc<Slot>>>,
     attach_turns: Semaphore,
+    cache_limit_bytes: AtomicU64,
     losses: Mutex<HashMap<TenantName, Loss>>,
     stopped: CancellationToken,
 }
@@ -100,6 +102,7 @@ impl Host {
         background: Handle,
     ) -> Arc<Host> {
         let host = Arc::new(Host {
+            cache_limit_bytes: AtomicU64::new(config.cache_memory_bytes),
             attach_turns: Semaphore::new(config.concurrent_attaches),
             context: Arc::new(Context::new(config, store, residency, redo, background.clone())),
             slots: RwLock::default(),
@@ -272,6 +275,16 @@ impl Host {
         self.context.residency.started_empty()
     }
 
+    /// Makes the cache do without `bytes` of its memory, but leaves it an eighth.
+    /// Returns how much it now does without.
+    pub fn withhold_from_cache(&self, bytes: u64) -> u64 {
+        let whole = self.context.config.cache_memory_bytes;
+        let bytes = bytes.min(whole - whole / 8);
+        self.cache_limit_bytes.store(whole - bytes, Ordering::Relaxed);
+        self.context.residency.set_cache_limit(whole - bytes);
+        bytes
+    }
+
     /// Stops or resumes starting compactions that nobody asked for.
     pub fn pause_compaction(&self, paused: bool) {
         self.context.compaction_paused.send_replace(paused);
@@ -358,7 +371,7 @@ impl Host {
         let Context { config, residency, .. } = &*self.context;
         loop {
             let log_bytes = self.context.log_memory_bytes();
-            residency.set_cache_limit(config.cache_memory_bytes);
+            residency.set_cache_limit(self.cache_limit_bytes.load(Ordering::Relaxed));
             if self.context.layer_memory.bytes() > config.open_bytes_target() {
                 self.freeze_largest();
             }
