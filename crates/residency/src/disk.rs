@@ -19,9 +19,8 @@ use rustix::io::Errno;
 
 use crate::extent::{ExtentFile, ExtentKey};
 use crate::ring::{self, Transfer};
+use crate::span::{ALIGNMENT, Span, aligned_buffer};
 
-/// What direct I/O requires of addresses, offsets and lengths.
-const ALIGNMENT: usize = 4096;
 /// A read that queues behind a transfer of this size is barely delayed.
 const TRANSFER_BYTES: usize = 256 << 10;
 /// When reads fill the device, writes that went one at a time would fall behind the log.
@@ -60,12 +59,11 @@ impl Disk {
         let descriptor = self.descriptors.get_or_insert_with(&file.key, || {
             self.options().read(true).open(self.path(file)).map(Arc::new)
         })?;
-        let (span, mut buffer) = Span::around(range);
-        let mut filled = 0;
-        for transfer in buffer[span.target.clone()].chunks_mut(TRANSFER_BYTES) {
+        let (mut span, mut filled) = (Span::around(range), 0);
+        for transfer in span.buffer[span.target.clone()].chunks_mut(TRANSFER_BYTES) {
             filled += descriptor.read_at(transfer, span.offset + filled as u64)?;
         }
-        span.wanted_of(buffer, filled)
+        span.into_wanted(filled)
     }
 
     /// Starts a small read of a file that is open already, if this thread has a ring with room.
@@ -78,14 +76,8 @@ impl Disk {
             return None;
         }
         let descriptor = self.descriptors.get(&file.key)?;
-        let (span, buffer) = Span::around(range);
-        let (offset, target) = (span.offset, span.target.clone());
-        let filled =
-            ring::read(Transfer { descriptor, _file: file.clone(), offset, buffer, target });
-        Some(async move {
-            let (buffer, filled) = filled.await.map_err(|_| Errno::CANCELED)??;
-            span.wanted_of(buffer, filled)
-        })
+        let filled = ring::read(Transfer { descriptor, _file: file.clone(), range });
+        Some(async move { filled.await.map_err(|_| Errno::CANCELED)? })
     }
 
     /// Writes a whole file, or leaves nothing.
@@ -144,30 +136,6 @@ impl Disk {
     }
 }
 
-/// The whole blocks of a file that hold a range, and where they go in a buffer.
-struct Span {
-    offset: u64,
-    target: Range<usize>,
-    /// The range, counted from `offset`.
-    wanted: Range<usize>,
-}
-
-impl Span {
-    fn around(range: Range<u64>) -> (Span, Vec<u8>) {
-        let offset = range.start - range.start % ALIGNMENT as u64;
-        let wanted = (range.start - offset) as usize..(range.end - offset) as usize;
-        let (buffer, target) = aligned_buffer(wanted.end);
-        (Span { offset, target, wanted }, buffer)
-    }
-
-    fn wanted_of(&self, buffer: Vec<u8>, filled: usize) -> io::Result<Bytes> {
-        if filled < self.wanted.end {
-            return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the file is cut short"));
-        }
-        Ok(Bytes::from(buffer).slice(self.target.clone()).slice(self.wanted.clone()))
-    }
-}
-
 /// Whether an error is about this process, and says nothing against the file.
 pub fn is_transient(error: &io::Error) -> bool {
     matches!(
@@ -220,12 +188,4 @@ fn direct_flag(root: &Path) -> OFlags {
         return OFlags::empty();
     }
     OFlags::DIRECT
-}
-
-/// A buffer, and a part of it that suits direct I/O and is at least `bytes` long.
-fn aligned_buffer(bytes: usize) -> (Vec<u8>, Range<usize>) {
-    let length = bytes.next_multiple_of(ALIGNMENT);
-    let buffer = vec![0; length + ALIGNMENT];
-    let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT;
-    (buffer, start..start + length)
 }

@@ -26,6 +26,7 @@ mod prefetch;
 mod residency;
 mod ring;
 mod shelf;
+mod span;
 mod stage;
 mod window;
 

@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use io_uring::{IoUring, Probe, opcode, types};
 use slab::Slab;
@@ -20,6 +21,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 
 use crate::extent::ExtentFile;
+use crate::span::Span;
 
 /// More reads in the device would finish no sooner, and would leave flushes no room to write.
 const DEPTH: usize = 32;
@@ -27,26 +29,22 @@ const MAX_QUEUED: usize = 16_384;
 
 thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) });
 
-/// Everything that the kernel uses during a read. The ring owns it until the read completes.
+/// A read of part of a file. The ring owns it until it completes.
 pub struct Transfer {
     pub descriptor: Arc<File>,
     /// Keeps the file from being removed.
     pub _file: Arc<ExtentFile>,
-    pub offset: u64,
-    pub buffer: Vec<u8>,
-    /// The part of `buffer` to fill.
-    pub target: Range<usize>,
+    pub range: Range<u64>,
 }
 
-/// The buffer, and how much of its target was filled.
-pub type Filled = io::Result<(Vec<u8>, usize)>;
+type Filled = io::Result<Bytes>;
 
 struct Ring {
     uring: IoUring,
-    /// Not yet given to the kernel, so a read that is dropped at once costs nothing.
+    /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
     queue: VecDeque<(Transfer, oneshot::Sender<Filled>)>,
     queued: Arc<Notify>,
-    in_flight: Slab<(Transfer, oneshot::Sender<Filled>)>,
+    in_flight: Slab<(Transfer, Span, oneshot::Sender<Filled>)>,
 }
 
 /// Takes the thread's ring away when nothing serves it any more, so that no read waits for it.
@@ -112,16 +110,17 @@ impl Ring {
     #[expect(unsafe_code, reason = "the kernel writes to a buffer after the call has returned")]
     fn turn(&mut self) -> bool {
         while self.in_flight.len() < DEPTH
-            && let Some((mut transfer, reply)) = self.queue.pop_front()
+            && let Some((transfer, reply)) = self.queue.pop_front()
         {
             if reply.is_canceled() {
                 continue;
             }
             let descriptor = types::Fd(transfer.descriptor.as_raw_fd());
-            let target = &mut transfer.buffer[transfer.target.clone()];
+            let mut span = Span::around(transfer.range.clone());
+            let target = &mut span.buffer[span.target.clone()];
             let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
-            let read = read.offset(transfer.offset).build();
-            let read = read.user_data(self.in_flight.insert((transfer, reply)) as u64);
+            let read = read.offset(span.offset).build();
+            let read = read.user_data(self.in_flight.insert((transfer, span, reply)) as u64);
             // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
             // until the completion has been seen. A ring that is dropped before then leaks the
             // buffer, and the kernel has its own hold on the file of a read that it has taken.
@@ -131,9 +130,9 @@ impl Ring {
             let _ = self.uring.submit();
         }
         for completion in self.uring.completion() {
-            let (transfer, reply) = self.in_flight.remove(completion.user_data() as usize);
+            let (_transfer, span, reply) = self.in_flight.remove(completion.user_data() as usize);
             let _ = reply.send(match usize::try_from(completion.result()) {
-                Ok(filled) => Ok((transfer.buffer, filled)),
+                Ok(filled) => span.into_wanted(filled),
                 Err(_) => Err(io::Error::from_raw_os_error(-completion.result())),
             });
         }
@@ -144,6 +143,6 @@ impl Ring {
 
 impl Drop for Ring {
     fn drop(&mut self) {
-        self.in_flight.drain().for_each(|(transfer, _)| std::mem::forget(transfer.buffer));
+        self.in_flight.drain().for_each(|(_, span, _)| std::mem::forget(span.buffer));
     }
 }
