@@ -181,7 +181,8 @@ enum Event {
         force: bool,
     },
     RestartServer(u32),
-    RestartController,
+    /// The servers of these bits register again at once. The others are known only by their records.
+    RestartController(u8),
     OnlyHear(u32),
     /// Sends the call that is due.
     Send,
@@ -198,7 +199,7 @@ fn event() -> impl Strategy<Value = Event> {
         1 => Just(Event::Delete),
         1 => (0..3u32, any::<bool>()).prop_map(|(server, force)| Event::Migrate { server, force }),
         1 => (0..3u32).prop_map(Event::RestartServer),
-        1 => Just(Event::RestartController),
+        1 => prop_oneof![Just(0), Just(7), 1..7u8].prop_map(Event::RestartController),
         1 => (0..3u32).prop_map(Event::OnlyHear),
         4 => Just(Event::Send),
         8 => any::<(Index, bool)>().prop_map(|(call, answer)| Event::Land { call, answer }),
@@ -263,6 +264,7 @@ proptest! {
         let mut sent: Vec<Call> = Vec::new();
         // While the user wants the tenant: the generation of its create.
         let mut created = None;
+        let mut registered = [true; 3];
 
         for (event, boot) in events.into_iter().zip(1000..) {
             let mut given = None;
@@ -275,6 +277,7 @@ proptest! {
                     _ = world.placement.migrate(&tenant, &Migrate { server: ServerId(server), force });
                 }
                 Event::RestartServer(server) => {
+                    registered[server as usize] = true;
                     given = world.register(server, boot).unwrap().pop().map(|attach| Call {
                         tenant: attach.tenant,
                         generation: attach.generation,
@@ -282,18 +285,22 @@ proptest! {
                         run: Run { server: ServerId(server), boot, url: String::new() },
                     });
                 }
-                Event::RestartController => {
+                Event::RestartController(back) => {
                     let mut latest = saved.clone();
                     latest.tenants.drain(..latest.tenants.len().saturating_sub(1));
                     world.placement = Placement::new(latest, TIMING, world.now);
                     world.placement.accept_census(&Census::default(), ServerId(0));
                     for (server, boot) in (0..).zip(world.boots.clone()) {
-                        world.register(server, boot).unwrap();
+                        registered[server as usize] = back & (1 << server) != 0;
+                        if registered[server as usize] {
+                            world.register(server, boot).unwrap();
+                        }
                     }
                 }
                 Event::OnlyHear(server) => {
                     world.now += SILENCE;
-                    prop_assert!(world.heartbeat(server, world.boots[server as usize], vec![]));
+                    let is_known = world.heartbeat(server, world.boots[server as usize], vec![]);
+                    prop_assert_eq!(is_known, registered[server as usize]);
                 }
                 Event::Send => given = world.next_call(&tenant),
                 Event::Land { call, answer } if !sent.is_empty() => {
@@ -325,7 +332,11 @@ proptest! {
             }
         }
 
-        (0..3).for_each(|server| _ = world.heartbeat(server, world.boots[server as usize], vec![]));
+        for (server, boot) in (0..).zip(world.boots.clone()) {
+            if !world.heartbeat(server, boot, vec![]) {
+                world.register(server, boot).unwrap();
+            }
+        }
         for _ in 0..10 {
             if let Some(call) = world.next_call(&tenant) {
                 world.placement.answered(&call, bucket.run(&call), world.now);

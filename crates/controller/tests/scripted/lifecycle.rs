@@ -90,13 +90,20 @@ async fn a_create_that_races_a_delete_neither_revives_nor_adopts_the_old_tenant(
     assert_eq!(deleting.await.unwrap().status, 200);
     // The create does not wait for the purge, which is never answered, so they come in any order.
     let (mut purges, mut has_answered) = (Vec::new(), false);
+    let (mut has_detached, mut has_attached) = (false, false);
     while purges.is_empty() || !has_answered {
         let request = server.requests.recv().await.unwrap();
         match (&*request.path, request.body["generation"].as_u64()) {
-            (DETACH_PATH, Some(1)) => request.answer(Value::Null),
-            (ATTACH_PATH, Some(3)) => request.answer(attached(3)),
-            (PURGE_PATH, None) => purges.push(request),
-            (TENANT, None) => {
+            (DETACH_PATH, Some(1)) if !has_detached => {
+                request.answer(Value::Null);
+                has_detached = true;
+            }
+            (ATTACH_PATH, Some(3)) if !has_attached => {
+                request.answer(attached(3));
+                has_attached = true;
+            }
+            (PURGE_PATH, None) if has_detached => purges.push(request),
+            (TENANT, None) if has_attached => {
                 request.answer(state("a", 0, 3));
                 has_answered = true;
             }

@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use tidewell_remote::testing::{Kind, TestBucket};
-use tidewell_remote::{CommitError, DeleteError, Deleter, Edit, delete_tenant, purge};
+use tidewell_remote::{CommitError, DeleteError, Deleter, Edit, delete_tenant, purge, purge_dead};
 use tidewell_types::{Generation, Incarnation};
 use tokio_util::sync::CancellationToken;
 
@@ -138,4 +138,28 @@ async fn no_generation_lifts_a_tombstone_over_a_later_tenant_even_if_its_index_i
         assert_eq!(delete_tenant(&store, &name, Incarnation(1), Generation(99)).await, Err(spared));
         assert_eq!(bucket.object("indexes/t"), Some(index));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_that_names_no_tombstone_removes_only_what_the_index_shows_to_be_dead() {
+    let bucket = TestBucket::new(1);
+    let (store, name) = (bucket.store(), tenant());
+    Owner::attach(store.clone(), 1).await.flush(1).await;
+    delete_tenant(&store, &name, Incarnation(1), Generation(2)).await.unwrap();
+    Owner::attach(store.clone(), 3).await.flush(1).await;
+    // The living tenant's object is now of a lower generation than its index.
+    Owner::attach(store.clone(), 4).await;
+
+    let index = bucket.object("indexes/t").unwrap();
+    bucket.plant("indexes/t", "garbage");
+    purge_dead(&store, &name).await;
+    assert_eq!(bucket.keys(), ["indexes/t", "objects/t/1/1-0", "objects/t/3/3-0"]);
+
+    bucket.plant("indexes/t", index);
+    purge_dead(&store, &name).await;
+    assert_eq!(bucket.keys(), ["indexes/t", "objects/t/3/3-0"]);
+
+    delete_tenant(&store, &name, Incarnation(3), Generation(5)).await.unwrap();
+    purge_dead(&store, &name).await;
+    assert_eq!(bucket.keys(), ["indexes/t"]);
 }

@@ -105,6 +105,7 @@ async fn a_controller_that_lost_its_records_takes_a_tenant_over_with_its_data() 
     let found = shell.json("tenant show a --timeout 2m").await;
     assert_eq!(shell.json("tenant create a").await, found);
     assert_eq!(found["incarnation"], 1);
+    assert!(found["generation"].as_u64() >= Some(2), "the move's generation was lost: {found}");
     assert!(shell.bytes("get a 7").await.starts_with(b"hello\0"));
 }
 

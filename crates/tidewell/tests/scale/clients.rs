@@ -10,7 +10,7 @@ use tidewell_protocol::wire::{GREETING, Operation, Pages, Request, Response};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::rig::{PATIENCE, Pattern, Rig, SERVER, eventually, read_request};
 use crate::wire::Wire;
@@ -18,6 +18,8 @@ use crate::wire::Wire;
 /// What a server of the default size lets waiting requests and their answers take.
 const BUDGET_BYTES: usize = 128_000_000;
 const ANSWER_BYTES: usize = 256 * Pages::SLOT_BYTES;
+/// How long the protocol lets a client take none of its responses.
+const GRACE: Duration = Duration::from_secs(10);
 
 /// Asks for more than the whole budget at `lsn`, which is not ingested. Says how much may wait.
 async fn flood(wire: &mut Wire, tenant: &Tenant, lsn: u64) -> usize {
@@ -71,10 +73,12 @@ async fn a_client_that_never_reads_is_not_read_from_and_others_are_served() {
         || assert!(resident_bytes(&rig) < before + BUDGET_BYTES, "it took {} requests", sent.get());
     // A pause could be a slow server. Only one that has stopped reading gives up the connection.
     let until_closed = async {
+        let start = Instant::now();
         while deaf.stream.write_all(&frame).await.is_ok() {
             sent.set(sent.get() + 1);
             assert_bounded();
         }
+        assert!(start.elapsed() >= GRACE, "it was dropped, not held back");
     };
     let others = async {
         let mut seen = None;
