@@ -40,6 +40,9 @@ resident. **The allocator's slack is about 500 MB,** in partly used pages of man
 - That huge pages were the whole story. Without them `peak.toml` still took 9.5 GB.
 - That the buffers of queued disk reads were what grows under overload. Giving a read its buffer only
   when it is submitted took an overloaded 2,000 MB server from 2,640 MB to 2,451, and no further.
+- That the cache could shrink to an eighth. In `steady.toml` it did, to 48 MB. Tables no longer fitted,
+  each read loaded its own, the process grew to 2.1 GB of 1.5, and so the cache never grew back. It now
+  keeps half.
 
 ## Open
 

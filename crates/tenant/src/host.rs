@@ -275,11 +275,12 @@ impl Host {
         self.context.residency.started_empty()
     }
 
-    /// Makes the cache do without `bytes` of its memory, but leaves it an eighth.
+    /// Makes the cache do without `bytes` of its memory, but leaves it half. With less, tables
+    /// no longer fit, every read loads its own, and that takes more memory than was saved.
     /// Returns how much it now does without.
     pub fn withhold_from_cache(&self, bytes: u64) -> u64 {
         let whole = self.context.config.cache_memory_bytes;
-        let bytes = bytes.min(whole - whole / 8);
+        let bytes = bytes.min(whole / 2);
         self.cache_limit_bytes.store(whole - bytes, Ordering::Relaxed);
         self.context.residency.set_cache_limit(whole - bytes);
         bytes
