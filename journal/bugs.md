@@ -48,3 +48,10 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 3561161 | Time spent on a silent connection counted towards a read's pause, so a lost tenant's reads retried with no gap. |
 | 2306892 | The connections that a power loss left open each failed a probe, so a server that was back at once was failed over. |
 | ff77c5c | A server that had come back empty was given every tenant of the next one to fail. |
+
+## Open
+
+- **A writer that did not recover.** Once, at `7e17198`, with the whole suite on two cores, the recorded-history
+  test (seed 1) found that one writer had not saved its log two minutes after the faults ended. No byte
+  was wrong and nothing durable was lost. The last faults were a controller restored from an old disk and
+  then killed, while tenants were being moved by force. The cause is not known.

@@ -79,8 +79,19 @@ They do not rise, and show no more than that.
 That run failed three thresholds: the 1 ms, 210 reads that were refused or late in the stall at 200 s,
 and memory (1,640 to 1,800 MB throughout the late phase, against 1,500).
 
-The unchanged `steady.toml` has not passed. Its one complete run, with a trial of a third less memory
-for log and cache, fell behind in the first minutes and never recovered, even while the tool itself
-was on time. Ingest lagged by minutes, 47% of reads failed, layers a read reached 32 at p99, and the
-store rose to 6 GB. No answer was wrong. Whether the machine, the smaller cache or the background
-threads' low priority is to blame is not known.
+The first complete run of the unchanged `steady.toml`, with a trial of a third less memory for log and
+cache, fell behind in its first minutes and never recovered: 47% of reads failed. A second did the same
+when the cache was allowed to shrink to an eighth ([memory.md](memory.md)). So this workload is not far
+from the edge, and a cache that is too small pushes it over.
+
+At `7e17198` the unchanged workload met every threshold but the 1 ms, in one run (seed 22752) on a
+machine that was also building and testing. No read failed. The late phase had a p99 of 10.2 ms at the
+tip and 26.5 in the past, and uploaded 11,702 MB of the 30,000 allowed. Memory peaked at 1,382 MB.
+These are the medians of the figures for each second:
+
+| Minute | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Store, MB | 2,175 | 2,806 | 2,936 | 2,674 | 2,686 | 2,850 | 2,823 | 2,651 | 2,773 | 2,861 |
+| Objects | 131 | 171 | 181 | 176 | 179 | 186 | 185 | 175 | 182 | 187 |
+| Layers a read, p99 | 8 | 8 | 8 | 8 | 8 | 8 | 8 | 8 | 8 | 8 |
+| Wait, p99, ms | 2.4 | 4.1 | 6.2 | 3.5 | 5.0 | 3.8 | 2.8 | 6.3 | 7.7 | 4.5 |

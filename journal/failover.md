@@ -84,11 +84,18 @@ retries a second, for 30 s after the failover and until the run ended. That tena
 Now only a few of a tenant's reads are retried at once, and more as they succeed. The next run had 14,000 to 40,000
 retries a second in that stretch, but it proves little, because the load tool itself was 15 s behind.
 
-## Not shown yet
+## At full rates
 
-Neither `failover.toml` nor `fleet.toml` has passed at its full rates. In four runs of the first, the load
+One run each at `00c2ad1`, on an idle machine with 32 cores. No read failed and no byte was wrong.
+
+| Workload | Every tenant served after | Verdict |
+|---|---|---|
+| `fleet.toml`, seed 4038 | 7.7 s | Passed, with a calm p99 of 0.97 ms. |
+| `failover.toml`, seed 972 | 8.8 s | Missed one bound: the tenants that stay put had a p99 of 11.2 ms against 5 while their server took over others. |
+
+On a shared machine neither had passed. In four runs of `failover.toml`, the load
 tool was short of a processor: 0.4 to 15 s behind before any fault, and seconds behind after it. The one
-run of the second was failing reads before its fault too. No run whose report was read had a wrong byte.
+run of `fleet.toml` was failing reads before its fault too. No run whose report was read had a wrong byte.
 
 | Workload | Rates | Load average | Every tenant served after | Failed reads |
 |---|---|---|---|---|

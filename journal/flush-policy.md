@@ -52,3 +52,6 @@ After that the whole `cost.toml` billed $3,506, with a durable lag of 47 s and 1
 most. That run had less memory for log than the default (a trial of 2,244 MB for 2,409), which can only
 raise the bill. It did not pass: 1% of its reads failed in stalls of the overloaded machine, and in
 those the server's resident memory rose from under 4,900 MB to 6,800.
+
+At `18215dc` the unchanged `cost.toml` met every threshold but the 1 ms (it had 2.0), in one run (seed
+9038): $3,826, a durable lag of 41 s, 1,482 MB undurable, 4,985 MB of memory and no failed read.

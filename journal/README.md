@@ -1,0 +1,40 @@
+# The journal
+
+One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses.
+
+## The job and its speed
+
+- [The main job, and the numbers that shape it](main-job.md)
+- [The baseline](baseline.md)
+- [The read path, after the baseline collapsed](read-path.md)
+- [Holding a server to its memory](memory.md)
+
+## History
+
+- [History as a stack of strata](strata.md)
+- [The layer format](layer-format.md)
+- [Bounded chains](bounded-chains.md)
+- [Compaction: tiered merges, and old images thinned](compaction.md)
+- [When to flush](flush-policy.md)
+- [Who keeps the log that is not yet durable](who-keeps-the-log.md)
+
+## The store and the disk
+
+- [One conditionally written index](one-conditional-index.md)
+- [An index whose commits cost what changed](chunked-index.md)
+- [What the disk keeps](cache-policy.md)
+
+## The cluster
+
+- [The controller records what is wanted, and converges](controller-converges.md)
+- [Failover, leaders and old records](failover.md)
+- [A new owner prefetches, and nobody holds a standing copy](warm-takeover.md)
+- [Runs on separate machines](separate-machines.md)
+- [Bounding clients that flood, stall or vanish](unruly-clients.md)
+
+## Tools, and what they found
+
+- [The benchmark tool](benchmark-tool.md)
+- [An emulator that tests can steer and that the benchmark does not wait for](emulator.md)
+- [Launching child processes](launching-child-processes.md)
+- [Bugs](bugs.md)
