@@ -159,11 +159,13 @@ impl Placement {
     pub(crate) fn heartbeat(&mut self, heartbeat: &Heartbeat, now: Instant) -> HeartbeatReply {
         let registered = self.roster.hear(heartbeat, now);
         for lost in heartbeat.lost.iter().filter(|_| registered) {
+            // Records from a backup may be behind what the server had.
             if let Ok(record) = self.wanted(&lost.tenant)
-                && (record.server, record.generation) == (heartbeat.server, lost.generation)
+                && record.server == heartbeat.server
+                && record.generation <= lost.generation
             {
                 let mut record = record.clone();
-                reissue(&mut record, lost.stored);
+                reissue(&mut record, lost.stored.max(lost.generation));
                 self.put(&lost.tenant, record);
             }
         }

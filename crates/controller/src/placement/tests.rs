@@ -159,6 +159,18 @@ fn a_lost_attachment_is_made_again_above_the_index_and_only_once() {
 }
 
 #[test]
+fn the_loss_of_a_generation_that_old_records_never_knew_is_made_good_too() {
+    let mut world = World::new(1);
+    world.create(&name("a"), None);
+    world.attach(&name("a"));
+    let lost = Lost { tenant: name("a"), generation: Generation(5), stored: Generation(6) };
+    world.heartbeat(0, 100, vec![lost.clone()]);
+    assert_eq!(world.attach(&name("a")).generation, Generation(7));
+    world.heartbeat(0, 100, vec![lost]);
+    assert_eq!(world.next_call(&name("a")), None);
+}
+
+#[test]
 fn a_former_owner_is_told_when_it_comes_back() {
     let mut world = World::new(2);
     world.create(&name("a"), Some(0));
