@@ -49,9 +49,14 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 2306892 | The connections that a power loss left open each failed a probe, so a server that was back at once was failed over. |
 | ff77c5c | A server that had come back empty was given every tenant of the next one to fail. |
 
-## Open
+## A writer that never recovered
 
-- **A writer that did not recover.** Once, at `7e17198`, with the whole suite on two cores, the recorded-history
-  test (seed 1) found that one writer had not saved its log two minutes after the faults ended. No byte
-  was wrong and nothing durable was lost. The last faults were a controller restored from an old disk and
-  then killed, while tenants were being moved by force. The cause is not known.
+At `7e17198` the recorded-history test failed on two cores: one writer had not saved its log two minutes
+after the faults ended. Of 30 copies run at once, two stuck likewise, with every tenant served and durable
+and one client still calling one server. No byte was wrong.
+
+The client kept for ever the highest generation that it had seen in a route. A route can name one that is
+about to attach. If the controller is then restored from a backup, that generation never comes, and the
+true owner refuses the client for good. Now only a server's answer is remembered for good. We found this by
+reading, and did not see the stuck clients' state. Our first guess, a loss that a restored controller
+ignored, was a real bug too (`fa0ec8d`), but not this one.

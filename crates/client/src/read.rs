@@ -154,7 +154,7 @@ impl Tenant {
         deadline: Instant,
     ) -> Result<(), Error> {
         if lsn.0 > self.whereabouts.written.load(SeqCst) {
-            self.whereabouts.see(self.look_up(deadline).await?.route.generation);
+            self.look_up(deadline).await?;
             if !self.whereabouts.is_confirmed.load(SeqCst) {
                 return Err(Error::unavailable(format!(
                     "the controller is not yet sure who owns {}",

@@ -90,19 +90,24 @@ impl Whereabouts {
         self.owner.load_full()
     }
 
+    /// The highest generation that a server has answered in, or that the route names.
     pub fn generation(&self) -> Generation {
+        let routed = self.owner.load().as_ref().map(|owner| owner.route.generation);
+        self.proved_generation().max(routed.unwrap_or_default())
+    }
+
+    /// A route's generation may never reach the index, so it proves nothing.
+    fn proved_generation(&self) -> Generation {
         Generation(self.generation.load(SeqCst))
     }
 
-    /// Notes a generation, and returns the highest that has been seen.
+    /// Notes a generation that a server has answered in, and returns [`Whereabouts::generation`].
     pub fn see(&self, generation: Generation) -> Generation {
-        let known = self.generation();
-        if generation <= known {
-            return known;
+        if generation > self.proved_generation() {
+            self.generation.fetch_max(generation.0, SeqCst);
+            self.news.notify_waiters();
         }
-        let known = self.generation.fetch_max(generation.0, SeqCst);
-        self.news.notify_waiters();
-        generation.max(Generation(known))
+        self.generation()
     }
 
     /// Notes that the owner has answered, which ends the pause of every request that missed it.
@@ -189,10 +194,14 @@ impl Router {
     }
 
     /// Takes a route from the controller, unless it is older than the one that is cached.
-    pub fn learn(&self, tenant: &Whereabouts, route: Route) {
+    ///
+    /// A route that was just confirmed replaces even a newer one that no server has borne out.
+    /// A controller that lost its records may have forgotten a generation that never attached.
+    fn learn(&self, tenant: &Whereabouts, route: Route, is_confirmed: bool) {
+        let prevails = is_confirmed && route.generation >= tenant.proved_generation();
         let is_news = |cached: &Option<Arc<Owner>>| {
             cached.as_ref().is_none_or(|owner| {
-                owner.route.generation <= route.generation && owner.route != route
+                (prevails || owner.route.generation <= route.generation) && owner.route != route
             })
         };
         if !is_news(&tenant.owner()) {
@@ -203,7 +212,6 @@ impl Router {
         tenant
             .owner
             .rcu(|cached| if is_news(cached) { Some(owner.clone()) } else { cached.clone() });
-        tenant.generation.fetch_max(route.generation.0, SeqCst);
         tenant.news.notify_waiters();
     }
 
@@ -276,7 +284,7 @@ impl Router {
                     Located::Undecided { undecided } => (undecided, None, false),
                 };
                 if let Some(tenant) = tenants.remove(&name) {
-                    route.into_iter().for_each(|route| self.learn(&tenant, route));
+                    route.into_iter().for_each(|route| self.learn(&tenant, route, is_confirmed));
                     tenant.is_confirmed.store(is_confirmed, SeqCst);
                 }
             }

@@ -121,6 +121,28 @@ async fn once_a_generation_is_seen_it_is_named_and_no_lower_one_is_believed() {
 }
 
 #[tokio::test]
+async fn a_generation_that_was_only_ever_in_a_route_goes_when_the_controller_forgets_it() {
+    let mut scene = Scene::new().await;
+    warm(&mut scene).await;
+    for generation in [5, 2] {
+        scene.controller.set(route("t", &scene.server.address, generation));
+        assert_eq!(scene.tenant.route().await.unwrap().generation, Generation(generation));
+        let (waiting, asked) = (read(&scene.tenant), scene.server.next().await);
+        assert_eq!(asked.target.generation, Generation(generation));
+        if generation == 2 {
+            asked.serve(2);
+            assert_eq!(retries(waiting).await, 0);
+        } else {
+            asked.refuse(Error::below_horizon("any final answer that names no generation"));
+            assert_eq!(refusal(waiting).await, ErrorCode::BelowHorizon);
+        }
+    }
+    // A server has answered in generation 2, and that is never forgotten.
+    scene.controller.set(route("t", &scene.server.address, 1));
+    assert_eq!(scene.tenant.route().await.unwrap().generation, Generation(2));
+}
+
+#[tokio::test]
 async fn an_answer_with_the_wrong_number_of_pages_is_never_returned() {
     let mut scene = Scene::new().await;
     let waiting = read(&scene.tenant);
