@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use reqwest::Method;
 use serde::de::DeserializeOwned;
-use tidewell_protocol::http::{LayerInfo, LsnAt, RaiseHorizon, TenantState};
-use tidewell_types::{Error, Generation, Lsn, Mark, TenantSettings};
+use tidewell_protocol::http::{Explanation, LayerInfo, LsnAt, RaiseHorizon, TenantState};
+use tidewell_types::{Error, Generation, Lsn, Mark, PageNo, TenantSettings};
 use tokio::time::{timeout, timeout_at};
 
 use crate::http::Call;
@@ -65,6 +65,13 @@ impl Tenant {
     /// The tenant's layers.
     pub async fn layers(&self) -> Result<Vec<LayerInfo>, Error> {
         self.ask_owner(self.call(Method::GET, "/layers"), |_| None).await
+    }
+
+    /// Reads a page, and tells which layers that used, where each was, and where the time went.
+    pub async fn explain(&self, lsn: Lsn, page: PageNo) -> Result<Explanation, Error> {
+        // A short wait, so that the refusal of a position that never comes arrives in time.
+        let call = self.call(Method::GET, &format!("/pages/{page}/explain?lsn={lsn}&wait_ms=1000"));
+        self.ask_owner(call, |answer: &Explanation| Some(answer.generation)).await
     }
 
     /// The highest position that is known to have been durable at a time.

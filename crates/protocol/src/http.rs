@@ -216,8 +216,66 @@ pub struct LayerInfo {
     pub bytes: u64,
     /// How much of it is on the owner's disk.
     pub local_bytes: u64,
+    /// How much of it is being downloaded.
+    pub fetching_bytes: u64,
     /// Whether the remote index names it yet.
     pub durable: bool,
+}
+
+/// The answer to `GET /v1/tenants/T/pages/P/explain`: one read, and how it was answered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Explanation {
+    /// The server that answered.
+    pub server: ServerId,
+    /// The generation that it answered in.
+    pub generation: Generation,
+    /// The page, in Base64.
+    pub data: String,
+    /// What the read took records from, newest first. Nothing, if the page was never written.
+    pub layers: Vec<LayerUse>,
+    /// How many records it applied.
+    pub records: u32,
+    /// How long it waited for its position to be ingested.
+    pub log_micros: u64,
+    /// How long it took to find its records in the layers' tables.
+    pub tables_micros: u64,
+    /// How long it took to get the blocks that hold them.
+    pub blocks_micros: u64,
+    /// How long it took to apply them.
+    pub redo_micros: u64,
+}
+
+/// One thing that a read took records from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LayerUse {
+    /// `delta`, `image`, `open` (log in memory) or `kept` (a finished page in memory).
+    pub kind: String,
+    /// Its object's key in the bucket, if it has one.
+    pub object: Option<String>,
+    /// It holds changes above this position. For a whole page it equals `end_lsn`.
+    pub start_lsn: Lsn,
+    /// The last position that it covers. Open log has none.
+    pub end_lsn: Option<Lsn>,
+    /// At most how many records it gave.
+    pub records: u32,
+    /// Where its table was when the read began.
+    pub table: Place,
+    /// Where its blocks were once the table had been read.
+    pub blocks: Place,
+}
+
+/// Where bytes were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Place {
+    /// In the server's memory.
+    Memory,
+    /// On its disk.
+    Disk,
+    /// In the store, with a download under way.
+    Fetching,
+    /// In the store alone.
+    Store,
 }
 
 /// Where a tenant is: the answer to the controller's `GET /v1/tenants/T/route`, and an element of
@@ -330,6 +388,20 @@ pub struct ServerStatus {
     pub disk_bytes: u64,
     /// The disk that it may use.
     pub disk_budget_bytes: u64,
+    /// The memory that it may use.
+    pub memory_budget_bytes: u64,
+    /// The age of its oldest log that is not durable.
+    pub durable_lag_ms: u64,
+    /// How long it has run, which is the time that the counts below cover.
+    pub uptime_ms: u64,
+    /// Pages that it read from memory alone.
+    pub memory_reads: u64,
+    /// Pages for which it needed the disk, and not the store.
+    pub disk_reads: u64,
+    /// Pages for which it needed the store.
+    pub store_reads: u64,
+    /// Log that it has taken.
+    pub ingested_bytes: u64,
 }
 
 /// The body of a server's `PUT /v1/compaction`. A restart resumes compaction.

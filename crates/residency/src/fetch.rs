@@ -99,6 +99,7 @@ impl Fetcher {
         range: Range<u64>,
         pattern: Pattern,
     ) -> Option<Result<Bytes, Error>> {
+        self.metrics.note_miss(extent.key);
         let scanning = pattern == Pattern::Scan;
         // A scan keeps many reads waiting too, but they already share their requests.
         let member = match scanning {

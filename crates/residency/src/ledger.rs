@@ -79,6 +79,10 @@ pub enum Room {
 pub struct Removal(Arc<ExtentFile>);
 
 impl Removal {
+    pub fn key(&self) -> ExtentKey {
+        self.0.key
+    }
+
     /// The file, once its last reader has let go. No new reader can find it.
     pub fn unread(&self) -> Option<&ExtentFile> {
         (Arc::strong_count(&self.0) == 1).then_some(&self.0)

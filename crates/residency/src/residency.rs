@@ -23,6 +23,7 @@ use crate::extent::{Extent, ExtentKey};
 use crate::fetch::Fetcher;
 use crate::flight::Flights;
 use crate::ledger::{Ledger, Whereabouts};
+use crate::location::Location;
 use crate::memory::{MemoryCache, OpenTable, PageSet};
 use crate::meter::Meter;
 use crate::metrics::Metrics;
@@ -266,6 +267,30 @@ impl Residency {
         let local =
             |extent: &Extent| matches!(ledger.whereabouts(extent.key), Whereabouts::Disk(_));
         Extent::all(layer).filter(local).map(|extent| extent.bytes()).sum()
+    }
+
+    /// How much of a layer is being downloaded.
+    pub fn arriving_bytes(&self, layer: &Layer) -> u64 {
+        let ledger = self.shelf.ledger();
+        let arriving =
+            |extent: &Extent| matches!(ledger.whereabouts(extent.key), Whereabouts::Arriving(_));
+        Extent::all(layer).filter(arriving).map(|extent| extent.bytes()).sum()
+    }
+
+    /// Where a layer's table is, for a report.
+    pub fn locate_table(&self, layer: &Layer) -> Location {
+        match self.table_at_hand(layer) {
+            Some(_) => Location::Memory,
+            None => Location::of(&self.shelf, layer, layer.tail()),
+        }
+    }
+
+    /// Where the farthest of these blocks is, for a report.
+    pub fn locate_blocks(&self, layer: &Layer, table: &OpenTable, numbers: Range<u32>) -> Location {
+        match numbers.clone().all(|number| self.memory.block(table, number).is_some()) {
+            true => Location::Memory,
+            false => Location::of(&self.shelf, layer, table.span(numbers)),
+        }
     }
 
     /// Disk that is used or reserved.

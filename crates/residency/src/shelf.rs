@@ -147,7 +147,7 @@ impl Shelf {
             match room {
                 Room::Reserved => return true,
                 Room::After(removal) => {
-                    self.metrics.evictions.inc();
+                    self.metrics.note_eviction(removal.key());
                     // Going on would condemn every file of a disk that refuses all changes.
                     if !self.clone().remove(removal).await {
                         *self.failed_at.lock() = Some(Instant::now());

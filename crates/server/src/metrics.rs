@@ -33,6 +33,9 @@ impl Collector for Gauges {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;
         }
-        Ok(())
+        let help = "The age of the oldest log that is not durable.";
+        let gauge =
+            encoder.encode_descriptor("durable_lag_seconds", help, None, MetricType::Gauge)?;
+        ConstGauge::new(usage.durable_lag.as_secs_f64()).encode(gauge)
     }
 }

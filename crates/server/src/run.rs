@@ -164,6 +164,7 @@ fn assemble(
     let registered = SetOnce::new();
     Ok(Arc::new(Server {
         boot,
+        started: tokio::time::Instant::now(),
         config,
         host,
         store,

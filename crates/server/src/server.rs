@@ -10,7 +10,7 @@ use tidewell_residency::Meter;
 use tidewell_tenant::{Host, Tenant};
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::sync::SetOnce;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::config::Config;
 use crate::threads::Threads;
@@ -19,6 +19,7 @@ pub struct Server {
     pub config: Config,
     /// Tells this run of the server from every other.
     pub boot: u64,
+    pub started: Instant,
     pub host: Arc<Host>,
     pub store: Store,
     pub threads: Threads,
@@ -53,6 +54,7 @@ impl Server {
 
     pub fn status(&self) -> ServerStatus {
         let usage = self.host.usage();
+        let [memory_reads, disk_reads, store_reads] = usage.reads;
         ServerStatus {
             attached_tenants: usage.attached_tenants,
             undurable_bytes: usage.undurable_bytes,
@@ -60,6 +62,13 @@ impl Server {
             cache_memory_bytes: usage.cache_memory_bytes,
             disk_bytes: usage.disk_bytes,
             disk_budget_bytes: u64::from(self.config.disk_mb) * 1_000_000,
+            memory_budget_bytes: self.config.memory_bytes(),
+            durable_lag_ms: usage.durable_lag.as_millis() as u64,
+            uptime_ms: self.started.elapsed().as_millis() as u64,
+            memory_reads,
+            disk_reads,
+            store_reads,
+            ingested_bytes: usage.ingested_bytes,
         }
     }
 }

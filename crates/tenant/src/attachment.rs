@@ -21,8 +21,10 @@ use tokio_util::sync::CancellationToken;
 use crate::context::Context;
 use crate::damage::Damage;
 use crate::heat::Heat;
+use crate::lag::Lag;
 use crate::log::Log;
 use crate::pace::Pool;
+use crate::report::{self, Leaving};
 use crate::traffic::TrafficCounter;
 use crate::view::View;
 
@@ -63,6 +65,8 @@ pub struct Attachment {
     pub retiring: tokio::sync::Mutex<()>,
     pub wake: Wakers,
     pub traffic: TrafficCounter,
+    pub lag: Lag,
+    pub leaving: Leaving,
     pub ended: CancellationToken,
     /// The highest generation seen in the index, if the attachment ended without being asked to.
     pub lost_to: OnceLock<Generation>,
@@ -106,6 +110,8 @@ impl Attachment {
             retiring: tokio::sync::Mutex::default(),
             wake: Wakers::default(),
             traffic: TrafficCounter::default(),
+            lag: Lag::default(),
+            leaving: Leaving::default(),
             ended,
             lost_to: OnceLock::new(),
             progress: watch::Sender::new(Progress { ingested: durable, durable, horizon }),
@@ -124,6 +130,7 @@ impl Attachment {
 
     /// Lets reads in up to `ingested`, all of which the view must hold.
     pub fn publish_ingested(&self, ingested: Mark) {
+        self.lag.note_ingested(ingested.lsn);
         self.progress.send_modify(|progress| {
             self.ingested_lsn.store(ingested.lsn.0, Ordering::Release);
             progress.ingested = ingested;
@@ -180,12 +187,14 @@ impl Attachment {
     ) -> Result<(), Error> {
         self.check_live()?;
         edit.horizon = edit.horizon.max(Some(self.retained_from(committer, &edit)));
+        let removed = report::outline(&edit.remove);
         let committed = match committer.commit(edit).await {
             Ok(committed) => committed,
             Err(CommitError::Fenced { stored, .. }) => return Err(self.fenced(stored)),
             Err(error) => return Err(self.abandon(&error)),
         };
         let index = committed.index().clone();
+        self.lag.note_durable(index.durable().lsn);
         self.view.rcu(|view| view.with_index(&index));
         self.progress.send_modify(|progress| {
             (progress.durable, progress.horizon) = (index.durable(), index.horizon());
@@ -193,7 +202,12 @@ impl Attachment {
         self.log.lock().trim(index.durable().lsn);
         let residency = self.context.residency.clone();
         let drop_copies = move |layer: &_| drop(residency.evict(layer));
-        self.context.deleter.enqueue(committed.into_dropped(), drop_copies);
+        let dropped = committed.into_dropped();
+        let shown = self.leaving.show(removed, &dropped);
+        let deletion = self.context.deleter.enqueue(dropped, drop_copies);
+        if let Some(shown) = shown {
+            self.context.background.spawn(async move { (deletion.done().await, shown) });
+        }
         self.wake.compactor.notify_one();
         self.wake.retention.notify_one();
         self.wake.sweeper.notify_one();
@@ -240,7 +254,7 @@ impl Attachment {
 
     /// Turns a failure to read a layer of `view` into what a client should hear.
     pub async fn explain(&self, view: &View, error: residency::Error) -> Error {
-        match &error {
+        let refusal = match &error {
             residency::Error::Unavailable(_) => Error::unavailable(error),
             residency::Error::Corrupt(..) => Error::corrupt(error),
             // The view keeps this owner from deleting it, but not a later one.
@@ -249,7 +263,9 @@ impl Attachment {
                 Ok(()) if view.has_saved(object) => Error::corrupt(error),
                 Ok(()) => Error::unavailable(error),
             },
-        }
+        };
+        self.context.metrics.note_failed_read(refusal.code);
+        refusal
     }
 
     pub fn check_live(&self) -> Result<(), Error> {

@@ -66,7 +66,7 @@ impl Context {
             redo,
             background,
             started: Instant::now(),
-            metrics: Metrics::new(),
+            metrics: Metrics::default(),
             layer_memory: Meter::default(),
             undurable: Meter::default(),
             log_arrived: Notify::new(),

@@ -72,6 +72,12 @@ pub struct Usage {
     pub cache_memory_bytes: u64,
     /// Disk that is used or reserved.
     pub disk_bytes: u64,
+    /// The age of the oldest log that is not durable.
+    pub durable_lag: Duration,
+    /// The pages that have been read from memory, the disk and the store.
+    pub reads: [u64; 3],
+    /// The log that has been taken.
+    pub ingested_bytes: u64,
 }
 
 struct Slot {
@@ -293,9 +299,12 @@ impl Host {
 
     /// What it holds now.
     pub fn usage(&self) -> Usage {
-        let is_attached = |slot: &&Arc<Slot>| matches!(slot.outcome.get(), Some(Ok(_)));
+        let (tenants, metrics) = (self.tenants(), &self.context.metrics);
         Usage {
-            attached_tenants: self.slots.read().values().filter(is_attached).count() as u64,
+            attached_tenants: tenants.len() as u64,
+            durable_lag: tenants.iter().map(|tenant| tenant.0.lag.time()).max().unwrap_or_default(),
+            reads: metrics.reads.by_source(),
+            ingested_bytes: metrics.ingested_bytes.get(),
             undurable_bytes: self.context.undurable.bytes(),
             log_memory_bytes: self.context.log_memory_bytes(),
             cache_memory_bytes: self.context.residency.cache_bytes(),

@@ -9,6 +9,8 @@
 //! So a read that finds nothing on this machine waits twice for the store, however many layers it
 //! needs, and a read that finds everything in memory never yields.
 
+mod trace;
+
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
@@ -19,6 +21,7 @@ use tidewell_layer::{Block, Chain, Layer, Version};
 use tidewell_residency::{Error, KeptPage, OpenTable};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
 
+pub use self::trace::{Contribution, Trace, trace_page};
 use crate::context::Context;
 use crate::open::{OpenChain, OpenLayer};
 use crate::view::{Source, View};

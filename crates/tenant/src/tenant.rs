@@ -1,16 +1,19 @@
 //! What can be asked of an attached tenant.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use tidewell_layer::{Layer, Namespace, StratumKind};
+use tidewell_layer::Namespace;
 use tidewell_remote::{Edit, Index, Swept};
 use tidewell_types::{Digest, Error, Generation, Lsn, Mark, Page, PageNo, TenantSettings};
 use tokio::time::Instant;
 
 use crate::attachment::{Attachment, Progress};
-use crate::read::read_page;
+use crate::read::{Trace, read_page, trace_page};
+use crate::report::{self, LayerReport};
+use crate::tally::with_wait;
 use crate::traffic::Traffic;
 use crate::view::View;
 use crate::{compact, condense, flush, heat, ingest, retention, sweep};
@@ -20,25 +23,6 @@ use crate::{compact, condense, flush, heat, ingest, retention, sweep};
 /// Dropping any of these futures is safe: work that has begun goes on or leaves no trace.
 #[derive(Clone)]
 pub struct Tenant(pub(crate) Arc<Attachment>);
-
-/// One layer in its place, as [`Tenant::layers`] lists it.
-#[derive(Clone, Debug)]
-pub struct LayerReport {
-    /// The layer. This is a copy, which does not keep the object from being deleted.
-    pub layer: Layer,
-    /// Whether it holds deltas or images.
-    pub kind: StratumKind,
-    /// The pages that it covers.
-    pub pages: std::ops::RangeInclusive<PageNo>,
-    /// The start of its stratum.
-    pub start: Lsn,
-    /// The end of its stratum.
-    pub end: Lsn,
-    /// How much of it is on the disk.
-    pub local_bytes: u64,
-    /// Whether the index names it.
-    pub durable: bool,
-}
 
 impl Tenant {
     /// Starts the standing jobs, which sleep while the tenant is idle.
@@ -109,13 +93,8 @@ impl Tenant {
         if !attachment.has_ingested(lsn) {
             Box::pin(self.wait_for_log(lsn, wait)).await?;
         }
-        attachment.check_live()?;
+        let view = self.view_at(lsn)?;
         attachment.traffic.note_reads(pages.len());
-        let view = attachment.view.load_full();
-        let horizon = view.index.horizon();
-        if lsn < horizon {
-            return Err(Error::below_horizon(format!("{lsn} is below the horizon, {horizon}")));
-        }
         heat::note_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
         let read = match pages {
             [only] => self.read_one(&view, lsn, only).await,
@@ -130,21 +109,55 @@ impl Tenant {
         }
     }
 
+    /// Reads one page as [`Tenant::read`] does, and tells how.
+    pub async fn trace(
+        &self,
+        lsn: Lsn,
+        page: PageNo,
+        out: &mut Page,
+        wait: Duration,
+    ) -> Result<Trace, Error> {
+        let began = Instant::now();
+        if !self.0.has_ingested(lsn) {
+            self.wait_for_log(lsn, wait).await?;
+        }
+        let (log_time, view) = (began.elapsed(), self.view_at(lsn)?);
+        match trace_page(&self.0.context, &view, page, lsn, out).await {
+            Ok(trace) => Ok(Trace { log_time, ..trace }),
+            Err(error) => Err(self.0.explain(&view, error).await),
+        }
+    }
+
+    /// The view for a read at `lsn`, which has been ingested.
+    fn view_at(&self, lsn: Lsn) -> Result<Arc<View>, Error> {
+        self.0.check_live()?;
+        let view = self.0.view.load_full();
+        let horizon = view.index.horizon();
+        if lsn < horizon {
+            return Err(Error::below_horizon(format!("{lsn} is below the horizon, {horizon}")));
+        }
+        Ok(view)
+    }
+
     async fn read_one(
         &self,
         view: &View,
         lsn: Lsn,
         (page, out, waited_on_store): &mut (PageNo, &mut Page, bool),
     ) -> Result<(), tidewell_residency::Error> {
-        let effort = read_page(&self.0.context, view, *page, lsn, out).await?;
-        self.0.context.metrics.note_read(effort.layers, effort.records);
+        let (effort, wait) =
+            with_wait(pin!(read_page(&self.0.context, view, *page, lsn, out))).await;
+        let effort = effort?;
+        self.0.context.metrics.reads.note_read(&effort, wait);
         *waited_on_store = effort.waited_on_store;
         Ok(())
     }
 
     async fn wait_for_log(&self, lsn: Lsn, wait: Duration) -> Result<(), Error> {
-        let deadline = Instant::now() + wait;
-        let ingested = self.0.wait_until(deadline, |now| now.ingested.lsn >= lsn).await?.ingested;
+        let began = Instant::now();
+        let reached = self.0.wait_until(began + wait, |now| now.ingested.lsn >= lsn).await;
+        self.0.context.metrics.reads.note_wait_for_log(began.elapsed());
+        let ingested = reached?.ingested;
         if ingested.lsn < lsn {
             let message = format!("the log has been ingested up to {}, not {lsn}", ingested.lsn);
             return Err(Error::not_yet_ingested(message));
@@ -251,19 +264,12 @@ impl Tenant {
 
     /// Its layers, oldest first.
     pub fn layers(&self) -> Vec<LayerReport> {
-        let view = self.0.view.load_full();
-        let reports = view.strata().flat_map(|stratum| {
-            stratum.spans().map(|(pages, layer)| LayerReport {
-                layer: Layer::clone(layer),
-                kind: stratum.kind(),
-                pages,
-                start: stratum.start(),
-                end: stratum.end(),
-                local_bytes: self.0.context.residency.local_bytes(layer),
-                durable: stratum.end() <= view.index.durable().lsn,
-            })
-        });
-        reports.collect()
+        report::current(&self.0)
+    }
+
+    /// The layers that it has dropped and that have not been deleted yet.
+    pub fn leaving_layers(&self) -> Vec<LayerReport> {
+        self.0.leaving.reports()
     }
 
     async fn commit(&self, edit: Edit) -> Result<(), Error> {

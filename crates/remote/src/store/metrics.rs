@@ -1,5 +1,6 @@
 //! Counts what is asked of the store. No label names a tenant.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
@@ -18,11 +19,23 @@ pub(crate) enum Operation {
     Delete,
 }
 
+impl Operation {
+    /// S3 Standard's list price in us-east-1.
+    fn dollars(self) -> f64 {
+        match self {
+            Operation::Get => 0.4e-6,
+            Operation::Put | Operation::List => 5e-6,
+            Operation::Delete => 0.0,
+        }
+    }
+}
+
 type Label = (&'static str, &'static str);
 
 pub(super) struct Metrics {
     requests: Family<[Label; 2], Counter>,
     seconds: Family<[Label; 1], Histogram>,
+    dollars: Counter<f64, AtomicU64>,
     pub(super) read_bytes: Counter,
     pub(super) written_bytes: Counter,
     pub(super) hedges: Counter,
@@ -34,6 +47,7 @@ impl Metrics {
         Metrics {
             requests: Family::default(),
             seconds: Family::new_with_constructor(histogram),
+            dollars: Counter::default(),
             read_bytes: Counter::default(),
             written_bytes: Counter::default(),
             hedges: Counter::default(),
@@ -41,6 +55,7 @@ impl Metrics {
     }
 
     pub(super) fn note(&self, operation: Operation, failure: Option<&Failure>, took: Duration) {
+        self.dollars.inc_by(operation.dollars());
         let operation = ("operation", ["get", "put", "list", "delete"][operation as usize]);
         let outcome = match failure {
             None => "ok",
@@ -57,6 +72,7 @@ impl Metrics {
         let registry = registry.sub_registry_with_prefix("store");
         registry.register("requests", "Requests to the store that ended", self.requests.clone());
         registry.register("request_seconds", "How long they took", self.seconds.clone());
+        registry.register("cost_dollars", "What S3 would charge for them", self.dollars.clone());
         registry.register("read_bytes", "Bytes read from the store", self.read_bytes.clone());
         registry.register("written_bytes", "Bytes written to it", self.written_bytes.clone());
         registry.register("hedges", "Second requests for slow reads", self.hedges.clone());

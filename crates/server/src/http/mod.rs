@@ -1,6 +1,7 @@
 //! A server's HTTP paths. Every refusal is a JSON error, and `moved` redirects to the controller.
 
 mod control;
+mod insight;
 mod tenants;
 
 use std::sync::Arc;
@@ -33,7 +34,9 @@ pub fn router(server: Arc<Server>) -> Router {
     Router::new()
         .route("/v1/tenants/{tenant}", get(tenants::show))
         .route("/v1/tenants/{tenant}/pages/{page}", get(tenants::read))
-        .route("/v1/tenants/{tenant}/layers", get(tenants::layers))
+        .route("/v1/tenants/{tenant}/pages/{page}/explain", get(insight::explain))
+        .route("/v1/tenants/{tenant}/layers", get(insight::layers))
+        .route("/v1/tenants/{tenant}/layers/deleting", get(insight::deleting))
         .route("/v1/tenants/{tenant}/lsn-at", get(tenants::lsn_at))
         .route("/v1/tenants/{tenant}/log", post(tenants::append))
         .route("/v1/tenants/{tenant}/flush", post(tenants::flush))

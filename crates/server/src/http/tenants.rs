@@ -10,15 +10,14 @@ use axum::http::Uri;
 use axum::http::request::Parts;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tidewell_layer::StratumKind;
 use tidewell_protocol::http::{
-    AppendLog, DEFAULT_WAIT_MS, Flush, LayerInfo, LsnAt, LsnAtQuery, PageQuery, RaiseHorizon,
-    TargetQuery, TenantState,
+    AppendLog, DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, PageQuery, RaiseHorizon, TargetQuery,
+    TenantState,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_protocol::wire::MAX_APPEND_BYTES;
-use tidewell_tenant::{LayerReport, Progress, Tenant};
-use tidewell_types::{Entry, Error, ErrorCode, Mark, PAGE_BYTES, PageNo, TenantName};
+use tidewell_tenant::{Progress, Tenant};
+use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName};
 use tokio::time::timeout;
 
 use crate::server::Server;
@@ -33,7 +32,7 @@ type Answer = Result<Json<TenantState>, Refusal>;
 /// The tenant that a request names. It is looked for only after the body has been read, since a
 /// client that is refused while it still sends may not see the answer.
 pub struct Asked {
-    server: Arc<Server>,
+    pub server: Arc<Server>,
     name: TenantName,
     target: TargetQuery,
     wait_ms: Option<u32>,
@@ -54,11 +53,11 @@ impl FromRequestParts<Arc<Server>> for Asked {
 }
 
 impl Asked {
-    fn wait(&self, default_ms: u32) -> Duration {
+    pub fn wait(&self, default_ms: u32) -> Duration {
         Duration::from_millis(self.wait_ms.unwrap_or(default_ms).into())
     }
 
-    async fn find(&self) -> Result<Tenant, Error> {
+    pub async fn find(&self) -> Result<Tenant, Error> {
         let TargetQuery { incarnation, generation } = self.target;
         self.server.find(&self.name, incarnation, generation, self.wait(DEFAULT_WAIT_MS)).await
     }
@@ -106,6 +105,12 @@ fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Error> {
     Query::try_from_uri(uri).map(|Query(query)| query).map_err(Error::invalid)
 }
 
+/// The page and the position that a read names.
+pub fn page_at(page: &str, uri: &Uri) -> Result<(PageNo, Lsn), Error> {
+    let page = page.parse().map_err(|_| Error::invalid("a page number is a u64"))?;
+    Ok((page, query::<PageQuery>(uri)?.lsn))
+}
+
 /// Waits for a commit, which goes on afterwards if the store is slow.
 async fn commit(
     wait: Duration,
@@ -124,8 +129,7 @@ pub async fn read(
     Path((_, page)): Path<(String, String)>,
     uri: Uri,
 ) -> Result<Vec<u8>, Refusal> {
-    let page: PageNo = page.parse().map_err(|_| Error::invalid("a page number is a u64"))?;
-    let PageQuery { lsn, .. } = query(&uri)?;
+    let (page, lsn) = page_at(&page, &uri)?;
     let mut contents = Box::new([0; PAGE_BYTES]);
     let wait = asked.wait(DEFAULT_WAIT_MS);
     asked.find().await?.read(lsn, &mut [(page, &mut contents, false)], wait).await?;
@@ -187,19 +191,4 @@ pub async fn lsn_at(asked: Asked, uri: Uri) -> Result<Json<LsnAt>, Refusal> {
         Some(lsn) => Ok(Json(LsnAt { lsn })),
         None => Err(Error::below_horizon("that time is before the history that is kept").into()),
     }
-}
-
-pub async fn layers(asked: Asked) -> Result<Json<Vec<LayerInfo>>, Refusal> {
-    let info = |LayerReport { layer, kind, pages, start, end, local_bytes, durable }| LayerInfo {
-        object: layer.object.to_string(),
-        kind: if kind == StratumKind::Image { "image" } else { "delta" }.into(),
-        first_page: *pages.start(),
-        last_page: *pages.end(),
-        start_lsn: start,
-        end_lsn: end,
-        bytes: layer.bytes,
-        local_bytes,
-        durable,
-    };
-    Ok(Json(asked.find().await?.layers().into_iter().map(info).collect()))
 }

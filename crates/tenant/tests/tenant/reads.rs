@@ -185,16 +185,16 @@ fn only_an_answer_from_the_store_makes_a_layer_corrupt_and_only_for_its_own_page
     });
 }
 
-/// Reads `page` at each of its changes, and asserts that of the reads that were sampled none
+/// Reads `page` at each of its changes, and asserts that no read
 /// applied more than `bound` records, which must be a bound of the histogram.
 async fn assert_records_within(bound: u32, server: &Server, checked: &Checked, page: PageNo) {
     let mut expected = checked.model.replay(page);
     for lsn in checked.model.positions(page) {
         assert!(read(&checked.tenant, &[page], lsn).await.unwrap()[0] == expected(lsn));
     }
-    let sampled = server.metric("read_records_count");
-    assert!(sampled > 100);
-    assert_eq!(server.metric(&format!("read_records_bucket{{le=\"{bound}.0\"}}")), sampled);
+    let reads = server.metric("read_records_count");
+    assert!(reads > 100);
+    assert_eq!(server.metric(&format!("read_records_bucket{{le=\"{bound}.0\"}}")), reads);
 }
 
 #[test]

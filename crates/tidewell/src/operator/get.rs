@@ -1,5 +1,7 @@
 //! `tidewell get`: one page.
 
+mod explain;
+
 use std::io::{self, IsTerminal};
 
 use anyhow::Result;
@@ -23,11 +25,14 @@ pub struct Args {
     /// Print a hex dump, as on a terminal, and not the 8,192 bytes
     #[arg(long, conflicts_with = "json")]
     hex: bool,
+    /// Show which layers the read used, where each was, and where the time went
+    #[arg(long, conflicts_with = "hex")]
+    explain: bool,
     #[command(flatten)]
     connect: Connect,
 }
 
-pub async fn run(Args { tenant: name, page, lsn, hex, connect }: Args) -> Result<()> {
+pub async fn run(Args { tenant: name, page, lsn, hex, explain, connect }: Args) -> Result<()> {
     let tenant = connect.client().await?.tenant(&name);
     let at = match lsn {
         Some(lsn) => Position::from(lsn),
@@ -36,6 +41,11 @@ pub async fn run(Args { tenant: name, page, lsn, hex, connect }: Args) -> Result
             Position { lsn: state.ingested_lsn, generation: state.generation }
         }
     };
+    if explain {
+        let answer = tenant.explain(at.lsn, page).await?;
+        let heading = format!("page {page} of {name} at position {}", at.lsn);
+        return connect.format.print(&answer, explain::describe(&heading, &answer));
+    }
     let bytes = tenant.read_page(at, page).await.map_err(Error::from)?.bytes;
     if !(connect.format.json || hex || io::stdout().is_terminal()) {
         return output::write(&bytes);

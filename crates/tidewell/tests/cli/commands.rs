@@ -28,6 +28,29 @@ async fn what_is_appended_is_read_back_at_each_position() {
 }
 
 #[tokio::test]
+async fn a_read_is_explained_by_its_layers_and_where_they_were() {
+    let Site { shell, .. } = &Site::new(1).await;
+    shell.text("tenant create a").await;
+    shell.text("append a --page 7 --patch old --lsn 10").await;
+    shell.text("tenant compact a").await;
+    shell.text("append a --page 7 --shift > --lsn 20").await;
+    shell.text("tenant evict a").await;
+
+    let cold = shell.json("get a 7 --explain").await;
+    let column = |name: &str| json!([cold["layers"][0][name], cold["layers"][1][name]]);
+    assert_eq!(column("kind"), json!(["delta", "image"]), "{cold}");
+    assert_eq!((column("end_lsn"), column("table")), (json!([20, 10]), json!(["store", "store"])));
+    assert!(cold["tables_micros"].as_u64() > Some(0) && cold["records"] == 2);
+    assert_eq!(cold["data"], shell.json("get a 7").await["data"]);
+
+    let warm = shell.text("get a 7 --explain").await;
+    assert!(warm.contains("memory") && !warm.contains("store"), "{warm}");
+    assert!(shell.text("get a 8 --explain").await.contains("all zeros"));
+    shell.text("tenant horizon a 20").await;
+    shell.fails("get a 7 --lsn 10 --explain", "below_horizon").await;
+}
+
+#[tokio::test]
 async fn a_tenant_lives_its_whole_life_by_commands() {
     let Site { shell, cluster, .. } = &Site::new(2).await;
     let created = shell.json("tenant create a --server 1 --keep 7d").await;

@@ -1,0 +1,112 @@
+//! One read, taken step by step, with a look at where its bytes are before each step.
+//!
+//! These are the steps of [`read_page`](super::read_page), which itself looks at nothing and reads
+//! no clock. Other readers and downloads go on meanwhile, so a place may change just after the look.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tidewell_layer::{Layer, ObjectName, StratumKind};
+use tidewell_residency::{Error, Location};
+use tidewell_types::{Lsn, Page, PageNo};
+use tokio::time::Instant;
+
+use super::{FileStep, Read, Step, keep};
+use crate::context::Context;
+use crate::view::{Source, View};
+
+/// How one read was answered.
+#[derive(Clone, Debug, Default)]
+pub struct Trace {
+    /// What it took records from, newest first.
+    pub contributions: Vec<Contribution>,
+    /// How many records it applied.
+    pub records: u32,
+    /// Waiting for its position to be ingested.
+    pub log_time: Duration,
+    /// Finding its records in the layers' tables.
+    pub tables_time: Duration,
+    /// Getting the blocks that hold them.
+    pub blocks_time: Duration,
+    /// Applying them.
+    pub redo_time: Duration,
+}
+
+/// One thing that a read took records from.
+#[derive(Clone, Debug)]
+#[expect(missing_docs, reason = "each variant describes its fields")]
+pub enum Contribution {
+    /// A finished page in memory, as of its last change.
+    Kept { changed_at: Lsn },
+    /// Log in memory that continues `start`.
+    Open { start: Lsn, records: u32 },
+    /// A layer in its stratum, at most how many records it gave, and where its parts were.
+    File {
+        object: ObjectName,
+        kind: StratumKind,
+        start: Lsn,
+        end: Lsn,
+        records: u32,
+        table: Location,
+        blocks: Location,
+    },
+}
+
+/// Builds `page` as of `lsn`, which `view` must cover, in `out`.
+pub async fn trace_page(
+    context: &Context,
+    view: &View,
+    page: PageNo,
+    lsn: Lsn,
+    out: &mut Page,
+) -> Result<Trace, Error> {
+    let (residency, mut trace) = (&context.residency, Trace::default());
+    let tables = view.sources(page, lsn).filter_map(|source| match source {
+        Source::Open(_) => None,
+        Source::File(layer) => Some((layer.id, residency.locate_table(layer))),
+    });
+    let tables: HashMap<_, _> = tables.collect();
+
+    let began = Instant::now();
+    let kept = view.kept.as_ref().and_then(|kept| kept.get(page));
+    let mut read = match kept.filter(|kept| kept.changed_at() <= lsn) {
+        Some(kept) => Read::from_kept(context, view, page, lsn, kept),
+        None => Read::locate(context, view, page, lsn).await?,
+    };
+    trace.tables_time = began.elapsed();
+
+    let stratum_of = |layer: &Layer| {
+        // Image strata share layers, and the newest below the position is the one that was used.
+        let strata = view.strata().filter(|stratum| stratum.start() <= lsn);
+        strata.filter(|it| it.layer_for(page).id == layer.id).last().expect("it is in the view")
+    };
+    let describe = |step: &Step| match step {
+        Step::Kept(kept) => Contribution::Kept { changed_at: kept.changed_at() },
+        Step::Open(layer, chain) => {
+            Contribution::Open { start: layer.start(), records: chain.versions.len() as u32 }
+        }
+        Step::File(FileStep { layer, table, chain, .. }) => {
+            let stratum = stratum_of(layer);
+            Contribution::File {
+                object: layer.object.clone(),
+                kind: stratum.kind(),
+                start: stratum.start(),
+                end: stratum.end(),
+                records: chain.records,
+                table: tables[&layer.id],
+                blocks: residency.locate_blocks(layer, table, chain.blocks.clone()),
+            }
+        }
+    };
+    trace.contributions = read.steps.iter().map(describe).collect();
+
+    let began = Instant::now();
+    read.load_blocks(view.kept.as_ref().is_some_and(|kept| kept.takes(lsn))).await?;
+    trace.blocks_time = began.elapsed();
+
+    let began = Instant::now();
+    let (effort, changed_at) = read.apply(out)?;
+    (trace.redo_time, trace.records) = (began.elapsed(), effort.records);
+    keep(view, page, lsn, changed_at, out);
+    Ok(trace)
+}
