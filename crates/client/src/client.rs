@@ -43,7 +43,7 @@ impl Client {
     pub fn new(controller_urls: &str, options: ClientOptions) -> Result<Self, Error> {
         let controllers: Peers = controller_urls.parse()?;
         let urls = controllers.urls().iter().map(|url| parse_url(url));
-        let http = Http::new(&urls.collect::<Result<Vec<_>, _>>()?)?;
+        let http = Http::new(&options.network, &urls.collect::<Result<Vec<_>, _>>()?)?;
         let router = Router::new(controllers, http, Pools::new(&options));
         Ok(Client { context: Context::new(router, &options) })
     }

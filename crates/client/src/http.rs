@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::header::{CONTENT_TYPE, LOCATION};
+use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, StatusCode, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewell_net::{HttpOptions, Network};
 use tidewell_protocol::http::ErrorBody;
 use tidewell_types::Error;
 
@@ -44,18 +45,19 @@ pub(crate) fn parse_url(text: &str) -> Result<Url, Error> {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Http(reqwest::Client);
+pub(crate) struct Http(tidewell_net::Http);
 
 impl Http {
     /// Loads the machine's CA certificates, which it may lack, only if a controller needs them.
-    pub fn new(controllers: &[Url]) -> Result<Self, Error> {
-        let builder = reqwest::Client::builder()
-            .redirect(reqwest::redirect::Policy::none())
-            .connect_timeout(CONNECT_TIMEOUT)
-            .no_proxy();
-        let is_plain = controllers.iter().all(|url| url.scheme() == "http");
-        let builder = if is_plain { builder.tls_certs_only([]) } else { builder };
-        builder.build().map(Http).map_err(|why| Error::invalid(format!("HTTP cannot start: {why}")))
+    pub fn new(network: &Network, controllers: &[Url]) -> Result<Self, Error> {
+        let needs_certificates = controllers.iter().any(|url| url.scheme() != "http");
+        let options = HttpOptions {
+            connect_limit: CONNECT_TIMEOUT,
+            needs_certificates,
+            ..Default::default()
+        };
+        let http = network.http(&options);
+        http.map(Http).map_err(|why| Error::invalid(format!("HTTP cannot start: {why}")))
     }
 
     /// Sends the call to `url` alone: a redirect is returned as `moved`.
@@ -77,7 +79,7 @@ impl Http {
         let first = asked.lock().clone();
         let mut response = self.request(call, first).await?;
         for _ in 0..MAX_REDIRECTS {
-            let Some(next) = redirection(&response) else { break };
+            let Some(next) = tidewell_net::Http::redirection(&response) else { break };
             asked.lock().clone_from(&next);
             response = self.request(call, next).await?;
         }
@@ -89,13 +91,8 @@ impl Http {
         if let Some(body) = &call.body {
             request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
         }
-        request.send().await.map_err(|why| unanswered(&url, &why))
+        self.0.send(request).await.map_err(|why| unanswered(&url, &why))
     }
-}
-
-fn redirection(response: &reqwest::Response) -> Option<Url> {
-    let location = response.headers().get(LOCATION)?.to_str().ok()?;
-    response.url().join(location).ok().filter(|_| response.status().is_redirection())
 }
 
 async fn decode<T: DeserializeOwned>(response: reqwest::Response) -> Result<T, Error> {

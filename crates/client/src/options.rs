@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidewell_net::Network;
+
 /// How a [`Client`](crate::Client) behaves.
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
@@ -15,6 +17,8 @@ pub struct ClientOptions {
     pub log_connections: usize,
     /// Seeds the jitter of retries. Give each client its own, so that they do not retry in step.
     pub seed: u64,
+    /// How it reaches the cluster. The default is plain TCP.
+    pub network: Network,
 }
 
 impl Default for ClientOptions {
@@ -25,6 +29,7 @@ impl Default for ClientOptions {
             read_connections: ReadConnections::PerServer(2),
             log_connections: 1,
             seed: 0,
+            network: Network::default(),
         }
     }
 }

@@ -9,6 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewell_net::Network;
 use tidewell_protocol::http::Route;
 
 use crate::connection::{Connection, ConnectionError, Health};
@@ -30,6 +31,7 @@ pub(crate) enum Lane {
 /// Every pool of one client. Only a change of route takes its lock.
 #[derive(Debug)]
 pub(crate) struct Pools {
+    network: Network,
     reads: ReadConnections,
     log_connections: usize,
     pools: Mutex<HashMap<String, Weak<Pool>>>,
@@ -38,7 +40,7 @@ pub(crate) struct Pools {
 impl Pools {
     pub fn new(options: &ClientOptions) -> Self {
         let ClientOptions { read_connections: reads, log_connections, .. } = *options;
-        Pools { reads, log_connections, pools: Mutex::default() }
+        Pools { network: options.network.clone(), reads, log_connections, pools: Mutex::default() }
     }
 
     /// The connections for one lane of a route.
@@ -57,7 +59,8 @@ impl Pools {
             pools.retain(|_, pool| pool.strong_count() > 0);
         }
         let slots = (0..size.max(1)).map(|_| Mutex::default()).collect();
-        let pool = Arc::new(Pool { address: address.clone(), slots, current: AtomicUsize::new(0) });
+        let (network, address) = (self.network.clone(), address.clone());
+        let pool = Arc::new(Pool { network, address, slots, current: AtomicUsize::new(0) });
         pools.insert(key, Arc::downgrade(&pool));
         pool
     }
@@ -74,6 +77,7 @@ impl Pools {
 /// Connections to one server that are used in turn.
 #[derive(Debug)]
 pub(crate) struct Pool {
+    network: Network,
     address: String,
     slots: Box<[Mutex<Slot>]>,
     current: AtomicUsize,
@@ -86,7 +90,7 @@ impl Pool {
             index = (index + 1) % self.slots.len();
             self.current.store(index, Relaxed);
         }
-        self.slots[index].lock().connection(&self.address)
+        self.slots[index].lock().connection(&self.network, &self.address)
     }
 }
 
@@ -105,7 +109,11 @@ impl Slot {
         matches!(health, Some(Health::Open { unsent_requests: 1..GATHERED_READS }))
     }
 
-    fn connection(&mut self, address: &str) -> Result<Connection, ConnectionError> {
+    fn connection(
+        &mut self,
+        network: &Network,
+        address: &str,
+    ) -> Result<Connection, ConnectionError> {
         if let Some(connection) = &self.connection {
             match connection.health() {
                 Health::Open { .. } => return Ok(connection.clone()),
@@ -120,7 +128,7 @@ impl Slot {
                 }
             }
         }
-        let connection = self.connection.insert(Connection::open(address));
+        let connection = self.connection.insert(Connection::open_on(network, address));
         self.suspicion.clone().map_or_else(|| Ok(connection.clone()), Err)
     }
 }

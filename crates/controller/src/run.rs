@@ -5,9 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::serve::ListenerExt;
-use tidewell_protocol::serving::listen;
-use tokio::net::TcpListener;
+use tidewell_net::{HttpError, Listener, Network};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -37,7 +35,7 @@ pub enum RunError {
     Listen(SocketAddr, io::Error),
     /// It cannot call servers.
     #[error("cannot make an HTTP client: {0}")]
-    Http(reqwest::Error),
+    Http(HttpError),
 }
 
 /// Runs a controller until `shutdown`. `on_ready` gets its base URL.
@@ -46,25 +44,27 @@ pub async fn run(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
+    let network = Network::default();
     let storage: Box<dyn Storage> = match (config.etcd, &config.dir) {
         (Some(members), None) => {
-            let etcd = Etcd::new(members, &config.etcd_prefix, config.lease_seconds);
+            let etcd = Etcd::new(&network, members, &config.etcd_prefix, config.lease_seconds);
             Box::new(etcd.map_err(RunError::Http)?)
         }
         (None, Some(dir)) => Box::new(Embedded::open(dir)?),
         _ => return Err(RunError::NoStorage),
     };
-    let (listener, address) =
-        listen(config.listen).map_err(|why| RunError::Listen(config.listen, why))?;
-    let url = config.advertise_url.unwrap_or_else(|| format!("http://{address}"));
+    let listener =
+        network.listen(config.listen).map_err(|why| RunError::Listen(config.listen, why))?;
+    let url = config.advertise_url.unwrap_or_else(|| format!("http://{}", listener.address()));
     on_ready(&url);
-    serve(storage, listener, url, config.timing, shutdown).await
+    serve(storage, network, listener, url, config.timing, shutdown).await
 }
 
 /// Runs a controller, which others reach at `url`, until `shutdown` or until the storage fails.
 pub async fn serve(
     mut storage: Box<dyn Storage>,
-    listener: TcpListener,
+    network: Network,
+    listener: Listener,
     url: String,
     timing: Timing,
     shutdown: CancellationToken,
@@ -72,11 +72,11 @@ pub async fn serve(
     let (role, metrics) =
         (watch::Sender::new(Role::Undecided("it is starting".into())), Arc::default());
     let front = Front { role: role.subscribe(), metrics: Arc::clone(&metrics) };
-    let (servers, stopped) = (Servers::new().map_err(RunError::Http)?, shutdown.child_token());
+    let (servers, stopped) =
+        (Servers::new(&network).map_err(RunError::Http)?, shutdown.child_token());
     let url = url.trim_end_matches('/').to_owned();
     let candidate = Candidate { url, timing, servers, metrics, role, stopped: stopped.clone() };
 
-    let listener = listener.tap_io(|stream| _ = stream.set_nodelay(true));
     let http = axum::serve(listener, router(front))
         .with_graceful_shutdown(stopped.clone().cancelled_owned());
     let answering = async {

@@ -1,12 +1,10 @@
 //! The requests that the controller makes of servers. Each is made once; callers retry.
 
-use std::error::Error as _;
-use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use reqwest::RequestBuilder;
-use reqwest::redirect::Policy;
 use serde::de::DeserializeOwned;
+use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
     ATTACH_PATH, Attach, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete, Detach,
     INSPECT_PATH, Outcome, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Subject, WARM_PATH, Warm,
@@ -18,34 +16,29 @@ use crate::health::Probed;
 use crate::placement::{Action, Call};
 use crate::roster::Run;
 
-const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 const LISTING_LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
 pub(crate) struct Servers {
-    http: reqwest::Client,
+    http: Http,
     /// Keeps one connection to each server. A machine that loses power closes none of the many that
     /// `http` keeps, and each would fail a probe of the server that has come back.
-    prober: reqwest::Client,
+    prober: Http,
 }
 
 impl Servers {
-    pub(crate) fn new() -> Result<Servers, reqwest::Error> {
-        let builder = || {
-            let builder = reqwest::Client::builder().no_proxy().tls_certs_only([]);
-            builder.redirect(Policy::none()).connect_timeout(CONNECT_LIMIT).timeout(CALL_LIMIT)
-        };
+    pub(crate) fn new(network: &Network) -> Result<Servers, HttpError> {
         Ok(Servers {
-            http: builder().build()?,
-            prober: builder().pool_max_idle_per_host(1).build()?,
+            http: network.http(&HttpOptions::default())?,
+            prober: network.http(&HttpOptions { idle_connections: 1, ..Default::default() })?,
         })
     }
 
     /// Makes a call. A detach and a purge have no outcome.
     pub(crate) async fn call(&self, call: &Call) -> Result<Option<Outcome>, Error> {
         let Call { tenant, generation, action, run: Run { server, boot, url } } = call.clone();
-        let post = |path| self.http.post(format!("{url}{path}"));
+        let post = |path| self.post(format!("{url}{path}"));
         let request = match action {
             Action::Attach(intent) => {
                 post(ATTACH_PATH).json(&Attach { tenant, generation, boot, intent })
@@ -59,7 +52,7 @@ impl Servers {
             }
             Action::Inspect => post(INSPECT_PATH).json(&Subject { tenant }),
         };
-        let outcome = send(server, request).await?;
+        let outcome = self.send(server, request).await?;
         let fits = match outcome {
             None => matches!(action, Action::Detach | Action::Purge { .. }),
             Some(Outcome::Attached { .. }) => matches!(action, Action::Attach(_)),
@@ -72,58 +65,65 @@ impl Servers {
     }
 
     pub(crate) async fn census(&self, run: &Run) -> Result<Census, Error> {
-        send(run.server, self.http.post(format!("{}{CENSUS_PATH}", run.url)).timeout(LISTING_LIMIT))
+        self.send(run.server, self.post(format!("{}{CENSUS_PATH}", run.url)).timeout(LISTING_LIMIT))
             .await
     }
 
     pub(crate) async fn probe(&self, run: &Run, patience: Duration) -> Probed {
         let request = self.prober.get(format!("{}/healthz", run.url)).timeout(patience);
         // The body is read so that the connection is kept.
-        match async { request.send().await?.error_for_status()?.bytes().await }.await {
+        let answer =
+            async { Ok(self.prober.send(request).await?.error_for_status()?.bytes().await?) };
+        match answer.await {
             Ok(_) => Probed::Answered,
-            Err(why) if is_refusal(&why) => Probed::Refused,
+            Err(why) if HttpError::is_refusal(&why) => Probed::Refused,
             Err(_) => Probed::Unanswered,
         }
     }
 
     pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {
         let url = format!("{}/v1/tenants/{}", route.url, route.tenant);
-        send(route.server, self.http.get(url).query(&target(route))).await
+        self.send(route.server, self.http.get(url).timeout(CALL_LIMIT).query(&target(route))).await
     }
 
     pub(crate) async fn publish_heat(&self, owner: &Route) -> Result<(), Error> {
-        let request = self.http.post(format!("{}{PUBLISH_HEAT_PATH}", owner.url));
-        send(owner.server, request.json(&PublishHeat { tenant: owner.tenant.clone() })).await
+        let request = self.post(format!("{}{PUBLISH_HEAT_PATH}", owner.url));
+        self.send(owner.server, request.json(&PublishHeat { tenant: owner.tenant.clone() })).await
     }
 
     pub(crate) async fn warm(&self, target: &Run, route: &Route) -> Result<(), Error> {
         let warm = Warm { tenant: route.tenant.clone(), incarnation: route.incarnation };
-        send(target.server, self.http.post(format!("{}{WARM_PATH}", target.url)).json(&warm)).await
+        self.send(target.server, self.post(format!("{}{WARM_PATH}", target.url)).json(&warm)).await
     }
 
     pub(crate) async fn flush(&self, route: &Route) -> Result<TenantState, Error> {
         let url = format!("{}/v1/tenants/{}/flush", route.url, route.tenant);
-        send(route.server, self.http.post(url).query(&target(route))).await
+        self.send(route.server, self.post(url).query(&target(route))).await
     }
-}
 
-fn is_refusal(error: &reqwest::Error) -> bool {
-    let causes = std::iter::successors(error.source(), |&cause| cause.source());
-    let mut causes = causes.filter_map(|cause| cause.downcast_ref::<io::Error>());
-    causes.any(|cause| cause.kind() == ErrorKind::ConnectionRefused)
+    fn post(&self, url: String) -> RequestBuilder {
+        self.http.post(url).timeout(CALL_LIMIT)
+    }
+
+    async fn send<T: DeserializeOwned>(
+        &self,
+        server: ServerId,
+        request: RequestBuilder,
+    ) -> Result<T, Error> {
+        let answer = async {
+            let response = self.http.send(request).await?;
+            Ok::<_, HttpError>(match response.status().is_success() {
+                true => Ok(response.json().await?),
+                false => Err(response.json::<ErrorBody>().await?.into()),
+            })
+        };
+        let no_answer = |why| Error::unavailable(format!("no answer from server {server}: {why}"));
+        answer.await.map_err(no_answer)?
+    }
 }
 
 fn target(route: &Route) -> TargetQuery {
     TargetQuery { incarnation: Some(route.incarnation), generation: Some(route.generation) }
-}
-
-async fn send<T: DeserializeOwned>(server: ServerId, request: RequestBuilder) -> Result<T, Error> {
-    let no_answer = |why| Error::unavailable(format!("no answer from server {server}: {why}"));
-    let response = request.send().await.map_err(no_answer)?;
-    if response.status().is_success() {
-        return response.json().await.map_err(no_answer);
-    }
-    Err(response.json::<ErrorBody>().await.map_err(no_answer)?.into())
 }
 
 #[cfg(test)]
@@ -168,7 +168,8 @@ mod tests {
             take_request(&mut stream).await;
             answer(&mut stream).await;
         });
-        let (servers, run) = (Servers::new().unwrap(), Run { server: ServerId(0), boot: 1, url });
+        let (servers, run) =
+            (Servers::new(&Network::default()).unwrap(), Run { server: ServerId(0), boot: 1, url });
         let calls = join_all((0..CALLS).map(|_| servers.census(&run)));
         assert_eq!(tokio::join!(calls, servers.probe(&run, PATIENCE)).1, Probed::Answered);
 

@@ -24,7 +24,8 @@ impl Backend {
     }
 
     fn open(&self) -> Box<dyn Storage> {
-        Box::new(Etcd::new(self.etcd.urls().parse().unwrap(), "/test", LEASE_SECONDS).unwrap())
+        let members = self.etcd.urls().parse().unwrap();
+        Box::new(Etcd::new(&Default::default(), members, "/test", LEASE_SECONDS).unwrap())
     }
 
     /// Does to the leader what the end of its lease would, without its knowing.

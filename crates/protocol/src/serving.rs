@@ -1,8 +1,6 @@
 //! What the controller's and the servers' HTTP handlers share, so that both refuse alike.
 
 use std::collections::HashMap;
-use std::io;
-use std::net::SocketAddr;
 
 use axum::Json;
 use axum::body::{Body, to_bytes};
@@ -12,23 +10,11 @@ use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use serde::de::DeserializeOwned;
 use tidewell_types::{Error, TenantName};
-use tokio::net::{TcpListener, TcpSocket};
 
 use crate::http::ErrorBody;
 
 /// Enough for any body that is not a list or log.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
-/// After a fault every client connects at once.
-const BACKLOG: u32 = 4096;
-
-/// Listens on `address`, and tells which port that came to.
-pub fn listen(address: SocketAddr) -> io::Result<(TcpListener, SocketAddr)> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    let address = socket.local_addr()?;
-    Ok((socket.listen(BACKLOG)?, address))
-}
 
 /// An error as an HTTP response.
 #[derive(Debug)]

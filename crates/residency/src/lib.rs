@@ -15,6 +15,7 @@ mod disk;
 mod error;
 mod extent;
 mod fetch;
+mod files;
 mod flight;
 mod heat;
 mod ledger;
@@ -34,6 +35,7 @@ mod window;
 
 pub use error::{Error, OnlyCopyLost};
 pub use extent::EXTENT_BYTES;
+pub use files::{FileSystem, LocalFiles, OpenFile};
 pub use location::Location;
 pub use memory::{OpenTable, PageSet};
 pub use meter::{Charge, Meter};

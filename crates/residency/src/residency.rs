@@ -21,6 +21,7 @@ use crate::disk::Disk;
 use crate::error::Error;
 use crate::extent::{Extent, ExtentKey};
 use crate::fetch::Fetcher;
+use crate::files::FileSystem;
 use crate::flight::Flights;
 use crate::ledger::{Ledger, Whereabouts};
 use crate::location::Location;
@@ -43,6 +44,8 @@ const REFETCHES: usize = 4;
 /// Where the cache lives and how large it may be.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The file system.
+    pub files: Arc<dyn FileSystem>,
     /// A directory that holds nothing else.
     pub directory: PathBuf,
     /// What its files may take.
@@ -86,7 +89,7 @@ pub struct Residency {
 impl Residency {
     /// Lists the directory, which blocks. Downloads and writes will run on `background`.
     pub fn open(config: &Config, store: Store, background: Handle) -> io::Result<Arc<Residency>> {
-        let (disk, files) = Disk::open(&config.directory, config.open_files)?;
+        let (disk, files) = Disk::open(config.files.clone(), &config.directory, config.open_files)?;
         let mut ledger = Ledger::new(config.disk_bytes, config.seed);
         let mut unreconciled: HashMap<_, Vec<_>> = HashMap::new();
         for file in files {

@@ -86,7 +86,7 @@ impl Shelf {
                 // The pool's own queue is the only limit. Taking turns here would need this thread
                 // between every two reads, and it is busiest when the pool is needed most.
                 let (shelf, (reply, read)) = (self.clone(), oneshot::channel());
-                tokio::task::spawn_blocking(move || {
+                self.disk.run(&Handle::current(), move || {
                     if !reply.is_canceled() {
                         let _ = reply.send(shelf.disk.read(&file, range));
                     }
@@ -224,6 +224,8 @@ impl Shelf {
         work: impl FnOnce(&Disk) -> T + Send + 'static,
     ) -> io::Result<T> {
         let (shelf, _turn) = (self.clone(), self.changes.acquire().await);
-        Ok(self.background.spawn_blocking(move || work(&shelf.disk)).await?)
+        let (reply, done) = oneshot::channel();
+        self.disk.run(&self.background, move || _ = reply.send(work(&shelf.disk)));
+        done.await.map_err(|_| Errno::CANCELED.into())
     }
 }

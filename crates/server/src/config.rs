@@ -2,9 +2,11 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_protocol::peers::Peers;
+use tidewell_residency::FileSystem;
 use tidewell_types::ServerId;
 
 const MB: u64 = 1_000_000;
@@ -60,6 +62,10 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) fn layers_directory(&self) -> PathBuf {
+        self.dir.join("layers")
+    }
+
     pub(crate) fn memory_bytes(&self) -> u64 {
         u64::from(self.memory_mb) * MB
     }
@@ -73,7 +79,8 @@ impl Config {
         u64::from(self.link_mb_s) * MB
     }
 
-    pub(crate) fn tenants(&self, threads: usize, seed: u64) -> tidewell_tenant::Config {
+    /// The limits for tenants, given this many background threads.
+    pub fn tenants(&self, threads: usize, seed: u64) -> tidewell_tenant::Config {
         tidewell_tenant::Config {
             max_undurable_age: Duration::from_secs(self.max_undurable_seconds.into()),
             max_undurable_bytes: u64::from(self.max_undurable_mb) * MB,
@@ -84,11 +91,13 @@ impl Config {
     pub(crate) fn residency(
         &self,
         tenants: &tidewell_tenant::Config,
+        files: Arc<dyn FileSystem>,
         open_files: u64,
     ) -> tidewell_residency::Config {
         let disk_bytes = u64::from(self.disk_mb) * MB;
         tidewell_residency::Config {
-            directory: self.dir.join("layers"),
+            files,
+            directory: self.layers_directory(),
             // Directories and the file system's own records take a little.
             disk_bytes: disk_bytes.saturating_sub(disk_bytes / 100 + MB / 4),
             cache_bytes: tenants.cache_memory_bytes,

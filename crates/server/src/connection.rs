@@ -7,23 +7,27 @@
 //! Everything is bounded. A client that does not take its answers is not read from, and one with
 //! too many requests waiting is told `overloaded`.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::BytesMut;
 use futures::FutureExt;
+use tidewell_net::{Listener, Stream};
 use tidewell_protocol::wire::{
     CONNECTION_ID, Frame, GREETING, Operation, Pages, Request, Response,
 };
 use tidewell_residency::{Charge, Meter};
 use tidewell_types::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
+use tokio_util::io::poll_read_buf;
 
 use crate::answer::{answer, refusal, too_many_waiting};
 use crate::outbox::Outbox;
@@ -44,23 +48,15 @@ const INLINE_APPEND_BYTES_AMONG_READS: usize = 8 << 10;
 const TASK_BYTES: usize = 2 << 10;
 
 /// Connections beyond `limit` wait to be accepted, so the disk and the store keep their descriptors.
-pub async fn accept_connections(server: Arc<Server>, listener: TcpListener, limit: usize) {
+pub async fn accept_connections(server: Arc<Server>, mut listener: Listener, limit: usize) {
     let places = Arc::new(Semaphore::new(limit));
     while let Ok(place) = places.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((stream, _)) => {
-                tokio::spawn(serve(server.clone(), stream).map(move |_| drop(place)));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "could not accept a connection");
-                sleep(Duration::from_millis(100)).await;
-            }
-        }
+        let (stream, _) = listener.accept().await;
+        tokio::spawn(serve(server.clone(), stream).map(move |_| drop(place)));
     }
 }
 
-async fn serve(server: Arc<Server>, mut stream: TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
+async fn serve(server: Arc<Server>, mut stream: Stream) -> io::Result<()> {
     stream.write_all(&GREETING).await?;
     let mut greeting = [0; GREETING.len()];
     timeout(GREETING_LIMIT, stream.read_exact(&mut greeting)).await??;
@@ -79,10 +75,10 @@ async fn serve(server: Arc<Server>, mut stream: TcpStream) -> io::Result<()> {
     }
     if let Some(first_read) = connection.converse(Frame::is_read).await? {
         let Connection { server, stream, received, outbox, tasks, waiting, .. } = connection;
-        let (stream, threads) = (stream.into_std()?, server.threads.clone());
+        let (stream, threads) = (stream.detach()?, server.threads.clone());
         let (reader, _counted) = threads.idlest_reader();
         let moved = reader.spawn(async move {
-            let stream = TcpStream::from_std(stream)?;
+            let stream = stream.attach()?;
             let inline_append_bytes = INLINE_APPEND_BYTES_AMONG_READS;
             let mut connection = Connection {
                 server,
@@ -103,7 +99,7 @@ async fn serve(server: Arc<Server>, mut stream: TcpStream) -> io::Result<()> {
 
 struct Connection {
     server: Arc<Server>,
-    stream: TcpStream,
+    stream: Stream,
     received: BytesMut,
     outbox: Outbox,
     /// An answer stays charged until it is in the outbox.
@@ -131,32 +127,48 @@ impl Connection {
                     Err(why) => return self.refuse(Error::invalid(why)).await.map(|()| None),
                 }
             }
-            let has_more = self.outbox.bytes() >= UNSENT_BYTES;
-            self.outbox.send(&self.stream)?;
-            if has_more {
-                timeout(STALL_LIMIT, self.stream.writable()).await??;
-                tokio::task::coop::consume_budget().await;
+            if self.outbox.bytes() >= UNSENT_BYTES {
+                timeout(STALL_LIMIT, poll_fn(|context| self.poll_some_sent(context))).await??;
                 continue;
             }
 
             // Part of a frame means that the rest is coming, and it may be a large append.
             self.received.reserve(self.received.len().max(RECEIVE_BYTES / 2));
             let may_be_gone = client_finished && !self.tasks.is_empty();
-            let (mut reader, writer) = self.stream.split();
-            tokio::select! {
-                biased;
-                Some(finished) = self.tasks.join_next() => {
-                    let (id, response, _charges) = finished?;
-                    self.outbox.push(id, response);
-                }
-                read = reader.read_buf(&mut self.received), if !client_finished => {
-                    client_finished = read? == 0;
-                }
-                writable = writer.writable(), if self.outbox.bytes() > 0 => writable?,
-                () = async { sleep(STALL_LIMIT).await }, if may_be_gone => return Ok(None),
-                else => return Ok(None),
+            let news = poll_fn(|context| self.poll_news(context, &mut client_finished));
+            let goes_on = match may_be_gone {
+                true => Box::pin(timeout(STALL_LIMIT, news)).await.unwrap_or(Ok(false))?,
+                false => news.await?,
+            };
+            if !goes_on {
+                return Ok(None);
             }
         }
+    }
+
+    fn poll_some_sent(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let unsent = self.outbox.bytes();
+        let _ = self.outbox.poll_send(&mut self.stream, context)?;
+        if self.outbox.bytes() < unsent { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// Sends while it waits for an answer or for input. False once there can be no more of either.
+    fn poll_news(
+        &mut self,
+        context: &mut Context,
+        client_finished: &mut bool,
+    ) -> Poll<io::Result<bool>> {
+        let all_sent = self.outbox.poll_send(&mut self.stream, context)?.is_ready();
+        if let Poll::Ready(Some(finished)) = self.tasks.poll_join_next(context) {
+            let (id, response, _charges) = finished?;
+            self.outbox.push(id, response);
+            return Poll::Ready(Ok(true));
+        }
+        if !*client_finished {
+            let read = poll_read_buf(Pin::new(&mut self.stream), context, &mut self.received)?;
+            return read.map(|bytes| *client_finished = bytes == 0).map(|()| Ok(true));
+        }
+        if all_sent && self.tasks.is_empty() { Poll::Ready(Ok(false)) } else { Poll::Pending }
     }
 
     fn begin(&mut self, frame: &Frame) {
@@ -202,10 +214,7 @@ impl Connection {
     async fn refuse(&mut self, error: Error) -> io::Result<()> {
         self.outbox.push(CONNECTION_ID, refusal(error));
         let farewell = async {
-            while self.outbox.bytes() > 0 {
-                self.stream.writable().await?;
-                self.outbox.send(&self.stream)?;
-            }
+            poll_fn(|context| self.outbox.poll_send(&mut self.stream, context)).await?;
             // Closing with input unread would reset the connection, and the client might miss this.
             self.stream.shutdown().await?;
             tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)

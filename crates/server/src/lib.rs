@@ -14,4 +14,5 @@ mod threads;
 mod vitals;
 
 pub use config::Config;
-pub use run::{StartError, run};
+pub use run::{StartError, Surroundings, run, serve};
+pub use threads::Threads;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewell_net::{Http, HttpError};
 use tidewell_protocol::control::{
     Assignments, Attach, HEARTBEAT_PATH, Heartbeat, HeartbeatReply, Held, Intent, Lost,
     REGISTER_PATH, Register,
@@ -32,7 +33,7 @@ const OWNER_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct Membership {
     pub server: Arc<Server>,
-    pub http: reqwest::Client,
+    pub http: Http,
     pub identity: Register,
 }
 
@@ -114,7 +115,7 @@ impl Membership {
         }
     }
 
-    async fn register(&self) -> reqwest::Result<()> {
+    async fn register(&self) -> Result<(), HttpError> {
         let held = |tenant: Tenant| Held {
             tenant: tenant.namespace().tenant.clone(),
             incarnation: tenant.namespace().incarnation,
@@ -136,7 +137,7 @@ impl Membership {
         is_sure: bool,
         store: &StoreWatch,
         meter: &mut LoadMeter,
-    ) -> reqwest::Result<bool> {
+    ) -> Result<bool, HttpError> {
         let Register { server, boot, .. } = self.identity;
         let (status, loads) = (self.server.status(), meter.report(&self.server.host));
         let heartbeat =
@@ -151,12 +152,14 @@ impl Membership {
         path: &str,
         body: &impl Serialize,
         limit: Duration,
-    ) -> reqwest::Result<Reply> {
+    ) -> Result<Reply, HttpError> {
         let controllers = &self.server.config.controller;
         let controller = controllers.current();
         // One that does not lead redirects to the one that does.
-        let request = self.http.post(format!("{controller}{path}")).json(body).timeout(limit);
-        let reply = async { request.send().await?.error_for_status()?.json().await };
+        let (url, deadline) = (format!("{controller}{path}"), Instant::now() + limit);
+        let request = |url: &str| self.http.post(url).json(body).timeout(deadline - Instant::now());
+        let reply =
+            async { Ok(self.http.follow(&url, request).await?.error_for_status()?.json().await?) };
         reply.await.inspect_err(|_| controllers.pass_over(controller))
     }
 }

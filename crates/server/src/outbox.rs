@@ -2,10 +2,13 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
+use tidewell_net::Stream;
 use tidewell_protocol::wire::Response;
-use tokio::net::TcpStream;
+use tokio::io::AsyncWrite;
 
 const PIECES_A_WRITE: usize = 128;
 
@@ -34,20 +37,21 @@ impl Outbox {
         }
     }
 
-    /// Writes as much as the socket takes without waiting.
-    pub fn send(&mut self, stream: &TcpStream) -> io::Result<()> {
+    /// Writes as much as the socket takes, and is ready once that is everything.
+    pub fn poll_send(
+        &mut self,
+        stream: &mut Stream,
+        context: &mut Context,
+    ) -> Poll<io::Result<()>> {
         while !self.pieces.is_empty() {
             let mut slices = [IoSlice::new(&[]); PIECES_A_WRITE];
             for (slice, piece) in slices.iter_mut().zip(&self.pieces) {
                 *slice = IoSlice::new(piece);
             }
-            match stream.try_write_vectored(&slices[..self.pieces.len().min(PIECES_A_WRITE)]) {
-                Ok(written) => self.advance(written),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                Err(error) => return Err(error),
-            }
+            let slices = &slices[..self.pieces.len().min(PIECES_A_WRITE)];
+            self.advance(ready!(Pin::new(&mut *stream).poll_write_vectored(context, slices))?);
         }
-        Ok(())
+        Pin::new(stream).poll_flush(context)
     }
 
     fn advance(&mut self, mut written: usize) {

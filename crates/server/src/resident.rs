@@ -11,7 +11,7 @@ use tidewell_tenant::Host;
 const PERIOD: Duration = Duration::from_millis(100);
 
 /// Runs for ever.
-pub async fn watch_memory(host: Arc<Host>, budget_bytes: u64) {
+pub async fn watch_memory(host: Arc<Host>, budget_bytes: u64, resident_bytes: fn() -> Option<u64>) {
     let mut withheld = 0;
     loop {
         if let Some(resident) = resident_bytes() {
@@ -31,7 +31,7 @@ fn next_withheld(withheld: u64, resident: u64, budget: u64) -> u64 {
     }
 }
 
-fn resident_bytes() -> Option<u64> {
+pub fn resident_bytes() -> Option<u64> {
     let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
     let pages: u64 = sizes.split(' ').nth(1)?.parse().ok()?;
     Some(pages * rustix::param::page_size() as u64)

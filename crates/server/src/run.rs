@@ -8,16 +8,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::serve::ListenerExt;
 use futures::future::join_all;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit};
+use tidewell_net::{HttpError, HttpOptions, Listener, Network};
 use tidewell_protocol::control::Register;
 use tidewell_remote::{OpenError, ProbeError, Store, StoreOptions};
-use tidewell_residency::{Meter, Residency};
+use tidewell_residency::{FileSystem, LocalFiles, Meter, Residency};
 use tidewell_tenant::Host;
 use tidewell_types::SyntheticRedo;
-use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
@@ -27,7 +26,7 @@ use crate::connection::accept_connections;
 use crate::http::router;
 use crate::membership::Membership;
 use crate::metrics::Gauges;
-use crate::resident::watch_memory;
+use crate::resident::{resident_bytes, watch_memory};
 use crate::server::Server;
 use crate::threads::Threads;
 
@@ -51,13 +50,33 @@ pub enum StartError {
     Threads(io::Error),
     /// It cannot call the controller.
     #[error("cannot make an HTTP client: {0}")]
-    Http(reqwest::Error),
+    Http(HttpError),
     /// The bucket is named or configured wrongly.
     #[error(transparent)]
     Store(#[from] OpenError),
     /// The store cannot be trusted with an index.
     #[error(transparent)]
     Unfit(#[from] ProbeError),
+}
+
+/// All that a server takes from the world around it. A simulation supplies its own.
+pub struct Surroundings {
+    /// Tells this run from every other, and seeds its random choices.
+    pub boot: u64,
+    /// Where it runs things.
+    pub threads: Threads,
+    /// How it is reached, and reaches the controller.
+    pub network: Network,
+    /// What its directory is on.
+    pub files: Arc<dyn FileSystem>,
+    /// The bucket, and with it the wall clock.
+    pub store: Store,
+    /// The limits for its tenants, which depend on the threads.
+    pub tenants: tidewell_tenant::Config,
+    /// How many descriptors it may have.
+    pub open_files: u64,
+    /// Tells how much memory it takes.
+    pub resident_bytes: fn() -> Option<u64>,
 }
 
 /// Runs a server until `shutdown`. `on_ready` gets its base URL once it listens.
@@ -71,35 +90,58 @@ pub fn run(
     let (threads, running) = Threads::start(open_files).map_err(StartError::Threads)?;
     // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
     let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
-    let served = own.block_on(serve(config, &threads, open_files, on_ready, shutdown));
+    let served = own.block_on(async {
+        let surroundings = this_machine(&config, threads, open_files)?;
+        serve(config, surroundings, on_ready, shutdown).await
+    });
     own.shutdown_background();
     running.stop();
     served
 }
 
-async fn serve(
-    config: Config,
-    threads: &Threads,
+fn this_machine(
+    config: &Config,
+    threads: Threads,
     open_files: u64,
+) -> Result<Surroundings, StartError> {
+    let boot = RandomState::new().hash_one(std::process::id());
+    // A connection to the store can keep 400 KB of buffer, so little memory means few of them.
+    let affordable = open_files.min(u64::from(config.memory_mb).max(512));
+    let mut options = StoreOptions::new(boot).with_open_files(affordable);
+    options.link_bytes_per_second = config.link_bytes_per_second();
+    options.timeout = Duration::from_millis(config.store_timeout_ms.into());
+    let layers = config.layers_directory();
+    Ok(Surroundings {
+        boot,
+        network: Network::default(),
+        files: LocalFiles::under(&layers).map_err(|why| StartError::Directory(layers, why))?,
+        store: Store::open(&config.store, options)?,
+        tenants: config.tenants(threads.background.metrics().num_workers(), boot),
+        threads,
+        open_files,
+        resident_bytes,
+    })
+}
+
+/// Runs a server in the given surroundings until `shutdown`.
+pub async fn serve(
+    config: Config,
+    surroundings: Surroundings,
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
+    let Surroundings { boot, threads, network, store, open_files, resident_bytes, .. } =
+        &surroundings;
     let Threads { ingest, background, .. } = threads;
-    let (binary, address) = listen(config.listen, ingest)?;
-    let (http, http_address) = listen(config.http_listen, background)?;
+    let binary = listen(network, config.listen, ingest)?;
+    let http = listen(network, config.http_listen, background)?;
     let identity = Register {
         server: config.id,
-        boot: RandomState::new().hash_one(std::process::id()),
-        address: config.advertise.clone().unwrap_or_else(|| address.to_string()),
-        url: config.advertise_url.clone().unwrap_or_else(|| format!("http://{http_address}")),
+        boot: *boot,
+        address: config.advertise.clone().unwrap_or_else(|| binary.address().to_string()),
+        url: config.advertise_url.clone().unwrap_or_else(|| format!("http://{}", http.address())),
         holding: Vec::new(),
     };
-    // A connection to the store can keep 400 KB of buffer, so little memory means few of them.
-    let affordable = open_files.min(u64::from(config.memory_mb).max(512));
-    let mut options = StoreOptions::new(identity.boot).with_open_files(affordable);
-    options.link_bytes_per_second = config.link_bytes_per_second();
-    options.timeout = Duration::from_millis(config.store_timeout_ms.into());
-    let store = Store::open(&config.store, options)?;
     // The store is tried out while the directory is listed.
     let proof = background.spawn({
         let store = store.clone();
@@ -107,22 +149,21 @@ async fn serve(
     });
     let server = {
         let _inside = background.enter();
-        assemble(config, store, threads.clone(), open_files, identity.boot)?
+        assemble(config, &surroundings)?
     };
 
     // The cache and the store have a quarter each, which leaves an eighth for HTTP and the rest.
     let connections = (open_files / 8 * 3) as usize;
     ingest.spawn(accept_connections(server.clone(), binary, connections));
-    let http = http.tap_io(|stream| _ = stream.set_nodelay(true));
     background.spawn(axum::serve(http, router(server.clone())).into_future());
-    background.spawn(watch_memory(server.host.clone(), server.config.memory_bytes()));
+    background.spawn(watch_memory(
+        server.host.clone(),
+        server.config.memory_bytes(),
+        *resident_bytes,
+    ));
     on_ready(&identity.url);
 
-    let http = reqwest::Client::builder()
-        .no_proxy()
-        .tls_certs_only([])
-        .build()
-        .map_err(StartError::Http)?;
+    let http = network.http(&HttpOptions::default()).map_err(StartError::Http)?;
     let membership = Membership { server: server.clone(), http, identity };
     let serving = async {
         proof.await.map_err(|why| StartError::Threads(why.into()))??;
@@ -137,23 +178,17 @@ async fn serve(
     served
 }
 
-fn assemble(
-    config: Config,
-    store: Store,
-    threads: Threads,
-    open_files: u64,
-    boot: u64,
-) -> Result<Arc<Server>, StartError> {
+fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, StartError> {
+    let Surroundings { boot, threads, files, store, tenants, open_files, .. } = surroundings;
     let background = &threads.background;
-    let tenants = config.tenants(background.metrics().num_workers(), boot);
-    let cache = config.residency(&tenants, open_files);
+    let cache = config.residency(tenants, files.clone(), *open_files);
     let residency = Residency::open(&cache, store.clone(), background.clone())
         .map_err(|why| StartError::Directory(cache.directory, why))?;
     let mut metrics = Registry::with_prefix("tidewell");
     store.register_metrics(&mut metrics);
     residency.register_metrics(&mut metrics);
     let redo = Arc::new(SyntheticRedo);
-    let host = Host::start(tenants, store.clone(), residency, redo, background.clone());
+    let host = Host::start(tenants.clone(), store.clone(), residency, redo, background.clone());
     host.keep_publishing_heat();
     host.register_metrics(&mut metrics);
     let (waiting_reads, waiting_log) = (Meter::default(), Meter::default());
@@ -163,12 +198,12 @@ fn assemble(
     )));
     let registered = SetOnce::new();
     Ok(Arc::new(Server {
-        boot,
         started: tokio::time::Instant::now(),
+        boot: *boot,
         config,
         host,
-        store,
-        threads,
+        store: store.clone(),
+        threads: threads.clone(),
         metrics,
         waiting_reads,
         waiting_log,
@@ -188,7 +223,11 @@ fn lock_directory(directory: &Path) -> Result<File, StartError> {
     }
 }
 
-fn listen(address: SocketAddr, runtime: &Handle) -> Result<(TcpListener, SocketAddr), StartError> {
+fn listen(
+    network: &Network,
+    address: SocketAddr,
+    runtime: &Handle,
+) -> Result<Listener, StartError> {
     let _inside = runtime.enter();
-    tidewell_protocol::serving::listen(address).map_err(|why| StartError::Listen(address, why))
+    network.listen(address).map_err(|why| StartError::Listen(address, why))
 }

@@ -32,7 +32,7 @@ pub struct Running {
 }
 
 impl Threads {
-    pub fn start(open_files: u64) -> io::Result<(Threads, Running)> {
+    pub(crate) fn start(open_files: u64) -> io::Result<(Threads, Running)> {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let stop = CancellationToken::new();
         let running = Running {
@@ -51,8 +51,14 @@ impl Threads {
         Ok((threads, running))
     }
 
+    /// One runtime that does everything.
+    pub fn only(runtime: Handle) -> Threads {
+        let readers = vec![(runtime.clone(), Meter::default())];
+        Threads { readers, ingest: runtime.clone(), background: runtime }
+    }
+
     /// The reader with the fewest connections. It has one more until the charge is dropped.
-    pub fn idlest_reader(&self) -> (&Handle, Charge) {
+    pub(crate) fn idlest_reader(&self) -> (&Handle, Charge) {
         let idlest = self.readers.iter().min_by_key(|(_, connections)| connections.bytes());
         let (reader, connections) = idlest.expect("there is at least one");
         (reader, connections.charge(1))

@@ -57,6 +57,7 @@ impl Stage {
             read_connections: ReadConnections::PerServer(cores),
             log_connections: cores,
             seed: plan.seed.named("client").0,
+            ..ClientOptions::default()
         };
         let client = Client::new(&url, options)?;
         let handles = plan.tenants.iter().map(|tenant| client.tenant(&tenant.name)).collect();

@@ -11,10 +11,10 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
+use tidewell_net::{Network, Stream};
 use tidewell_protocol::wire::{CONNECTION_ID, Frame, GREETING, Request, Response};
 use tidewell_types::Malformed;
 use tokio::io::AsyncWrite;
-use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::io::poll_read_buf;
 
@@ -74,14 +74,14 @@ impl Driver {
         }
     }
 
-    pub async fn run(mut self) {
-        let mut connecting = pin!(TcpStream::connect(self.link.address.to_string()));
+    pub async fn run(mut self, network: Network) {
+        let address = self.link.address.to_string();
+        let mut connecting = pin!(network.connect(&address));
         let mut socket = None;
         let mut step = |context: &mut Context| {
             if socket.is_none()
                 && let Poll::Ready(stream) = connecting.as_mut().poll(context)?
             {
-                stream.set_nodelay(true)?;
                 socket = Some(stream);
             }
             self.turn(socket.as_mut(), context)
@@ -91,7 +91,7 @@ impl Driver {
         self.link.close(&failure.to_string(), matches!(failure, Failure::Silent));
     }
 
-    fn turn(&mut self, socket: Option<&mut TcpStream>, cx: &mut Context) -> Result<(), Failure> {
+    fn turn(&mut self, socket: Option<&mut Stream>, cx: &mut Context) -> Result<(), Failure> {
         let agenda = self.link.check_in(cx.waker(), &mut self.sending).ok_or(Failure::Closed)?;
         let now = Instant::now();
         if !self.sending.is_empty() {
@@ -107,7 +107,7 @@ impl Driver {
         self.keep_time(agenda.first_deadline, cx, now)
     }
 
-    fn send(&mut self, socket: &mut TcpStream, cx: &mut Context, now: Instant) -> io::Result<()> {
+    fn send(&mut self, socket: &mut Stream, cx: &mut Context, now: Instant) -> io::Result<()> {
         while !self.sending.is_empty() {
             let Poll::Ready(count) = Pin::new(&mut *socket).poll_write(cx, &self.sending)? else {
                 self.send_is_blocked = true;
@@ -128,7 +128,7 @@ impl Driver {
 
     fn receive(
         &mut self,
-        socket: &mut TcpStream,
+        socket: &mut Stream,
         cx: &mut Context,
         now: Instant,
     ) -> Result<(), Failure> {

@@ -13,6 +13,7 @@ mod liveness;
 use std::future::poll_fn;
 use std::sync::Arc;
 
+use tidewell_net::Network;
 use tidewell_protocol::wire::{Request, Response};
 use tokio::time::{Instant, timeout_at};
 
@@ -55,8 +56,13 @@ impl Connection {
     ///
     /// Outside a Tokio runtime.
     pub fn open(address: &str) -> Self {
+        Connection::open_on(&Network::default(), address)
+    }
+
+    /// As [`Connection::open`], over any network.
+    pub fn open_on(network: &Network, address: &str) -> Self {
         let link = Arc::new(Link::new(address));
-        tokio::spawn(Driver::new(link.clone()).run());
+        tokio::spawn(Driver::new(link.clone()).run(network.clone()));
         Connection(Arc::new(CloseOnDrop(link)))
     }
 

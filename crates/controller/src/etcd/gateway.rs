@@ -10,6 +10,7 @@ use base64::prelude::BASE64_STANDARD;
 use serde::de::{DeserializeOwned, Error, IgnoredAny};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
+use tidewell_net::{Http, HttpError};
 use tidewell_protocol::peers::Peers;
 
 use crate::storage::StorageError;
@@ -24,7 +25,7 @@ const BULK_LIMIT: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub(super) struct Gateway {
     pub(super) members: Peers,
-    pub(super) http: reqwest::Client,
+    pub(super) http: Http,
 }
 
 #[derive(Deserialize)]
@@ -145,8 +146,9 @@ impl Gateway {
         let member = self.members.current();
         let request = self.http.post(format!("{member}/v3/{path}")).json(&body).timeout(limit);
         let answer = async {
-            let text = async { request.send().await?.error_for_status()?.text().await };
-            let text = text.await.map_err(|why: reqwest::Error| why.to_string())?;
+            let text =
+                async { Ok(self.http.send(request).await?.error_for_status()?.text().await?) };
+            let text = text.await.map_err(|why: HttpError| why.to_string())?;
             serde_json::from_str(&text).map_err(|_| format!("it answered {text:.200}"))
         };
         answer.await.map_err(|why| {

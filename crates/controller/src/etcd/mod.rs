@@ -14,6 +14,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewell_net::{HttpError, HttpOptions, Network};
 use tidewell_protocol::peers::Peers;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -38,10 +39,14 @@ pub struct Etcd {
 
 impl Etcd {
     /// Uses the keys under `prefix`. A leader that is not heard for `lease_seconds` is replaced.
-    pub fn new(members: Peers, prefix: &str, lease_seconds: u32) -> Result<Etcd, reqwest::Error> {
-        let http = reqwest::Client::builder().no_proxy();
-        let is_plain = members.urls().iter().all(|url| url.starts_with("http:"));
-        let http = if is_plain { http.tls_certs_only([]) } else { http }.build()?;
+    pub fn new(
+        network: &Network,
+        members: Peers,
+        prefix: &str,
+        lease_seconds: u32,
+    ) -> Result<Etcd, HttpError> {
+        let needs_certificates = members.urls().iter().any(|url| !url.starts_with("http:"));
+        let http = network.http(&HttpOptions { needs_certificates, ..Default::default() })?;
         Ok(Etcd {
             gateway: Gateway { members, http },
             prefix: prefix.trim_end_matches('/').into(),

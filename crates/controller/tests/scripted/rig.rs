@@ -11,6 +11,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tidewell_controller::{Records, RunError, Standing, Storage, StorageError, Timing, serve};
+use tidewell_net::Network;
 use tidewell_protocol::control::{ATTACH_PATH, CENSUS_PATH, Census, REGISTER_PATH};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -102,11 +103,18 @@ impl Rig {
     pub async fn restart(&mut self) {
         self.stop().await.unwrap();
         let storage = Box::new(Gated(self.backend.open(), self.gate.clone()));
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        self.address = listener.local_addr().unwrap();
+        let listener = Network::default().listen(([127, 0, 0, 1], 0).into()).unwrap();
+        self.address = listener.address();
         let shutdown = CancellationToken::new();
         let url = format!("http://{}", self.address);
-        let task = tokio::spawn(serve(storage, listener, url, self.timing, shutdown.clone()));
+        let task = tokio::spawn(serve(
+            storage,
+            Network::default(),
+            listener,
+            url,
+            self.timing,
+            shutdown.clone(),
+        ));
         self.running = Some((shutdown, task));
         while self.get("/readyz").await.status != 200 {}
     }

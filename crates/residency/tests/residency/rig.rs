@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tidewell_layer::{Finished, Layer, LayerId, LayerWriter, Namespace, ObjectName, Version};
 use tidewell_remote::testing::{Faults, TestBucket};
 use tidewell_remote::{Store, StoreOptions};
-use tidewell_residency::{Config, Error, Residency, Staged};
+use tidewell_residency::{Config, Error, LocalFiles, Residency, Staged};
 use tidewell_types::{Generation, Incarnation, Lsn, PAGE_BYTES, PageNo};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
@@ -51,6 +51,7 @@ impl Rig {
         let (directory, bucket) = (TempDir::new().unwrap(), TestBucket::new(1));
         bucket.set_faults(faults());
         let mut config = Config {
+            files: LocalFiles::under(directory.path()).unwrap(),
             directory: directory.path().join("layers"),
             disk_bytes: 1 << 30,
             cache_bytes: 64 << 20,

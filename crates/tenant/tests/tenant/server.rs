@@ -172,6 +172,7 @@ impl Server {
         };
         let store = Store::new(bucket.clone(), options);
         let cache = residency::Config {
+            files: residency::LocalFiles::under(directory.path()).unwrap(),
             directory: directory.path().to_owned(),
             disk_bytes: setup.disk_bytes,
             cache_bytes: setup.config.cache_memory_bytes.min(16 << 20),

@@ -1,0 +1,15 @@
+//! How servers, controllers and clients reach each other.
+//!
+//! None of them opens a socket or makes an HTTP client except through a [`Network`], so the same
+//! code runs over TCP and over the [`simulated`] network of the deterministic simulation.
+
+mod http;
+mod listener;
+mod network;
+pub mod simulated;
+mod stream;
+
+pub use http::{Http, HttpError, HttpOptions};
+pub use listener::Listener;
+pub use network::Network;
+pub use stream::{Detached, Stream};

@@ -1,0 +1,145 @@
+//! The few things that the cache asks of a file system, so that a simulation can stand in for it.
+//!
+//! Every call blocks, and is made from inside [`FileSystem::run`] once the server has started.
+
+use std::fmt::Debug;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::OFlags;
+use rustix::io::Errno;
+use tokio::runtime::Handle;
+
+/// A file system.
+pub trait FileSystem: Debug + Send + Sync {
+    /// Runs work that blocks, soon, without holding up the runtime's tasks.
+    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>);
+
+    /// Everything in these directories. Those that do not exist are made.
+    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>>;
+
+    /// Opens a file for reading.
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
+
+    /// Makes an empty file for writing, and its directory if somebody has erased that.
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
+
+    /// Renames a file. A power cut may undo it.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Removes a file. A power cut may undo it.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+}
+
+/// An open file. Buffers, offsets and lengths are aligned for direct I/O.
+pub trait OpenFile: Send + Sync {
+    /// Reads until the buffer is full or the file ends, and says how much that was.
+    fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+
+    /// Writes all the bytes.
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Makes what was written survive a power cut.
+    fn sync(&self) -> io::Result<()>;
+
+    /// The operating system's own file, if it is one, which a ring can read.
+    fn descriptor(self: Arc<Self>) -> Option<Arc<File>>;
+}
+
+/// The machine's own file system.
+///
+/// Reads and writes bypass the page cache where it allows that, so that the server's memory is its
+/// own to budget.
+#[derive(Debug)]
+pub struct LocalFiles {
+    direct: OFlags,
+}
+
+impl LocalFiles {
+    /// Makes `directory`, and finds out what the file system under it can do.
+    pub fn under(directory: &Path) -> io::Result<Arc<LocalFiles>> {
+        fs::create_dir_all(directory)?;
+        let probe = directory.join("probe.tmp");
+        let mut files = LocalFiles { direct: OFlags::DIRECT };
+        let opened = files.options().append(true).create(true).open(&probe);
+        let _ = fs::remove_file(probe);
+        if opened.is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::INVAL)) {
+            tracing::warn!(
+                ?directory,
+                "no direct I/O here, so the page cache will hold layers too"
+            );
+            files.direct = OFlags::empty();
+        }
+        Ok(Arc::new(files))
+    }
+
+    fn options(&self) -> fs::OpenOptions {
+        let mut options = File::options();
+        options.custom_flags(self.direct.bits() as i32);
+        options
+    }
+}
+
+impl FileSystem for LocalFiles {
+    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+        runtime.spawn_blocking(work);
+    }
+
+    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+        let list = |directory: &PathBuf| -> io::Result<Vec<_>> {
+            fs::create_dir_all(directory)?;
+            fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
+        };
+        let listings = std::thread::scope(|scope| {
+            let listings: Vec<_> =
+                directories.iter().map(|directory| scope.spawn(|| list(directory))).collect();
+            let listings = listings.into_iter().map(|listing| listing.join().expect("no panic"));
+            listings.collect::<io::Result<Vec<_>>>()
+        })?;
+        Ok(listings.into_iter().flatten().collect())
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        Ok(Arc::new(self.options().read(true).open(path)?))
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        let create = || self.options().write(true).create(true).truncate(true).open(path);
+        let file = create().or_else(|error| match path.parent() {
+            Some(directory) if error.kind() == io::ErrorKind::NotFound => {
+                fs::create_dir_all(directory).and_then(|()| create())
+            }
+            _ => Err(error),
+        })?;
+        Ok(Arc::new(file))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+}
+
+impl OpenFile for File {
+    fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.read_at(buffer, offset)
+    }
+
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn descriptor(self: Arc<Self>) -> Option<Arc<File>> {
+        Some(self)
+    }
+}
