@@ -6,7 +6,9 @@ mod advice;
 mod allocator;
 mod bench;
 mod demo;
+mod help;
 mod inspect;
+mod logging;
 mod operator;
 mod output;
 mod roles;
@@ -15,12 +17,10 @@ mod settings;
 mod signals;
 mod up;
 
-use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{CommandFactory, FromArgMatches, Parser};
-use tracing_subscriber::EnvFilter;
 
 /// Tidewell's page server: exact pages at any log position, from a disk that is only a cache
 #[derive(Parser)]
@@ -34,11 +34,11 @@ enum Command {
     Status(operator::status::Args),
     /// Creates, inspects, moves and deletes tenants
     Tenant(operator::tenant::Args),
-    /// Lists servers
+    /// Lists, drains, fills and removes servers
     Node(operator::node::Args),
     /// Writes log entries, and waits until they are durable
     Append(operator::append::Args),
-    /// Reads a page
+    /// Reads a page, or explains how it is read
     Get(operator::get::Args),
     /// Runs a workload on a cluster of its own, times it, and checks every answer
     Bench(bench::Args),
@@ -52,6 +52,8 @@ enum Command {
     Controller(tidewell_controller::Config),
     /// Runs an S3-compatible object store with faults
     Emulator(tidewell_emulator::Config),
+    /// Prints a script that completes commands and flags in a shell
+    Completions(help::Completions),
 }
 
 fn main() -> ExitCode {
@@ -67,9 +69,10 @@ fn main() -> ExitCode {
 
 fn run() -> Result<()> {
     tidewell_local::prepare_process().context("cannot prepare the process")?;
-    let matches = settings::parse(Command::command(), std::env::args_os().collect())?;
-    let command = Command::from_arg_matches(&matches.unwrap_or_else(|usage| usage.exit()))?;
-    start_logging();
+    let matches = settings::parse(grammar(), std::env::args_os().collect())?;
+    let matches = matches.unwrap_or_else(|usage| usage.exit());
+    let command = Command::from_arg_matches(&matches)?;
+    logging::start(&matches);
     match command {
         Command::Demo => block_on(demo::run()),
         Command::Up(args) => block_on(up::run(args)),
@@ -84,13 +87,12 @@ fn run() -> Result<()> {
         Command::Server(config) => roles::server(config),
         Command::Controller(config) => block_on(roles::controller(config)),
         Command::Emulator(config) => block_on(roles::emulator(config)),
+        Command::Completions(args) => help::print_completions(args, grammar()),
     }
 }
 
-fn start_logging() {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tidewell=info".into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    logger.with_ansi(io::stderr().is_terminal()).init();
+fn grammar() -> clap::Command {
+    help::with_examples(settings::for_roles(Command::command()), "tidewell")
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {

@@ -1,6 +1,7 @@
 //! The commands that talk to a running cluster.
 
 pub mod append;
+mod confirm;
 mod connect;
 pub mod get;
 pub mod node;

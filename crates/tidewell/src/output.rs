@@ -1,11 +1,12 @@
 //! How answers look: JSON for programs, aligned tables for people.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::io::{self, Write};
 use std::time::Duration;
 
 use anyhow::Result;
-use indicatif::{DecimalBytes, ProgressBar, ProgressFinish};
+use indicatif::{DecimalBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use tidewell_types::PageNo;
 
@@ -60,11 +61,28 @@ pub fn page_range(first: PageNo, last: PageNo) -> String {
 }
 
 /// Shows what is going on while `work` runs, if standard error is a terminal.
-pub async fn doing<T>(what: &'static str, work: impl Future<Output = T>) -> T {
-    let spinner =
-        ProgressBar::new_spinner().with_message(what).with_finish(ProgressFinish::AndClear);
-    spinner.enable_steady_tick(Duration::from_millis(100));
+pub async fn doing<T>(what: impl Into<Cow<'static, str>>, work: impl Future<Output = T>) -> T {
+    let _shown = spinner(what);
     work.await
+}
+
+/// A sign of life on standard error, if that is a terminal. It is erased when it is dropped.
+pub fn spinner(what: impl Into<Cow<'static, str>>) -> ProgressBar {
+    progress(what.into(), "{spinner} {msg} ({elapsed})")
+}
+
+/// The same with a bar, for work whose `units` can be counted.
+pub fn bar(what: impl Into<Cow<'static, str>>, units: &str) -> ProgressBar {
+    let template = format!("{{spinner}} {{msg}} {{bar:30}} {{pos}}/{{len}} {units} ({{elapsed}})");
+    progress(what.into(), &template)
+}
+
+fn progress(what: Cow<'static, str>, template: &str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the templates are constants");
+    let shown = ProgressBar::no_length().with_style(style).with_message(what);
+    shown.tick();
+    shown.enable_steady_tick(Duration::from_millis(100));
+    shown.with_finish(ProgressFinish::AndClear)
 }
 
 /// Lines up rows under their headings. A column of numbers is aligned to the right.
@@ -93,7 +111,7 @@ pub fn fields<const N: usize>(fields: [(&str, String); N]) -> String {
 }
 
 fn is_number(cell: &str) -> bool {
-    cell.split(' ').next().is_some_and(|first| first.parse::<f64>().is_ok())
+    cell.split([' ', '%']).next().is_some_and(|first| first == "-" || first.parse::<f64>().is_ok())
 }
 
 #[cfg(test)]

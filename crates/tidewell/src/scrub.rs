@@ -1,16 +1,15 @@
 //! `tidewell scrub`: audits a bucket. It only reads, and needs no cluster.
 
 use anyhow::{Context, Result, ensure};
-use indicatif::{ProgressBar, ProgressFinish};
 use tidewell_remote::{ScrubOptions, ScrubReport, Store, StoreOptions, scrub};
 use tidewell_types::TenantName;
 
-use crate::output::{Format, fields, size, table};
+use crate::output::{Format, bar, fields, size, table};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// The bucket, configured by the AWS_* variables
-    #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
+    #[arg(long, env = "TIDEWELL_STORE", value_name = "s3://BUCKET[/PREFIX]")]
     store: String,
     /// Download every layer, and check every checksum
     #[arg(long)]
@@ -24,7 +23,7 @@ pub struct Args {
 
 pub async fn run(Args { store, deep, tenant, format }: Args) -> Result<()> {
     let bucket = Store::open(&store, StoreOptions::new(fastrand::u64(..)))?;
-    let bar = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
+    let bar = bar(format!("scrubbing {store}"), "tenants");
     let progress = move |done, total| {
         bar.set_length(total as u64);
         bar.set_position(done as u64);

@@ -11,18 +11,24 @@ use anyhow::{Context, Result, bail};
 use clap::{Arg, ArgMatches, Command, value_parser};
 use toml::Value;
 
+use crate::logging;
+
 const ROLES: [&str; 3] = ["server", "controller", "emulator"];
 const CONFIG: &str = "config";
 
-/// Fails if the file is wrong. The inner error is a misuse of the command line, or a call for help.
-pub fn parse(command: Command, args: Vec<OsString>) -> Result<clap::error::Result<ArgMatches>> {
-    let mut command = command.mut_subcommands(|subcommand| {
+/// Gives each role the flags that all roles have, and a variable for every flag.
+pub fn for_roles(command: Command) -> Command {
+    command.mut_subcommands(|subcommand| {
         if ROLES.contains(&subcommand.get_name()) {
-            with_environment(subcommand)
+            with_environment(subcommand.arg(logging::format_flag()))
         } else {
             subcommand
         }
-    });
+    })
+}
+
+/// Fails if the file is wrong. The inner error is a misuse of the command line, or a call for help.
+pub fn parse(mut command: Command, args: Vec<OsString>) -> Result<clap::error::Result<ArgMatches>> {
     // A first pass that demands nothing finds the file, which may supply what the second demands.
     let lenient = command.clone().ignore_errors(true).try_get_matches_from(&args);
     if let Some((name, matches)) = lenient.as_ref().ok().and_then(ArgMatches::subcommand)

@@ -13,6 +13,7 @@ const FOR_WORK: Duration = Duration::from_secs(600);
 const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
 
 #[derive(clap::Args)]
+#[command(next_help_heading = "Common options")]
 pub struct Connect {
     /// The controllers' base URLs, with commas between them
     #[arg(long, global = true, env = "TIDEWELL_URL", default_value = "http://127.0.0.1:7400")]

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use tidewell_client::Client;
 use tidewell_protocol::http::{Duty, Health, ServerInfo};
 use tidewell_types::ServerId;
 use tokio::time::sleep;
 
+use super::confirm::Confirm;
 use super::connect::Connect;
-use crate::output::table;
+use crate::output::{bar, spinner, table};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -26,11 +26,22 @@ enum Action {
     /// Lists every server that has registered
     List,
     /// Moves its tenants to the others, and ends once it can be stopped unnoticed
-    Drain { server: ServerId },
+    Drain {
+        /// The server's number
+        server: ServerId,
+    },
     /// Ends a drain, and gives it its share of the load and the tenants that are pinned to it
-    Fill { server: ServerId },
+    Fill {
+        /// The server's number
+        server: ServerId,
+    },
     /// Drains it, dead or alive, and forgets it until it is started again
-    Remove { server: ServerId },
+    Remove {
+        /// The server's number
+        server: ServerId,
+        #[command(flatten)]
+        confirm: Confirm,
+    },
 }
 
 pub async fn run(Args { action, connect }: Args) -> Result<()> {
@@ -40,10 +51,12 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
             let servers = client.servers().await?;
             return connect.format.print(&servers, describe(&servers));
         }
-        Action::Drain { server } => watching(&client, server, client.drain(server)).await?,
-        Action::Fill { server } => watching(&client, server, client.fill(server)).await?,
-        Action::Remove { server } => {
-            watching(&client, server, client.remove_server(server)).await?;
+        Action::Drain { server } => emptying(&client, server, client.drain(server)).await?,
+        Action::Fill { server } => filling(&client, server, client.fill(server)).await?,
+        Action::Remove { server, confirm } => {
+            let consequence = format!("Server {server} will lose its tenants, and be forgotten.");
+            confirm.ask(&consequence, "yes")?;
+            emptying(&client, server, client.remove_server(server)).await?;
             let answer = json!({"server": server, "removed": true});
             return connect.format.print(&answer, format!("removed server {server}"));
         }
@@ -51,20 +64,40 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
     connect.format.print(&changed, describe(std::slice::from_ref(&changed)))
 }
 
-/// Shows how many tenants the server has while `work` runs, if standard error is a terminal.
-async fn watching<T>(client: &Client, server: ServerId, work: impl Future<Output = T>) -> T {
-    let spinner = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+/// Shows how many of the server's tenants have left it, while `work` runs.
+async fn emptying<T>(client: &Client, server: ServerId, work: impl Future<Output = T>) -> T {
+    let bar = bar(format!("draining server {server}"), "tenants");
+    let show = |left: u64| {
+        let most = bar.length().unwrap_or(0).max(left);
+        bar.set_length(most);
+        bar.set_position(most - left);
+    };
+    watching(client, server, show, work).await
+}
+
+/// Nobody knows beforehand how many tenants make the server's share.
+async fn filling<T>(client: &Client, server: ServerId, work: impl Future<Output = T>) -> T {
+    let spinner = spinner("filling");
+    let show = |count| spinner.set_message(format!("filling server {server}: {count} tenants"));
+    watching(client, server, show, work).await
+}
+
+async fn watching<T>(
+    client: &Client,
+    server: ServerId,
+    show_tenants: impl Fn(u64),
+    work: impl Future<Output = T>,
+) -> T {
     let show = async {
         loop {
             let servers = client.servers().await.unwrap_or_default();
             if let Some(info) = servers.iter().find(|info| info.server == server) {
-                spinner.set_message(format!("server {server} has {} tenants", info.tenants));
+                show_tenants(info.tenants);
             }
-            spinner.tick();
             sleep(Duration::from_millis(200)).await;
         }
     };
-    tokio::select! { done = work => done, never = show => never }
+    tokio::select! { biased; never = show => never, done = work => done }
 }
 
 fn describe(servers: &[ServerInfo]) -> String {

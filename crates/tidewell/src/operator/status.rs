@@ -20,31 +20,8 @@ pub async fn run(Args { connect }: Args) -> Result<()> {
     let tenants: u64 = servers.iter().map(|server| server.tenants).sum();
     let undurable_bytes: u64 = live().map(|server| server.status.undurable_bytes).sum();
 
-    let row = |server: &ServerInfo| {
-        let status = &server.status;
-        [
-            server.server.to_string(),
-            state(server),
-            server.tenants.to_string(),
-            status.attached_tenants.to_string(),
-            size(status.undurable_bytes),
-            size(status.log_memory_bytes),
-            size(status.cache_memory_bytes),
-            size(status.disk_bytes),
-            size(status.disk_budget_bytes),
-        ]
-    };
-    let headings = [
-        "SERVER",
-        "STATE",
-        "TENANTS",
-        "ATTACHED",
-        "UNDURABLE",
-        "LOG MEMORY",
-        "CACHE MEMORY",
-        "DISK",
-        "DISK BUDGET",
-    ];
+    let headings =
+        ["SERVER", "STATE", "TENANTS", "NOT DURABLE", "LAG", "MEMORY", "DISK", "READS", "CACHED"];
     let text = format!(
         "{}: servers alive {}/{}, tenants {tenants}, log not yet durable {}\n\n{}",
         connect.url,
@@ -56,4 +33,34 @@ pub async fn run(Args { connect }: Args) -> Result<()> {
     let answer =
         json!({"tenants": tenants, "undurable_bytes": undurable_bytes, "servers": servers});
     connect.format.print(&answer, text)
+}
+
+fn row(server: &ServerInfo) -> [String; 9] {
+    let status = &server.status;
+    let percent = |part: u64, whole: u64| 100.0 * part as f64 / whole.max(1) as f64;
+    let used = |bytes, budget| format!("{} ({:.0}%)", size(bytes), percent(bytes, budget));
+    let cached = status.memory_reads + status.disk_reads;
+    let reads = cached + status.store_reads;
+    let tenants = match status.attached_tenants {
+        attached if server.alive && attached < server.tenants => {
+            format!("{attached} of {}", server.tenants)
+        }
+        _ => server.tenants.to_string(),
+    };
+    // What a silent server last said may be long out of date.
+    let known = |figure| if server.alive { figure } else { "-".into() };
+    [
+        server.server.to_string(),
+        state(server),
+        tenants,
+        known(size(status.undurable_bytes)),
+        known(format!("{} s", status.durable_lag_ms / 1000)),
+        known(used(
+            status.log_memory_bytes + status.cache_memory_bytes,
+            status.memory_budget_bytes,
+        )),
+        known(used(status.disk_bytes, status.disk_budget_bytes)),
+        known(reads.to_string()),
+        known(if reads == 0 { "-".into() } else { format!("{:.1}%", percent(cached, reads)) }),
+    ]
 }

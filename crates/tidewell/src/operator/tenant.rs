@@ -12,6 +12,7 @@ use tidewell_client::{Client, Tenant};
 use tidewell_protocol::http::{CreateTenant, Migrate};
 use tidewell_types::{Lsn, ServerId, TenantName, TenantSettings};
 
+use super::confirm::Confirm;
 use super::connect::Connect;
 use crate::output::doing;
 
@@ -42,11 +43,16 @@ enum Action {
         keep: retention::Keep,
     },
     /// Lists the tenants and their owners
-    List,
+    List(list::Args),
     /// Shows a tenant's owner, positions and size
     Show(Name),
     /// Deletes a tenant and, in time, its objects
-    Delete(Name),
+    Delete {
+        /// The tenant
+        tenant: TenantName,
+        #[command(flatten)]
+        confirm: Confirm,
+    },
     /// Makes everything that its server holds durable
     Flush(Name),
     /// Flushes, makes images at the newest position, and collects what is below the horizon
@@ -65,6 +71,8 @@ enum Action {
         /// Say nothing to the old owner; the writer resends what was not durable
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        confirm: Confirm,
     },
     /// Gives up the history below a position, for good
     Horizon {
@@ -72,6 +80,8 @@ enum Action {
         tenant: TenantName,
         /// The oldest position to keep
         lsn: Lsn,
+        #[command(flatten)]
+        confirm: Confirm,
     },
     /// Shows or sets how much history a tenant keeps
     Retention(retention::Args),
@@ -84,10 +94,12 @@ enum Action {
 pub async fn run(Args { action, connect }: Args) -> Result<()> {
     let (client, format) = (connect.client().await?, connect.format);
     let state = match action {
-        Action::List => return list::run(&client, format).await,
+        Action::List(args) => return list::run(&client, args, format).await,
         Action::Layers(name) => return layers::run(&name.at(&client), format).await,
         Action::LsnAt(args) => return lsn_at::run(&client, args, format).await,
-        Action::Delete(Name { tenant }) => {
+        Action::Delete { tenant, confirm } => {
+            let consequence = format!("This deletes {tenant} and all of its history, for good.");
+            confirm.ask(&consequence, tenant.as_str())?;
             doing("deleting", client.delete_tenant(&tenant)).await?;
             let answer = json!({"tenant": tenant, "deleted": true});
             return format.print(&answer, format!("deleted {tenant}"));
@@ -103,12 +115,18 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         Action::Compact(name) => doing("compacting", name.at(&client).compact()).await?,
         Action::Evict(name) => doing("evicting", name.at(&client).evict()).await?,
         Action::Sweep(name) => doing("sweeping", name.at(&client).sweep()).await?,
-        Action::Horizon { tenant, lsn } => {
+        Action::Horizon { tenant, lsn, confirm } => {
+            confirm.ask(&format!("{tenant} will never again be readable below {lsn}."), "yes")?;
             doing("raising the horizon", client.tenant(&tenant).raise_horizon(lsn)).await?
         }
         Action::Retention(args) => retention::run(&client, args).await?,
-        Action::Migrate { tenant, server, force } => {
-            doing("moving", client.migrate(&tenant, &Migrate { server, force })).await?;
+        Action::Migrate { tenant, server, force, confirm } => {
+            if force {
+                confirm
+                    .ask("Log that is not durable is lost, unless a writer resends it.", "yes")?;
+            }
+            let what = format!("moving {tenant} and its hot data to server {server}");
+            doing(what, client.migrate(&tenant, &Migrate { server, force })).await?;
             client.tenant(&tenant).state().await?
         }
     };

@@ -72,6 +72,9 @@ async fn a_tenant_lives_its_whole_life_by_commands() {
 
     assert_eq!(shell.json("tenant migrate a --server 0").await["generation"], 2);
     assert_eq!(shell.json("tenant list").await[0]["server"], 0);
+    for (filter, count) in [("a --server 0", 1), ("b", 0), ("--server 1", 0)] {
+        assert_eq!(shell.text(&format!("tenant list {filter}")).await.lines().count(), 1 + count);
+    }
     assert_eq!(shell.json("node list").await[0]["tenants"], 1);
     assert_eq!(shell.json("status").await["tenants"], 1);
     assert!(shell.bytes("get a 7").await.starts_with(b"new\0"));

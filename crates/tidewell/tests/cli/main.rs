@@ -6,4 +6,5 @@ mod demo;
 mod launcher;
 mod roles;
 mod shell;
+mod terminal;
 mod up;

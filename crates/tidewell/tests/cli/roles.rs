@@ -2,10 +2,11 @@
 
 use std::fs;
 
+use serde_json::Value;
 use tempfile::TempDir;
-use tidewell_local::Node;
+use tidewell_local::{Cluster, Node};
 
-use crate::shell::{Shell, Site, lines, next_line};
+use crate::shell::{Shell, Site, lines, next_line, small_cluster};
 
 #[tokio::test]
 async fn a_flag_wins_over_the_environment_and_that_over_the_file() {
@@ -39,6 +40,25 @@ async fn a_wrong_file_is_refused_by_every_role() {
             fs::write(&file, text).unwrap();
             Shell::default().fails(&format!("{role} --config {}", file.display()), words).await;
         }
+    }
+}
+
+#[tokio::test]
+async fn every_line_of_a_json_log_is_an_object_with_its_fields() {
+    let dir = TempDir::new().unwrap();
+    let mut options = small_cluster(&dir, 1);
+    options.controller.args = vec!["--log-format=json".into()];
+    options.servers[0].env = vec![("TIDEWELL_LOG_FORMAT".into(), "json".into())];
+    let cluster = Cluster::launch(options).await.unwrap();
+    cluster.shut_down().await;
+    for node in [Node::Controller, Node::Server(0)] {
+        let log = fs::read_to_string(cluster.log_of(node)).unwrap();
+        let events: Vec<Value> = log.lines().map(|it| serde_json::from_str(it).unwrap()).collect();
+        assert!(events.iter().all(|it| it["timestamp"].is_string() && it["level"].is_string()));
+        let is_registration = |event: &Value| {
+            event["message"].as_str().unwrap().starts_with("registered") && event["tenants"] == 0
+        };
+        assert!(events.iter().any(is_registration), "{log}");
     }
 }
 

@@ -7,12 +7,16 @@ use tidewell_client::Client;
 use tidewell_protocol::http::TenantState;
 use tidewell_types::{Retention, TenantName, TenantSettings};
 
+use crate::operator::confirm::Confirm;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The tenant
     tenant: TenantName,
     #[command(flatten)]
     keep: Keep,
+    #[command(flatten)]
+    confirm: Confirm,
 }
 
 #[derive(clap::Args)]
@@ -33,11 +37,23 @@ impl Keep {
     }
 }
 
-pub async fn run(client: &Client, Args { tenant, keep }: Args) -> Result<TenantState> {
+pub async fn run(client: &Client, Args { tenant, keep, confirm }: Args) -> Result<TenantState> {
     let tenant = client.tenant(&tenant);
     let state = tenant.state().await?;
     let Some(retention) = keep.retention() else { return Ok(state) };
+    if !keeps_as_much(retention, state.settings.retention) {
+        let (name, kept) = (&state.tenant, describe(retention));
+        confirm.ask(&format!("{name} will lose its history beyond {kept}, for good."), "yes")?;
+    }
     Ok(tenant.set_settings(TenantSettings { retention, ..state.settings }).await?)
+}
+
+fn keeps_as_much(new: Retention, old: Retention) -> bool {
+    match (new, old) {
+        (Retention::Seconds(new), Retention::Seconds(old))
+        | (Retention::Positions(new), Retention::Positions(old)) => new >= old,
+        _ => false,
+    }
 }
 
 pub fn describe(retention: Retention) -> String {

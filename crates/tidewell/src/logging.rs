@@ -1,0 +1,29 @@
+//! Logs go to standard error, as text for people or as one JSON object a line. `RUST_LOG` filters.
+
+use std::io::{self, IsTerminal};
+
+use clap::{Arg, ArgMatches};
+use tracing_subscriber::EnvFilter;
+
+const FORMAT: &str = "log-format";
+
+/// The flag that every role takes.
+pub fn format_flag() -> Arg {
+    Arg::new(FORMAT)
+        .long(FORMAT)
+        .value_name("FORMAT")
+        .value_parser(["text", "json"])
+        .default_value("text")
+        .help_heading(None)
+        .help("How logs are written")
+}
+
+pub fn start(matches: &ArgMatches) {
+    let format = matches.subcommand().and_then(|(_, it)| it.try_get_one::<String>(FORMAT).ok()?);
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tidewell=info".into());
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    match format.map(String::as_str) {
+        Some("json") => logger.json().flatten_event(true).init(),
+        _ => logger.with_ansi(io::stderr().is_terminal()).init(),
+    }
+}
