@@ -72,9 +72,9 @@ impl Extent {
 /// An extent's file. Its name says everything that a restart needs, so none has to be opened.
 #[derive(Debug, PartialEq, Eq)]
 pub struct ExtentFile {
-    pub tenant: TenantName,
-    pub key: ExtentKey,
-    pub bytes: u64,
+    pub(crate) tenant: TenantName,
+    pub(crate) key: ExtentKey,
+    pub(crate) bytes: u64,
 }
 
 impl ExtentFile {

@@ -34,7 +34,7 @@ mod stage;
 mod window;
 
 pub use error::{Error, OnlyCopyLost};
-pub use extent::EXTENT_BYTES;
+pub use extent::{EXTENT_BYTES, ExtentFile};
 pub use files::{FileSystem, LocalFiles, OpenFile};
 pub use location::Location;
 pub use memory::{OpenTable, PageSet};

@@ -1,0 +1,127 @@
+//! Every JSON body that a server, a controller or a client reads, and the controller's records.
+//!
+//! The first line names the type. Whatever parses must print as something that parses the same.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewell_controller::{ServerRecord, TenantRecord};
+use tidewell_protocol::control::{
+    Assignments, Attach, Census, Delete, Detach, Heartbeat, HeartbeatReply, Outcome, Register, Warm,
+};
+use tidewell_protocol::http::{
+    AppendLog, CreateTenant, ErrorBody, Flush, LayerInfo, Located, Migrate, RaiseHorizon,
+    ServerInfo, TenantState,
+};
+use tidewell_types::{Entry, Lsn, Mark, Redo, SyntheticRedo, scan_log};
+
+use crate::{Target, parts};
+
+pub const BODIES: Target = Target {
+    name: "bodies",
+    run: |input| {
+        let Some((name, json)) = parts::labelled(input) else { return false };
+        KINDS.iter().any(|(its, parse, _)| *its == name && parse(json))
+    },
+    seeds: || KINDS.iter().map(|(name, _, json)| parts::label(name, json.as_bytes())).collect(),
+};
+
+pub const LOG: &str = r#"{"prev_lsn":0,"prev_digest":"0000000000000000","entries":[{"lsn":10,
+    "changes":[{"page":0,"kind":"patch","offset":8187,"data":"aGVsbG8="},{"page":1,"kind":"add",
+    "offset":8184,"value":1},{"page":0,"kind":"shift","offset":0,"data":"aGk="}]}]}"#;
+pub const REGISTER: &str = r#"{"server":1,"boot":7,"address":"a:1","url":"http://a:2",
+    "holding":[{"tenant":"t","incarnation":1,"generation":2}]}"#;
+pub const HEARTBEAT: &str = r#"{"server":1,"boot":7,"status":{"disk_bytes":1},"is_sure":true,
+    "lost":[{"tenant":"t","generation":2,"stored":3}],"store":"lost","loads":[["t",[1,2,3]]]}"#;
+const STATE: &str = r#"{"code":"conflict","retryable":false,"message":"no","tenant":"t","server":0,
+    "incarnation":1,"generation":1,"ingested_lsn":2,"digest":"00000000000000aa","durable_lsn":1,
+    "durable_digest":"00000000000000bb","horizon_lsn":0,"undurable_bytes":1,"layers":1,
+    "layer_bytes":1,"settings":{}}"#;
+
+/// A name, its parser, and an example.
+type Kind = (&'static str, fn(&[u8]) -> bool, &'static str);
+
+const KINDS: &[Kind] = &[
+    ("log", log, LOG),
+    ("register", parses::<Register>, REGISTER),
+    ("heartbeat", parses::<Heartbeat>, HEARTBEAT),
+    ("state", parses::<TenantState>, STATE),
+    ("error", parses::<ErrorBody>, STATE),
+    ("flush", parses::<Flush>, r#"{"lsn":1,"digest":"00000000000000aa"}"#),
+    ("horizon", parses::<RaiseHorizon>, r#"{"lsn":1}"#),
+    ("migrate", parses::<Migrate>, r#"{"server":1,"force":true}"#),
+    ("reply", parses::<HeartbeatReply>, r#"{"registered":true,"try_store":false}"#),
+    ("detach", parses::<Detach>, r#"{"tenant":"t","generation":1}"#),
+    ("delete", parses::<Delete>, r#"{"tenant":"t","incarnation":1,"generation":2}"#),
+    ("warm", parses::<Warm>, r#"{"tenant":"t","incarnation":1}"#),
+    ("census", parses::<Census>, r#"{"living":["t"],"deleted":["u"]}"#),
+    ("outcome", parses::<Outcome>, r#"{"outcome":"found","incarnation":1,"stored":2}"#),
+    (
+        "create",
+        parses::<CreateTenant>,
+        r#"{"server":0,"settings":{"layer_bytes":1,"retention":{"positions":5}}}"#,
+    ),
+    (
+        "attach",
+        parses::<Attach>,
+        r#"{"tenant":"t","generation":1,"boot":7,"intent":{"create":{"retention":{"seconds":1}}}}"#,
+    ),
+    (
+        "assignments",
+        parses::<Assignments>,
+        r#"{"tenants":[{"tenant":"t","generation":2,"boot":7,"intent":{"existing":1}}]}"#,
+    ),
+    (
+        "routes",
+        parses::<Vec<Located>>,
+        r#"[{"undecided":"u"},{"tenant":"t","incarnation":1,"generation":1,"server":0,
+            "address":"a:1","url":"http://a:2","unconfirmed":true}]"#,
+    ),
+    (
+        "layers",
+        parses::<Vec<LayerInfo>>,
+        r#"[{"object":"o","kind":"delta","first_page":0,"last_page":1,"start_lsn":0,"end_lsn":1,
+            "bytes":1,"local_bytes":1,"fetching_bytes":0,"durable":true}]"#,
+    ),
+    (
+        "servers",
+        parses::<Vec<ServerInfo>>,
+        r#"[{"server":0,"address":"a:1","url":"http://a:2","alive":true,"health":"well",
+            "duty":"serving","tenants":1,"weight":1,"status":{}}]"#,
+    ),
+    (
+        "tenant record",
+        parses::<TenantRecord>,
+        r#"{"life":{"attached":1},"server":0,"generation":2,"pin":0,"former":[[1,1]],"purges":2}"#,
+    ),
+    (
+        "server record",
+        parses::<ServerRecord>,
+        r#"{"boot":7,"replaced_boots":[6],"address":"a:1","url":"http://a:2","duty":"draining"}"#,
+    ),
+];
+
+fn parses<T: Serialize + DeserializeOwned>(json: &[u8]) -> bool {
+    let Ok(parsed) = serde_json::from_slice::<T>(json) else { return false };
+    let printed = serde_json::to_string(&parsed).unwrap();
+    let again: T = serde_json::from_str(&printed).unwrap();
+    assert_eq!(serde_json::to_string(&again).unwrap(), printed);
+    true
+}
+
+/// An entry that encodes must be one that ingest can take apart.
+fn log(json: &[u8]) -> bool {
+    let Ok(AppendLog { entries, .. }) = serde_json::from_slice(json) else { return false };
+    for entry in entries.into_iter().flat_map(Entry::try_from) {
+        let mut encoded = Vec::new();
+        if entry.encode(&mut encoded).is_ok() && entry.lsn > Lsn(0) {
+            let mut records = Vec::new();
+            let end = scan_log(Mark::default(), &encoded, |it| {
+                records.push(SyntheticRedo.check(it.record));
+                Ok(())
+            });
+            assert_eq!(end.unwrap().lsn, entry.lsn);
+            assert_eq!(records, vec![Ok(()); entry.changes.len()]);
+        }
+    }
+    parses::<AppendLog>(json)
+}

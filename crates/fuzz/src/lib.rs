@@ -1,0 +1,38 @@
+//! One fuzz target for each kind of bytes that Tidewell takes from a socket, a disk or the store.
+//!
+//! No input may cause a panic, a hang or a large allocation. Where a format has checksums, the target
+//! makes them right first, as a buggy or hostile writer would, so that the parser behind is reached.
+//! The seeds come from the real encoders, so they follow the formats.
+//!
+//! `scripts/fuzz` runs the targets under libFuzzer, and this crate's test runs them briefly without.
+
+mod bodies;
+mod bucket;
+mod heat;
+mod index;
+mod layer;
+mod names;
+mod parts;
+mod paused;
+mod wire;
+
+/// A way to feed bytes to some decoders.
+pub struct Target {
+    /// Its name on the command line of `scripts/fuzz`.
+    pub name: &'static str,
+    /// Tries one input, and says whether the decoders took it as well formed.
+    pub run: fn(&[u8]) -> bool,
+    /// Makes some inputs that are.
+    pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+/// Every target.
+pub const TARGETS: &[Target] = &[
+    wire::REQUESTS,
+    wire::RESPONSES,
+    bodies::BODIES,
+    names::NAMES,
+    heat::HEAT,
+    index::INDEX,
+    layer::LAYER,
+];

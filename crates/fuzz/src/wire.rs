@@ -1,0 +1,133 @@
+//! Streams of frames, in each direction, and the log and records inside appends.
+//!
+//! A stream must split into the same frames however it arrives, and whatever decodes must encode to
+//! something that decodes the same.
+
+use std::fmt::Debug;
+
+use bytes::{Bytes, BytesMut};
+use tidewell_protocol::wire::{Frame, Marks, Operation, Pages, Request, Response, Target as To};
+use tidewell_types::{
+    Change, Entry, Error, Generation, Incarnation, Lsn, Malformed, Mark, PAGE_BYTES, PageNo, Redo,
+    SyntheticRedo, scan_log,
+};
+
+use crate::Target;
+
+pub const REQUESTS: Target = Target {
+    name: "requests",
+    run: |stream| decode_all(stream, Request::decode, encode_request, redo),
+    seeds: || requests().iter().map(encode_request).collect(),
+};
+
+pub const RESPONSES: Target = Target {
+    name: "responses",
+    run: |stream| decode_all(stream, Response::decode, encode_response, look_at_pages),
+    seeds: || responses().iter().map(encode_response).collect(),
+};
+
+fn decode_all<T: Debug + PartialEq>(
+    stream: &[u8],
+    decode: fn(&Frame) -> Result<T, Malformed>,
+    encode: fn(&T) -> Vec<u8>,
+    go_inside: fn(&T),
+) -> bool {
+    let decoded = |stream: &[u8], piece_bytes| -> Vec<_> {
+        frames(stream, piece_bytes).iter().map(decode).collect()
+    };
+    let messages = decoded(stream, usize::MAX);
+    assert_eq!(messages, decoded(stream, 7));
+    for message in messages.iter().flatten() {
+        let again = decoded(&encode(message), usize::MAX);
+        assert!(matches!(&again[..], [Ok(same)] if same == message), "{message:?}, {again:?}");
+        go_inside(message);
+    }
+    messages.iter().any(Result::is_ok)
+}
+
+fn frames(stream: &[u8], piece_bytes: usize) -> Vec<Frame> {
+    let (mut buffer, mut frames) = (BytesMut::new(), Vec::new());
+    for piece in stream.chunks(piece_bytes) {
+        buffer.extend_from_slice(piece);
+        while let Some(split) = Frame::split_from(&mut buffer).transpose() {
+            let Ok(frame) = split else { return frames };
+            frames.push(frame);
+        }
+    }
+    frames
+}
+
+/// A record that passes the check at ingest must never fail when it is read.
+fn redo(request: &Request) {
+    let Request::Tenant { operation: Operation::Append { previous, entries }, .. } = request else {
+        return;
+    };
+    let mut page = [0; PAGE_BYTES];
+    let _ = scan_log(*previous, entries, |it| {
+        assert_eq!(&entries[it.offset..][..it.record.len()], it.record);
+        assert_eq!(SyntheticRedo.check(it.record), SyntheticRedo.apply(it.record, &mut page));
+        Ok(())
+    });
+}
+
+fn look_at_pages(response: &Response) {
+    if let Response::Pages(pages) = response {
+        pages.is_durable();
+        assert!(pages.iter().all(|(page, _)| page.len() == PAGE_BYTES));
+    }
+}
+
+pub fn encode_request(request: &Request) -> Vec<u8> {
+    let mut out = BytesMut::new();
+    request.encode(1, &mut out);
+    out.into()
+}
+
+fn encode_response(response: &Response) -> Vec<u8> {
+    let mut out = BytesMut::new();
+    let rest = response.clone().encode(1, &mut out);
+    [&out[..], &rest].concat()
+}
+
+/// One entry with each kind of change but an image, which would be most of the input.
+pub fn entry(lsn: u64) -> Vec<u8> {
+    let changes = vec![
+        (PageNo(0), Change::Patch { offset: 8187, data: &b"patch"[..] }),
+        (PageNo(1), Change::Add { offset: 8184, value: lsn }),
+        (PageNo(lsn), Change::Shift { offset: 3, data: b"shift" }),
+    ];
+    let mut encoded = Vec::new();
+    Entry { lsn: Lsn(lsn), changes }.encode(&mut encoded).unwrap();
+    encoded
+}
+
+/// A conversation with the first attachment of tenant `t`.
+pub fn requests() -> Vec<Request> {
+    let mut with_image = entry(10);
+    let changes = vec![(PageNo(0), Change::Image { data: [7; PAGE_BYTES] })];
+    Entry { lsn: Lsn(20), changes }.encode(&mut with_image).unwrap();
+    let append =
+        |entries: Vec<u8>| Operation::Append { previous: Mark::default(), entries: entries.into() };
+    let operations = [
+        append(entry(10)),
+        Operation::Read { lsn: Lsn(10), pages: vec![PageNo(0), PageNo(1)] },
+        Operation::Flush { through: scan_log(Mark::default(), &entry(10), |_| Ok(())).unwrap() },
+        Operation::Watch { durable_above: Lsn(5) },
+        append(with_image),
+    ];
+    let (incarnation, generation) = (Incarnation(1), Generation(1));
+    let target = To { tenant: "t".parse().unwrap(), incarnation, generation };
+    let ask = |operation| Request::Tenant { target: target.clone(), wait_ms: 100, operation };
+    [Request::Ping].into_iter().chain(operations.map(ask)).collect()
+}
+
+fn responses() -> Vec<Response> {
+    let slot = Bytes::from(vec![Pages::NOT_DURABLE; Pages::SLOT_BYTES]);
+    vec![
+        Response::Pong,
+        Response::Pages(Pages::new(Generation(1), slot).unwrap()),
+        Response::Marks(Marks::default()),
+        Response::Refused { error: Error::invalid("no"), marks: None },
+        Response::Refused { error: Error::moved("no"), marks: Some(Marks::default()) },
+    ]
+}
