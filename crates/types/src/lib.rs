@@ -7,6 +7,7 @@ mod ids;
 mod log;
 mod redo;
 mod settings;
+mod time;
 
 pub use change::{Change, SyntheticRedo};
 pub use cursor::{Cursor, Malformed, put_varint};
@@ -15,6 +16,7 @@ pub use ids::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, ServerId, Tena
 pub use log::{Entry, LogRecord, scan_log};
 pub use redo::{InvalidRecord, Redo};
 pub use settings::{Retention, TenantSettings};
+pub use time::unix_seconds;
 
 /// The size of every page, in bytes.
 pub const PAGE_BYTES: usize = 8192;

@@ -12,8 +12,8 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_protocol::wire::Operation;
-use tidewell_types::{Entry, Error, ErrorCode, Lsn};
+use tidewell_protocol::wire::{Marks, Operation};
+use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -65,30 +65,41 @@ impl fmt::Debug for LogWriter {
 }
 
 impl Tenant {
+    /// The tenant's marks, in one round trip of the binary protocol.
+    pub async fn marks(&self) -> Result<Marks, Error> {
+        let deadline = Instant::now() + self.context.deadline;
+        let read_marks = |owner: Arc<Owner>, _| async move {
+            ask_for_marks(self, &owner, READ_MARKS, Duration::ZERO, deadline).await
+        };
+        self.persist(deadline, read_marks).await.0
+    }
+
+    /// Makes the log durable through a recent mark, whoever wrote it, and returns the marks then.
+    /// It fails with `conflict` if that log was lost first.
+    pub async fn save(&self, through: Mark) -> Result<Marks, Error> {
+        let deadline = Instant::now() + self.context.deadline;
+        let flush = |owner: Arc<Owner>, wait| async move {
+            ask_for_marks(self, &owner, Operation::Flush { through }, wait, deadline).await
+        };
+        self.persist(deadline, flush).await.0
+    }
+
     /// Opens a writer that continues the log where the server's ends.
     ///
     /// Log that an earlier writer left above the durable position could not be sent again, so it is
     /// made durable first. If it is lost before that, this fails with `conflict`; opening again then
     /// continues from what was saved.
     pub async fn open_writer(&self, options: WriterOptions) -> Result<LogWriter, Error> {
-        let deadline = Instant::now() + self.context.deadline;
-        let read_marks = |owner: Arc<Owner>, _| async move {
-            ask_for_marks(self, &owner, READ_MARKS, Duration::ZERO, deadline).await
-        };
-        let mut marks = self.persist(deadline, read_marks).await.0?;
+        let mut marks = self.marks().await?;
         let start = marks.ingested;
         if marks.durable != start {
-            let flush = |owner: Arc<Owner>, wait| async move {
-                ask_for_marks(self, &owner, Operation::Flush { through: start }, wait, deadline)
-                    .await
-            };
             let not_saved = || {
                 Error::conflict(format!(
                     "the log of {} reached {start}, but was lost or changed before it was saved",
                     self.name()
                 ))
             };
-            marks = match self.persist(deadline, flush).await.0 {
+            marks = match self.save(start).await {
                 Ok(marks) if marks.durable == start => marks,
                 Err(error) if error.code != ErrorCode::Conflict => return Err(error),
                 _ => return Err(not_saved()),

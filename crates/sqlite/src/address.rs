@@ -1,0 +1,102 @@
+//! What the name of a database says: `file:TENANT?vfs=tidewell&url=…&lsn=…`.
+
+use std::str::FromStr;
+use std::time::{Duration, SystemTime};
+
+use tidewell_types::{Lsn, PAGE_BYTES, TenantName, unix_seconds};
+
+use crate::failure::Failure;
+
+const DEFAULT_URL: &str = "http://127.0.0.1:7400";
+const DEFAULT_TIMEOUT_SECONDS: u32 = 60;
+const DEFAULT_CACHE_MB: u16 = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Address {
+    pub tenant: TenantName,
+    pub url: String,
+    /// `None` follows the newest commit.
+    pub past: Option<Past>,
+    /// How long one wait for the cluster may take.
+    pub timeout: Duration,
+    pub cache_pages: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Past {
+    Position(Lsn),
+    UnixSeconds(u64),
+}
+
+impl Address {
+    /// A parameter that is not known is refused: a misspelt `lsn` would open the present to writes.
+    pub fn parse(
+        name: &str,
+        parameters: &[(String, String)],
+        environment: impl Fn(&str) -> Option<String>,
+        now: SystemTime,
+    ) -> Result<Address, Failure> {
+        let (mut url, mut past) = (environment("TIDEWELL_URL"), Vec::new());
+        let (mut timeout_seconds, mut cache_mb) = (DEFAULT_TIMEOUT_SECONDS, DEFAULT_CACHE_MB);
+        for (key, value) in parameters {
+            let unfit = |what| Failure::BadAddress(format!("{key}={value} is not {what}"));
+            match key.as_str() {
+                "url" => url = Some(value.clone()),
+                "lsn" => past.push(Past::Position(Lsn(number(key, value)?))),
+                "at" => past.push(Past::UnixSeconds(
+                    unix_seconds(value, now)
+                        .ok_or_else(|| unfit("a time like 10m ago or 2030-01-31T12:00:00Z"))?,
+                )),
+                "timeout" => timeout_seconds = number(key, value)?,
+                "cache_mb" => cache_mb = number(key, value)?,
+                "vfs" | "mode" | "cache" => {}
+                // Some drivers leave their own parameters in the name.
+                _ if key.starts_with('_') => {}
+                _ => return Err(unfit("a parameter that this VFS knows")),
+            }
+        }
+        if past.len() > 1 {
+            return Err(Failure::BadAddress("give only one of lsn and at".into()));
+        }
+        Ok(Address {
+            tenant: name.parse()?,
+            url: url.unwrap_or_else(|| DEFAULT_URL.into()),
+            past: past.pop(),
+            timeout: Duration::from_secs(timeout_seconds.max(1).into()),
+            cache_pages: usize::from(cache_mb.max(1)) * ((1 << 20) / PAGE_BYTES),
+        })
+    }
+}
+
+fn number<T: FromStr>(key: &str, value: &str) -> Result<T, Failure> {
+    value.parse().map_err(|_| Failure::BadAddress(format!("{key}={value} is not a fitting number")))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::UNIX_EPOCH;
+
+    use super::*;
+
+    fn parse(query: &str) -> Result<Address, Failure> {
+        let pairs = query.split('&').filter_map(|pair| pair.split_once('='));
+        let pairs: Vec<_> = pairs.map(|(key, value)| (key.into(), value.into())).collect();
+        let environment = |name: &str| (name == "TIDEWELL_URL").then(|| "http://far".into());
+        Address::parse("shop", &pairs, environment, UNIX_EPOCH + Duration::from_secs(1000))
+    }
+
+    #[test]
+    fn the_name_wins_over_the_environment() {
+        assert_eq!(parse("vfs=tidewell").unwrap().url, "http://far");
+        assert_eq!(parse("url=http://near").unwrap().url, "http://near");
+    }
+
+    #[test]
+    fn a_doubtful_past_is_refused_and_never_taken_for_the_present() {
+        assert_eq!(parse("lsn=0").unwrap().past, Some(Past::Position(Lsn(0))));
+        assert_eq!(parse("at=10m ago").unwrap().past, Some(Past::UnixSeconds(400)));
+        for query in ["lsn=", "lsn=-1", "LSN=5", "at=noon", "lsn=1&at=now", "immutable=1"] {
+            assert!(matches!(parse(query), Err(Failure::BadAddress(_))), "{query}");
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! Which history a connection reads, and how it continues that history.
+//!
+//! - While there is a pen, its entries follow the snapshot's history with none of anyone else's in
+//!   between. So the server's check of each append is a check that the snapshot is still the newest.
+//! - A pen is put down only once the fate of its last commit is known. If one that was confirmed
+//!   cannot be shown to be saved, the snapshot is of a history that never was, and all use ends.
+//! - A commit is reported as busy only if it can never become part of the log.
+
+use std::mem;
+use std::time::Duration;
+
+use tidewell_client::{Client, ClientOptions, Position, Tenant};
+use tidewell_protocol::http::CreateTenant;
+use tidewell_protocol::wire::Marks;
+use tidewell_types::{Error, ErrorCode, Lsn};
+use tokio::time::Instant;
+
+use crate::address::{Address, Past};
+use crate::draft::Draft;
+use crate::failure::Failure;
+use crate::layout::{STAMP_PAGE, Stamp, last_commit};
+use crate::pen::{Fate, Pen, now_unix_ms};
+use crate::snapshot::Snapshot;
+
+/// Past this many pages that only memory holds for us, a commit waits until they are saved.
+const MOST_UNSAVED_PAGES: usize = 8192;
+/// A stamp above durable may have been lost since the marks were read, and would never come.
+const STAMP_WAIT: Duration = Duration::from_secs(2);
+
+/// How far a commit must have got before it is confirmed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Confirm {
+    Ingested,
+    Durable,
+}
+
+pub struct Database {
+    tenant: Tenant,
+    timeout: Duration,
+    is_past: bool,
+    pub snapshot: Snapshot,
+    pen: Option<Pen>,
+    /// The pen's last commit that was confirmed, and its last that SQLite was told had failed.
+    confirmed: Option<Lsn>,
+    in_doubt: Option<Lsn>,
+}
+
+impl Database {
+    pub async fn open(address: &Address, may_create: bool) -> Result<Database, Failure> {
+        let options = ClientOptions { seed: std::process::id().into(), ..ClientOptions::default() };
+        let client = Client::new(&address.url, options)?.with_deadline(address.timeout);
+        let mut tenant = client.tenant(&address.tenant);
+        let marks = match tenant.marks().await {
+            Err(error) if error.code == ErrorCode::NoSuchTenant && may_create => {
+                tenant = client.create_tenant(&address.tenant, &CreateTenant::default()).await?;
+                tenant.marks().await?
+            }
+            marks => marks?,
+        };
+        let at = match address.past {
+            None => durable(marks),
+            Some(past) => find_past(&tenant, marks, past).await?,
+        };
+        Ok(Database {
+            snapshot: Snapshot::new(tenant.clone(), at, address.cache_pages),
+            tenant,
+            timeout: address.timeout,
+            is_past: address.past.is_some(),
+            pen: None,
+            confirmed: None,
+            in_doubt: None,
+        })
+    }
+
+    /// Moves the snapshot to the newest commit, and says whether that may have changed any page.
+    pub async fn refresh(&mut self) -> Result<bool, Failure> {
+        if self.is_past {
+            return Ok(false);
+        }
+        let mut marks = self.tenant.marks().await?;
+        if let Some(pen) = &self.pen {
+            if self.in_doubt.is_none() && marks.ingested == pen.progress().appended {
+                self.snapshot.note_saved(pen.durable());
+                return Ok(false);
+            }
+            self.put_down_pen().await?;
+            marks = self.tenant.marks().await?;
+        }
+        let newest = match self.save_commits(marks).await {
+            // One who may only read sees a commit when its writer or the server has saved it.
+            Err(error) if error.code == ErrorCode::Unauthorized => durable(marks),
+            newest => newest?,
+        };
+        Ok(self.snapshot.move_to(newest))
+    }
+
+    /// Takes the write lock, provided that the snapshot is still the newest.
+    pub async fn lock(&mut self) -> Result<(), Failure> {
+        self.locked_pen().await.map(drop)
+    }
+
+    /// Gives up the write lock, if it is held. If that fails, the lock runs out by itself.
+    pub async fn unlock(&mut self) {
+        if let Some(pen) = self.pen.as_mut().filter(|pen| pen.is_locked())
+            && let Ok(lsn) = pen.unlock(Vec::new()).await
+        {
+            _ = pen.ingested(lsn).await;
+        }
+    }
+
+    /// Makes the draft one entry, which also gives up the write lock.
+    pub async fn commit(&mut self, draft: Draft, mut confirm: Confirm) -> Result<(), Failure> {
+        let changes = draft.changes();
+        if changes.is_empty() {
+            return Ok(());
+        }
+        if self.snapshot.unsaved_pages() >= MOST_UNSAVED_PAGES {
+            confirm = Confirm::Durable;
+        }
+        let pen = self.locked_pen().await?;
+        let lsn = match pen.unlock(changes).await {
+            Ok(lsn) => lsn,
+            Err(error) => return Err(self.refused(error).await),
+        };
+        let outcome = match confirm {
+            Confirm::Ingested => pen.ingested(lsn).await,
+            Confirm::Durable => pen.save().await,
+        };
+        let mut saved = pen.durable();
+        if let Err(error) = outcome {
+            self.in_doubt = Some(lsn);
+            if error.code != ErrorCode::Conflict {
+                return Err(Failure::InDoubt(lsn, error));
+            }
+            match self.put_down_pen().await {
+                Ok(Some(Fate::Saved)) => saved.lsn = lsn,
+                Ok(Some(Fate::Displaced)) => return Err(Failure::Overtaken),
+                Ok(_) => return Err(Failure::InDoubt(lsn, error)),
+                Err(Failure::Cluster(why)) => return Err(Failure::InDoubt(lsn, why)),
+                Err(failure) => return Err(failure),
+            }
+        } else {
+            self.confirmed = Some(lsn);
+        }
+        self.snapshot.apply(lsn, draft.into_pages());
+        self.snapshot.note_saved(saved);
+        Ok(())
+    }
+
+    /// Saves the commits that only this process could send again.
+    pub async fn close(&mut self) -> Result<(), Failure> {
+        self.unlock().await;
+        if self.pen.as_ref().is_some_and(|pen| self.confirmed > Some(pen.durable().lsn)) {
+            self.put_down_pen().await?;
+        }
+        Ok(())
+    }
+
+    async fn locked_pen(&mut self) -> Result<&mut Pen, Failure> {
+        if self.is_past {
+            return Err(Failure::ReadOnly);
+        }
+        let mut pen = match self.pen.take() {
+            Some(pen) => pen,
+            None => self.pick_up_pen().await?,
+        };
+        if !pen.is_locked()
+            && let Err(error) = pen.lock().await
+        {
+            _ = pen.unlock(Vec::new()).await;
+            self.pen = Some(pen);
+            return Err(self.refused(error).await);
+        }
+        Ok(self.pen.insert(pen))
+    }
+
+    async fn pick_up_pen(&mut self) -> Result<Pen, Failure> {
+        let Marks { generation, ingested, .. } = self.tenant.marks().await?;
+        if last_commit(ingested.lsn) != last_commit(self.snapshot.lsn()) {
+            return Err(Failure::Overtaken);
+        }
+        if ingested.lsn > Lsn(0) {
+            let tip = Position { lsn: ingested.lsn, generation };
+            let read =
+                self.tenant.read_until(tip, &[STAMP_PAGE], Instant::now() + STAMP_WAIT).await;
+            let page = match read.map_err(Error::from) {
+                Err(error) if error.code.is_retryable() => return Err(Failure::Overtaken),
+                read => read?.pages.pop(),
+            };
+            let stamp = page.and_then(|page| Stamp::decode(&page.bytes));
+            if stamp.ok_or(Failure::NotADatabase)?.is_locked(now_unix_ms()) {
+                return Err(Failure::Locked);
+            }
+        }
+        match Pen::open(&self.tenant, self.timeout).await {
+            Ok(pen) if pen.progress().durable == ingested => Ok(pen),
+            Err(error) if error.code != ErrorCode::Conflict => Err(error.into()),
+            _ => Err(Failure::Overtaken),
+        }
+    }
+
+    /// The failure to report for an entry that changed no page, or that the writer never took.
+    async fn refused(&mut self, error: Error) -> Failure {
+        if error.code != ErrorCode::Conflict {
+            return error.into();
+        }
+        self.put_down_pen().await.err().unwrap_or(Failure::Overtaken)
+    }
+
+    /// Saves what the pen wrote, if it still can be, and tells the fate of the commit in doubt.
+    /// If the cluster is out of reach the pen stays, and this is tried again.
+    async fn put_down_pen(&mut self) -> Result<Option<Fate>, Failure> {
+        let Some(pen) = &self.pen else { return Ok(None) };
+        match pen.save().await {
+            Err(error) if error.code != ErrorCode::Conflict => return Err(error.into()),
+            _ => {}
+        }
+        if let Some(lsn) = self.confirmed
+            && self.fate(pen, lsn).await? != Fate::Saved
+        {
+            return Err(Failure::Lost(lsn));
+        }
+        let fate = match self.in_doubt {
+            Some(lsn) => Some(self.fate(pen, lsn).await?),
+            None => None,
+        };
+        (self.pen, self.confirmed, self.in_doubt) = (None, None, None);
+        Ok(fate)
+    }
+
+    async fn fate(&self, pen: &Pen, lsn: Lsn) -> Result<Fate, Error> {
+        if pen.durable().lsn >= lsn {
+            return Ok(Fate::Saved);
+        }
+        let saved = self.save_all(self.tenant.marks().await?).await?;
+        pen.fate(lsn, &self.tenant, saved).await
+    }
+
+    /// A durable position that has every commit in `marks`. Locks alone are not worth a flush.
+    async fn save_commits(&self, marks: Marks) -> Result<Position, Error> {
+        if last_commit(marks.ingested.lsn) <= marks.durable.lsn {
+            return Ok(durable(marks));
+        }
+        self.save_all(marks).await
+    }
+
+    /// A durable position that has all the log in `marks`, or in later ones if that was lost.
+    async fn save_all(&self, mut marks: Marks) -> Result<Position, Error> {
+        let deadline = Instant::now() + self.timeout;
+        while marks.durable != marks.ingested {
+            match self.tenant.save(marks.ingested).await {
+                Err(error) if error.code == ErrorCode::Conflict && Instant::now() < deadline => {}
+                saved => return saved.map(durable),
+            }
+            let asked = mem::replace(&mut marks, self.tenant.marks().await?);
+            // A server forgets a mark soon after it has saved it.
+            if marks.generation == asked.generation && marks.durable.lsn >= asked.ingested.lsn {
+                break;
+            }
+        }
+        Ok(durable(marks))
+    }
+}
+
+fn durable(marks: Marks) -> Position {
+    Position { lsn: marks.durable.lsn, generation: marks.generation }
+}
+
+/// The durable position that `past` means.
+async fn find_past(tenant: &Tenant, mut marks: Marks, past: Past) -> Result<Position, Failure> {
+    let lsn = match past {
+        Past::Position(lsn) => lsn,
+        Past::UnixSeconds(seconds) => {
+            let lsn = tenant.lsn_at(seconds).await?;
+            marks = tenant.marks().await?;
+            lsn
+        }
+    };
+    if lsn > marks.ingested.lsn {
+        let end = marks.ingested.lsn;
+        return Err(Failure::BadAddress(format!("the log ends at {end}, before {lsn}")));
+    }
+    if lsn > marks.durable.lsn {
+        marks = tenant.save(marks.ingested).await?;
+    }
+    Ok(Position { lsn, generation: marks.generation })
+}

@@ -1,0 +1,123 @@
+//! The file as SQLite sees it: a snapshot, overlaid with what the open transaction has written.
+//!
+//! Nothing in a draft leaves this process until it is committed, so no crash needs a journal.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewell_types::{Change, PAGE_BYTES, Page, PageNo};
+
+use crate::diff;
+use crate::failure::Failure;
+use crate::layout::{HEADER_PAGE, clear_wal_flags, last_page, locate};
+use crate::snapshot::Snapshot;
+
+/// As images, this many fit in the 64 MiB of one entry.
+const MOST_PAGES: usize = 8000;
+
+#[derive(Default)]
+pub struct Draft {
+    pages: BTreeMap<PageNo, Edited>,
+    /// `None` until the file is written or cut.
+    file_bytes: Option<u64>,
+}
+
+struct Edited {
+    /// The page in the snapshot, if it was at hand. It is not worth a round trip.
+    old: Option<Arc<Page>>,
+    new: Arc<Page>,
+}
+
+impl Draft {
+    pub async fn file_bytes(&self, snapshot: &mut Snapshot) -> Result<u64, Failure> {
+        match self.file_bytes {
+            Some(bytes) => Ok(bytes),
+            None => Ok(snapshot.file_bytes().await?),
+        }
+    }
+
+    /// Fills `buffer` as far as the file goes, and returns how far that is.
+    pub async fn read(
+        &self,
+        snapshot: &mut Snapshot,
+        offset: u64,
+        buffer: &mut [u8],
+    ) -> Result<usize, Failure> {
+        let left = self.file_bytes(snapshot).await?.saturating_sub(offset);
+        let wanted = left.min(buffer.len() as u64) as usize;
+        let mut done = 0;
+        while done < wanted {
+            let (number, start) = locate(offset + done as u64);
+            let count = (wanted - done).min(PAGE_BYTES - start);
+            let page = match self.pages.get(&number) {
+                Some(edited) => edited.new.clone(),
+                None => snapshot.page(number).await?,
+            };
+            buffer[done..][..count].copy_from_slice(&page[start..][..count]);
+            done += count;
+        }
+        Ok(done)
+    }
+
+    pub async fn write(
+        &mut self,
+        snapshot: &mut Snapshot,
+        mut offset: u64,
+        mut data: &[u8],
+    ) -> Result<(), Failure> {
+        self.file_bytes = Some(self.file_bytes(snapshot).await?.max(offset + data.len() as u64));
+        while !data.is_empty() {
+            let (number, start) = locate(offset);
+            let count = data.len().min(PAGE_BYTES - start);
+            let mut edited = match self.pages.remove(&number) {
+                Some(edited) => edited,
+                None if self.pages.len() == MOST_PAGES => {
+                    return Err(Failure::TooLarge(MOST_PAGES));
+                }
+                None => Edited::begin(snapshot, number, count < PAGE_BYTES).await?,
+            };
+            Arc::make_mut(&mut edited.new)[start..][..count].copy_from_slice(&data[..count]);
+            self.pages.insert(number, edited);
+            (offset, data) = (offset + count as u64, &data[count..]);
+        }
+        Ok(())
+    }
+
+    pub fn truncate(&mut self, file_bytes: u64) {
+        self.pages.retain(|&number, _| number <= last_page(file_bytes));
+        self.file_bytes = Some(file_bytes);
+    }
+
+    /// See [`clear_wal_flags`].
+    pub fn clear_wal_flags(&mut self) -> bool {
+        let header = self.pages.get_mut(&HEADER_PAGE);
+        header.is_some_and(|header| clear_wal_flags(Arc::make_mut(&mut header.new)))
+    }
+
+    pub fn changes(&self) -> Vec<(PageNo, Change<&[u8]>)> {
+        let mut all = Vec::new();
+        for (&number, Edited { old, new }) in &self.pages {
+            all.extend(diff::changes(old.as_deref(), new).into_iter().map(|it| (number, it)));
+        }
+        all
+    }
+
+    pub fn into_pages(self) -> impl Iterator<Item = (PageNo, Arc<Page>)> {
+        self.pages.into_iter().map(|(number, edited)| (number, edited.new))
+    }
+}
+
+impl Edited {
+    async fn begin(
+        snapshot: &mut Snapshot,
+        number: PageNo,
+        is_partly_kept: bool,
+    ) -> Result<Edited, Failure> {
+        let old = if is_partly_kept && number <= last_page(snapshot.file_bytes().await?) {
+            Some(snapshot.page(number).await?)
+        } else {
+            snapshot.at_hand(number).cloned()
+        };
+        Ok(Edited { new: old.clone().unwrap_or_else(|| Arc::new([0; PAGE_BYTES])), old })
+    }
+}

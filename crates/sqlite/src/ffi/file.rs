@@ -1,0 +1,207 @@
+//! The methods of an open database.
+//!
+//! SQLite calls them one at a time, on a [`File`] that was placed and not yet closed, and with
+//! buffers of the lengths that it states. Every `unsafe` here rests on that.
+
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr::null;
+use std::slice;
+
+use libsqlite3_sys::*;
+use tidewell_types::PAGE_BYTES;
+
+use super::guard::{Guarded, shield};
+use super::{host, pragma};
+use crate::connection::{Connection, Lock};
+use crate::failure::Failure;
+
+#[repr(C)]
+pub struct File {
+    base: sqlite3_file,
+    guarded: Box<Guarded<Connection>>,
+    /// Where SQLite keeps the connection that is using the file, once it has told us.
+    handle: *const *mut sqlite3,
+}
+
+/// Version 1 has no shared memory, and so no write-ahead log.
+static METHODS: sqlite3_io_methods = sqlite3_io_methods {
+    iVersion: 1,
+    xClose: Some(close),
+    xRead: Some(read),
+    xWrite: Some(write),
+    xTruncate: Some(truncate),
+    xSync: Some(sync),
+    xFileSize: Some(file_size),
+    xLock: Some(lock),
+    xUnlock: Some(unlock),
+    xCheckReservedLock: Some(check_reserved_lock),
+    xFileControl: Some(file_control),
+    xSectorSize: Some(sector_size),
+    xDeviceCharacteristics: Some(device_characteristics),
+    xShmMap: None,
+    xShmLock: None,
+    xShmBarrier: None,
+    xShmUnmap: None,
+    xFetch: None,
+    xUnfetch: None,
+};
+
+impl File {
+    /// # Safety
+    ///
+    /// `at` has room for a `File`, and SQLite will close it once.
+    pub unsafe fn place(at: *mut sqlite3_file, guarded: Guarded<Connection>) {
+        let base = sqlite3_file { pMethods: &METHODS };
+        // SAFETY: as above; SQLite aligns it to eight bytes.
+        unsafe { at.cast::<File>().write(File { base, guarded: guarded.into(), handle: null() }) }
+    }
+}
+
+/// Runs `call` on the file's connection. If that fails the code is commonly `otherwise`.
+unsafe fn with(
+    file: *mut sqlite3_file,
+    otherwise: c_int,
+    call: impl FnOnce(&mut Connection) -> Result<c_int, Failure>,
+) -> c_int {
+    // SAFETY: see the top.
+    let file = unsafe { &mut *file.cast::<File>() };
+    shield(otherwise, || file.guarded.call(otherwise, call).unwrap_or_else(|code| code))
+}
+
+fn ok((): ()) -> c_int {
+    SQLITE_OK
+}
+
+fn lock_of(level: c_int) -> Lock {
+    match level {
+        SQLITE_LOCK_NONE => Lock::None,
+        SQLITE_LOCK_SHARED => Lock::Read,
+        _ => Lock::Write,
+    }
+}
+
+unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
+    // SAFETY: see the top. Nothing uses the file after this, so its contents are ours to drop.
+    shield(SQLITE_IOERR_CLOSE, || unsafe {
+        let code = with(file, SQLITE_IOERR_CLOSE, |connection| connection.close().map(ok));
+        file.cast::<File>().drop_in_place();
+        code
+    })
+}
+
+unsafe extern "C" fn read(
+    file: *mut sqlite3_file,
+    buffer: *mut c_void,
+    length: c_int,
+    offset: sqlite3_int64,
+) -> c_int {
+    // SAFETY: see the top. The buffer is zeroed first, which a short read needs anyway.
+    unsafe {
+        buffer.cast::<u8>().write_bytes(0, length as usize);
+        let buffer = slice::from_raw_parts_mut(buffer.cast(), length as usize);
+        with(file, SQLITE_IOERR_READ, |connection| {
+            let is_whole = connection.read(offset as u64, buffer)? == buffer.len();
+            Ok(if is_whole { SQLITE_OK } else { SQLITE_IOERR_SHORT_READ })
+        })
+    }
+}
+
+unsafe extern "C" fn write(
+    file: *mut sqlite3_file,
+    data: *const c_void,
+    length: c_int,
+    offset: sqlite3_int64,
+) -> c_int {
+    // SAFETY: see the top.
+    unsafe {
+        let data = slice::from_raw_parts(data.cast(), length as usize);
+        with(file, SQLITE_IOERR_WRITE, |connection| connection.write(offset as u64, data).map(ok))
+    }
+}
+
+unsafe extern "C" fn truncate(file: *mut sqlite3_file, bytes: sqlite3_int64) -> c_int {
+    // SAFETY: see the top.
+    unsafe { with(file, SQLITE_IOERR_TRUNCATE, |it| it.truncate(bytes as u64).map(ok)) }
+}
+
+/// The commit was made on `SQLITE_FCNTL_SYNC`, which comes first, and even with `synchronous=OFF`.
+unsafe extern "C" fn sync(_: *mut sqlite3_file, _: c_int) -> c_int {
+    SQLITE_OK
+}
+
+unsafe extern "C" fn file_size(file: *mut sqlite3_file, bytes: *mut sqlite3_int64) -> c_int {
+    // SAFETY: see the top.
+    unsafe {
+        with(file, SQLITE_IOERR_FSTAT, |connection| {
+            *bytes = connection.file_bytes()? as sqlite3_int64;
+            Ok(SQLITE_OK)
+        })
+    }
+}
+
+unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
+    // SAFETY: see the top.
+    unsafe { with(file, SQLITE_IOERR_LOCK, |connection| connection.lock(lock_of(level)).map(ok)) }
+}
+
+unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
+    // SAFETY: see the top.
+    unsafe {
+        with(file, SQLITE_IOERR_UNLOCK, |connection| {
+            connection.unlock(lock_of(level));
+            Ok(SQLITE_OK)
+        })
+    }
+}
+
+/// SQLite asks only when it has found a journal, which it never does.
+unsafe extern "C" fn check_reserved_lock(_: *mut sqlite3_file, is_held: *mut c_int) -> c_int {
+    // SAFETY: see the top.
+    unsafe { *is_held = 0 };
+    SQLITE_OK
+}
+
+unsafe extern "C" fn file_control(
+    file: *mut sqlite3_file,
+    op: c_int,
+    argument: *mut c_void,
+) -> c_int {
+    // SAFETY: see the top. Each operation's argument is of the type that `sqlite3.h` gives.
+    shield(SQLITE_IOERR, || unsafe {
+        match op {
+            SQLITE_FCNTL_SYNC => with(file, SQLITE_IOERR_FSYNC, |it| it.commit().map(ok)),
+            SQLITE_FCNTL_PRAGMA => on_pragma(&mut *file.cast(), &mut *argument.cast()),
+            SQLITE_FCNTL_PDB => {
+                (*file.cast::<File>()).handle = argument.cast();
+                SQLITE_OK
+            }
+            _ => SQLITE_NOTFOUND,
+        }
+    })
+}
+
+unsafe fn on_pragma(file: &mut File, [result, name, value]: &mut [*mut c_char; 3]) -> c_int {
+    // SAFETY: the name and the value are null or C strings, and the connection outlives its files.
+    let (name, value, is_between) = unsafe {
+        let is_between = file.handle.as_ref().is_some_and(|&it| host::is_between_transactions(it));
+        (host::text(*name).unwrap_or_default(), host::text(*value), is_between)
+    };
+    match pragma::answer(&mut file.guarded, &name, value.as_deref(), is_between) {
+        Ok(Some(answer)) => {
+            *result = host::string(&answer);
+            SQLITE_OK
+        }
+        Ok(None) => SQLITE_NOTFOUND,
+        Err(code) => code,
+    }
+}
+
+/// SQLite makes the pages of a new database as large as a sector.
+unsafe extern "C" fn sector_size(_: *mut sqlite3_file) -> c_int {
+    PAGE_BYTES as c_int
+}
+
+/// With `SQLITE_IOCAP_POWERSAFE_OVERWRITE`, which is true, SQLite would ignore the sector size.
+unsafe extern "C" fn device_characteristics(_: *mut sqlite3_file) -> c_int {
+    0
+}

@@ -1,0 +1,90 @@
+//! Turns failures and panics into SQLite's result codes.
+//!
+//! A panic must not unwind into C, nor end the program that loaded us. The state that it leaves is
+//! not trusted again: every later call fails, and closing writes nothing.
+
+use std::ffi::c_int;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use libsqlite3_sys::*;
+use tidewell_types::ErrorCode;
+
+use super::host;
+use crate::failure::Failure;
+
+#[cfg(panic = "abort")]
+compile_error!("the extension must be able to catch its panics");
+
+/// Returns `on_panic` if `call` panics.
+pub fn shield(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
+    catch_unwind(AssertUnwindSafe(call)).unwrap_or(on_panic)
+}
+
+/// Returns the failure's code, which is `otherwise` unless SQLite has a better one, and logs it.
+pub fn report(tenant: &str, failure: &Failure, otherwise: c_int) -> c_int {
+    let code = match failure {
+        Failure::Locked | Failure::Overtaken => return SQLITE_BUSY,
+        Failure::TooLarge(_) => SQLITE_FULL,
+        Failure::NotADatabase => SQLITE_NOTADB,
+        Failure::ReadOnly => SQLITE_READONLY,
+        Failure::Cluster(error) if error.code == ErrorCode::Unauthorized => SQLITE_AUTH,
+        _ => otherwise,
+    };
+    host::log(code, &format!("tidewell: {tenant}: {failure}"));
+    code
+}
+
+/// An open database, and the last thing that went wrong with it.
+pub struct Guarded<T> {
+    tenant: String,
+    /// `None` after a failure that nothing can follow.
+    state: Option<T>,
+    pub last_failure: Option<Failure>,
+}
+
+impl<T> Guarded<T> {
+    pub fn new(tenant: String, state: T) -> Self {
+        Guarded { tenant, state: Some(state), last_failure: None }
+    }
+
+    /// Runs `call`, unless the connection has failed for good. See [`report`] for `otherwise`.
+    pub fn call<R>(
+        &mut self,
+        otherwise: c_int,
+        call: impl FnOnce(&mut T) -> Result<R, Failure>,
+    ) -> Result<R, c_int> {
+        let state = self.state.as_mut().ok_or(otherwise)?;
+        let outcome = catch_unwind(AssertUnwindSafe(|| call(state)));
+        outcome.unwrap_or(Err(Failure::Panicked)).map_err(|failure| {
+            if matches!(failure, Failure::Panicked | Failure::Lost(_)) {
+                let state = self.state.take();
+                _ = catch_unwind(AssertUnwindSafe(|| drop(state)));
+            }
+            let code = report(&self.tenant, &failure, otherwise);
+            // That only repeats that an earlier one happened, which is the one to keep.
+            if failure != Failure::Doomed {
+                self.last_failure = Some(failure);
+            }
+            code
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_panic_becomes_an_error_and_the_state_is_never_used_again() {
+        let mut guarded = Guarded::new("shop".into(), ());
+        assert_eq!(
+            guarded.call(SQLITE_IOERR, |()| Err::<(), _>(Failure::Locked)),
+            Err(SQLITE_BUSY)
+        );
+        assert_eq!(guarded.call(SQLITE_IOERR, |()| Ok(7)), Ok(7));
+        assert_eq!(guarded.call::<()>(SQLITE_IOERR, |()| panic!("a bug")), Err(SQLITE_IOERR));
+        assert_eq!(guarded.call(SQLITE_IOERR, |()| Ok(7)), Err(SQLITE_IOERR));
+        assert_eq!(guarded.last_failure, Some(Failure::Panicked));
+        assert_eq!(shield(SQLITE_CANTOPEN, || panic!("another")), SQLITE_CANTOPEN);
+    }
+}

@@ -1,0 +1,79 @@
+//! Calls into the SQLite that loaded us.
+
+use std::ffi::{CStr, c_char, c_int};
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+
+use libsqlite3_sys::{sqlite3, sqlite3_api_routines, sqlite3_filename};
+
+struct Host {
+    log: unsafe extern "C" fn(c_int, *const c_char, ...),
+    mprintf: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char,
+    get_autocommit: unsafe extern "C" fn(*mut sqlite3) -> c_int,
+    uri_key: unsafe extern "C" fn(*const c_char, c_int) -> *const c_char,
+    uri_parameter: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char,
+}
+
+static HOST: OnceLock<Host> = OnceLock::new();
+
+/// # Safety
+///
+/// `api` is the table of SQLite 3.37 or later.
+pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
+    // SAFETY: that table has these fields.
+    _ = HOST.set(unsafe {
+        Host {
+            log: (*api).log?,
+            mprintf: (*api).mprintf?,
+            get_autocommit: (*api).get_autocommit?,
+            uri_key: (*api).uri_key?,
+            uri_parameter: (*api).uri_parameter?,
+        }
+    });
+    Some(())
+}
+
+/// Writes to SQLite's error log.
+pub fn log(code: c_int, message: &str) {
+    if let Some(host) = HOST.get() {
+        // SAFETY: the format takes a length, and that many bytes.
+        unsafe { (host.log)(code, c"%.*s".as_ptr(), message.len() as c_int, message.as_ptr()) }
+    }
+}
+
+/// A copy for SQLite to free.
+pub fn string(text: &str) -> *mut c_char {
+    // SAFETY: the format takes a length, and that many bytes.
+    HOST.get().map_or(null_mut(), |host| unsafe {
+        (host.mprintf)(c"%.*s".as_ptr(), text.len() as c_int, text.as_ptr())
+    })
+}
+
+/// # Safety
+///
+/// `handle` is an open connection.
+pub unsafe fn is_between_transactions(handle: *mut sqlite3) -> bool {
+    // SAFETY: as above.
+    HOST.get().is_some_and(|host| unsafe { (host.get_autocommit)(handle) } != 0)
+}
+
+/// # Safety
+///
+/// `name` is what SQLite passed to open a main database.
+pub unsafe fn parameters(name: sqlite3_filename) -> Vec<(String, String)> {
+    // SAFETY: such a name is followed by its parameters, and the keys end with a null.
+    let parameter = |at| unsafe {
+        let host = HOST.get()?;
+        let key = (host.uri_key)(name, at);
+        Some((text(key)?, text((host.uri_parameter)(name, key))?))
+    };
+    (0..).map_while(parameter).collect()
+}
+
+/// # Safety
+///
+/// `pointer` is null, or a C string.
+pub unsafe fn text(pointer: *const c_char) -> Option<String> {
+    // SAFETY: it is not null.
+    (!pointer.is_null()).then(|| unsafe { CStr::from_ptr(pointer) }.to_string_lossy().into_owned())
+}

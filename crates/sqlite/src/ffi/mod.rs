@@ -1,0 +1,168 @@
+//! The boundary with SQLite, and all the unsafe code: this file registers the VFS and opens files,
+//! `file` has the methods of an open database, and `guard` keeps panics on this side.
+//!
+//! Only a main database is a tenant. SQLite keeps its journal in memory, and whatever else it opens
+//! is a nameless temporary file of the default VFS. So no name ever exists, or needs deleting.
+#![allow(unsafe_code)]
+
+mod file;
+mod guard;
+mod host;
+mod pragma;
+
+use std::env;
+use std::ffi::{CStr, c_char, c_int};
+use std::ptr::{null, null_mut};
+use std::time::SystemTime;
+
+use libsqlite3_sys::*;
+
+use crate::address::Address;
+use crate::connection::Connection;
+use crate::failure::Failure;
+
+const VFS_NAME: &CStr = c"tidewell";
+/// 3.37 is the first to keep the journal in memory when a VFS asks.
+const OLDEST_VERSION: c_int = 3_037_000;
+/// How a VFS asks for that.
+const JOURNAL_IN_MEMORY: c_int = SQLITE_OPEN_MEMORY;
+const TEMPORARY_JOURNAL: c_int = SQLITE_OPEN_TEMP_JOURNAL
+    | SQLITE_OPEN_READWRITE
+    | SQLITE_OPEN_CREATE
+    | SQLITE_OPEN_EXCLUSIVE
+    | SQLITE_OPEN_DELETEONCLOSE;
+
+/// Our VFS, and the default one that it leaves temporary files to.
+#[repr(C)]
+struct Vfs {
+    base: sqlite3_vfs,
+    default: *mut sqlite3_vfs,
+}
+
+/// Registers the VFS `tidewell`, for as long as the process lives.
+///
+/// # Safety
+///
+/// Only SQLite may call this, as the entry point of an extension.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sqlite3_extension_init(
+    _: *mut sqlite3,
+    message: *mut *mut c_char,
+    api: *const sqlite3_api_routines,
+) -> c_int {
+    // SAFETY: `api` is SQLite's table. An older one is shorter, so it is read a field at a time, and
+    // only once the version is known to have that field.
+    guard::shield(SQLITE_ERROR, || unsafe {
+        if (*api).libversion_number.is_none_or(|version| version() < OLDEST_VERSION) {
+            let complaint = c"Tidewell needs SQLite 3.37 or later";
+            *message = (*api).mprintf.map_or(null_mut(), |mprintf| mprintf(complaint.as_ptr()));
+            return SQLITE_ERROR;
+        }
+        register(api).unwrap_or(SQLITE_ERROR)
+    })
+}
+
+/// # Safety
+///
+/// `api` is the table of SQLite 3.37 or later.
+unsafe fn register(api: *const sqlite3_api_routines) -> Option<c_int> {
+    // SAFETY: the table has these fields, and a registered VFS is never freed.
+    unsafe {
+        let (find, register) = ((*api).vfs_find?, (*api).vfs_register?);
+        host::remember(api)?;
+        if !find(VFS_NAME.as_ptr()).is_null() {
+            return Some(SQLITE_OK_LOAD_PERMANENTLY);
+        }
+        let default = find(null());
+        // The clock, randomness, sleep and the loading of libraries stay the default's.
+        let mut base = *default.as_ref()?;
+        base.zName = VFS_NAME.as_ptr();
+        base.szOsFile = base.szOsFile.max(size_of::<file::File>() as c_int);
+        base.xOpen = Some(open);
+        base.xDelete = Some(delete);
+        base.xAccess = Some(access);
+        base.xFullPathname = Some(full_pathname);
+        let code = register(Box::into_raw(Box::new(Vfs { base, default })).cast(), 0);
+        Some(if code == SQLITE_OK { SQLITE_OK_LOAD_PERMANENTLY } else { code })
+    }
+}
+
+unsafe extern "C" fn open(
+    vfs: *mut sqlite3_vfs,
+    name: sqlite3_filename,
+    file: *mut sqlite3_file,
+    flags: c_int,
+    out_flags: *mut c_int,
+) -> c_int {
+    // SAFETY: `vfs` is the one that we registered, `file` has the room that it asks for, and the
+    // name of a main database is one that the URI functions accept.
+    guard::shield(SQLITE_CANTOPEN, || unsafe {
+        (*file).pMethods = null();
+        // Either would promise a recovery that a temporary file cannot give.
+        if flags & (SQLITE_OPEN_WAL | SQLITE_OPEN_SUPER_JOURNAL) != 0 {
+            return SQLITE_CANTOPEN;
+        }
+        if name.is_null() || flags & SQLITE_OPEN_MAIN_DB == 0 {
+            let default = (*vfs.cast::<Vfs>()).default;
+            let kind =
+                if flags & SQLITE_OPEN_MAIN_JOURNAL == 0 { flags } else { TEMPORARY_JOURNAL };
+            let open = (*default).xOpen;
+            return open
+                .map_or(SQLITE_CANTOPEN, |open| open(default, null(), file, kind, out_flags));
+        }
+        let tenant = host::text(name).unwrap_or_default();
+        match connect(&tenant, &host::parameters(name), flags) {
+            Ok((connection, flags)) => {
+                file::File::place(file, guard::Guarded::new(tenant, connection));
+                out_flags.as_mut().into_iter().for_each(|out| *out = flags | JOURNAL_IN_MEMORY);
+                SQLITE_OK
+            }
+            Err(failure) => guard::report(&tenant, &failure, SQLITE_CANTOPEN),
+        }
+    })
+}
+
+/// Also returns the flags that the database was in fact opened with.
+fn connect(
+    tenant: &str,
+    parameters: &[(String, String)],
+    mut flags: c_int,
+) -> Result<(Connection, c_int), Failure> {
+    let address = Address::parse(tenant, parameters, |it| env::var(it).ok(), SystemTime::now())?;
+    if address.past.is_some() {
+        flags = flags & !(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) | SQLITE_OPEN_READONLY;
+    }
+    Ok((Connection::open(&address, flags & SQLITE_OPEN_CREATE != 0)?, flags))
+}
+
+unsafe extern "C" fn delete(_: *mut sqlite3_vfs, _: *const c_char, _: c_int) -> c_int {
+    SQLITE_OK
+}
+
+unsafe extern "C" fn access(
+    _: *mut sqlite3_vfs,
+    _: *const c_char,
+    _: c_int,
+    exists: *mut c_int,
+) -> c_int {
+    // SAFETY: SQLite passes a place for the answer.
+    unsafe { *exists = 0 };
+    SQLITE_OK
+}
+
+unsafe extern "C" fn full_pathname(
+    _: *mut sqlite3_vfs,
+    name: *const c_char,
+    room: c_int,
+    out: *mut c_char,
+) -> c_int {
+    // SAFETY: `name` is a C string, and `out` is another buffer, of `room` bytes.
+    unsafe {
+        let bytes = CStr::from_ptr(name).to_bytes_with_nul().len();
+        if bytes > room as usize {
+            return SQLITE_CANTOPEN;
+        }
+        out.copy_from_nonoverlapping(name, bytes);
+    }
+    SQLITE_OK
+}

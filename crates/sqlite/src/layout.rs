@@ -1,0 +1,116 @@
+//! How a database lies in a tenant.
+//!
+//! The file is pages 1 and up, so that SQLite's numbers are the tenant's. Its length is not stored:
+//! SQLite's own header gives it. Page 0 holds the *stamp*, which every entry rewrites.
+//!
+//! Commits are at multiples of 100. The entries between them only take, renew or give up the write
+//! lock. So the marks alone tell a reader whether the database has changed.
+
+use std::time::Duration;
+
+use tidewell_types::{Cursor, Lsn, PAGE_BYTES, Page, PageNo};
+
+pub const STAMP_PAGE: PageNo = PageNo(0);
+pub const HEADER_PAGE: PageNo = PageNo(1);
+/// How long a lock outlives its last renewal.
+pub const LEASE: Duration = Duration::from_secs(5);
+
+const COMMIT_STRIDE: u64 = 100;
+const STAMP_MAGIC: &[u8; 8] = b"TWSQLite";
+const SQLITE_MAGIC: &[u8; 16] = b"SQLite format 3\0";
+
+/// The position of the newest commit that there can be at or below `lsn`.
+pub fn last_commit(lsn: Lsn) -> Lsn {
+    Lsn(lsn.0 - lsn.0 % COMMIT_STRIDE)
+}
+
+/// At the end of the positions this does not rise, and the client refuses the entry.
+pub fn next_commit(lsn: Lsn) -> Lsn {
+    Lsn(last_commit(lsn).0.saturating_add(COMMIT_STRIDE))
+}
+
+/// The page that holds a byte of the file, and where in it.
+pub fn locate(offset: u64) -> (PageNo, usize) {
+    (PageNo(1 + offset / PAGE_BYTES as u64), (offset % PAGE_BYTES as u64) as usize)
+}
+
+/// The number of the last page of a file of this length, or 0 if it is empty.
+pub fn last_page(file_bytes: u64) -> PageNo {
+    PageNo(file_bytes.div_ceil(PAGE_BYTES as u64))
+}
+
+/// The length of the file that starts with this page. SQLite's own pages may be of any size.
+pub fn file_bytes(header: &Page) -> u64 {
+    if !header.starts_with(SQLITE_MAGIC) {
+        // Anything but zeros is shown to SQLite, which will say that it is not a database.
+        return if *header == [0; PAGE_BYTES] { 0 } else { PAGE_BYTES as u64 };
+    }
+    // The size is big-endian with 1 for 65,536, which this reading of it covers too.
+    let page_bytes = u32::from_le_bytes([0, header[16], header[17], 0]);
+    let pages = u32::from_be_bytes([header[28], header[29], header[30], header[31]]);
+    u64::from(page_bytes) * u64::from(pages)
+}
+
+/// Clears the flags that send SQLite looking for a write-ahead log, and says whether they were set.
+/// A backup of a database in that mode brings them along.
+pub fn clear_wal_flags(header: &mut Page) -> bool {
+    let is_set = header.starts_with(SQLITE_MAGIC) && header[18..20].contains(&2);
+    if is_set {
+        header[18..20].fill(1);
+    }
+    is_set
+}
+
+/// Who wrote an entry, and whether they kept the write lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// Drawn at random by each pen, so that no two of them ever write the same entry.
+    pub pen: u64,
+    pub lsn: Lsn,
+    /// When the lock was taken or renewed, or 0 if it is free.
+    pub locked_at_unix_ms: u64,
+}
+
+impl Stamp {
+    pub fn encode(self) -> Vec<u8> {
+        let fields = [self.pen, self.lsn.0, self.locked_at_unix_ms].map(u64::to_le_bytes);
+        [STAMP_MAGIC, fields.as_flattened()].concat()
+    }
+
+    pub fn decode(page: &[u8]) -> Option<Stamp> {
+        let mut fields = Cursor::new(page.strip_prefix(STAMP_MAGIC)?);
+        let mut field = || fields.u64().ok();
+        Some(Stamp { pen: field()?, lsn: Lsn(field()?), locked_at_unix_ms: field()? })
+    }
+
+    /// A lock from the future counts no more than an old one, or a wrong clock could lock for ever.
+    pub fn is_locked(self, now_unix_ms: u64) -> bool {
+        let age = Duration::from_millis(now_unix_ms.abs_diff(self.locked_at_unix_ms));
+        self.locked_at_unix_ms != 0 && age < LEASE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_holds_only_near_its_own_time() {
+        let stamp = Stamp { pen: 7, lsn: Lsn(101), locked_at_unix_ms: 60_000 };
+        assert_eq!(Stamp::decode(&stamp.encode()), Some(stamp));
+        let held = [55_000, 55_001, 64_999, 65_000].map(|now| stamp.is_locked(now));
+        assert_eq!(held, [false, true, true, false]);
+    }
+
+    #[test]
+    fn the_header_gives_the_length_for_every_page_size() {
+        let mut header = [0; PAGE_BYTES];
+        assert_eq!(file_bytes(&header), 0);
+        header[..16].copy_from_slice(SQLITE_MAGIC);
+        header[31] = 3;
+        for (field, page_bytes) in [(512_u16, 512), (8192, 8192), (1, 65_536)] {
+            header[16..18].copy_from_slice(&field.to_be_bytes());
+            assert_eq!(file_bytes(&header), 3 * page_bytes);
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! A run of entries by one connection, with nobody else's in between.
+//!
+//! The client's writer resends them after a crash or a move. A pen adds the stamps, keeps the write
+//! lock fresh, and can find out afterwards whether an entry made it into the saved history.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tidewell_client::{LogWriter, Position, Progress, Tenant, WriterOptions};
+use tidewell_types::{Change, Entry, Error, Lsn, PageNo};
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::layout::{STAMP_PAGE, Stamp, next_commit};
+
+/// A fifth of the lease.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Pen {
+    nib: Arc<Nib>,
+    /// The durable position that its first entry continues.
+    start: Lsn,
+    timeout: Duration,
+    renewal: Option<AbortOnDropHandle<()>>,
+}
+
+/// What a pen shares with the task that renews its lock.
+struct Nib {
+    id: u64,
+    writer: LogWriter,
+    /// Whether the last entry kept the lock. Held from choosing a position until it is appended.
+    is_locked: Mutex<bool>,
+}
+
+/// What became of an entry after its writer met another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Saved,
+    /// The saved history has parted from this pen's below it, so it can never be.
+    Displaced,
+    /// The rival's entries were lost too, and a copy of this one may still be on its way.
+    Open,
+}
+
+pub fn now_unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+}
+
+impl Pen {
+    /// Continues the log where it ends, once that is saved.
+    pub async fn open(tenant: &Tenant, timeout: Duration) -> Result<Pen, Error> {
+        let id = getrandom::u64().map_err(|why| Error::unavailable(format!("no id: {why}")))?;
+        let writer = tenant.open_writer(WriterOptions::default()).await?;
+        let start = writer.progress().durable.lsn;
+        let nib = Arc::new(Nib { id, writer, is_locked: Mutex::new(false) });
+        Ok(Pen { nib, start, timeout, renewal: None })
+    }
+
+    pub fn progress(&self) -> Progress {
+        self.nib.writer.progress()
+    }
+
+    pub fn durable(&self) -> Position {
+        let Progress { generation, durable, .. } = self.progress();
+        Position { lsn: durable.lsn, generation }
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.renewal.is_some()
+    }
+
+    /// Takes the write lock. That the entry is accepted proves that nobody else has written.
+    pub async fn lock(&mut self) -> Result<(), Error> {
+        let lsn = self.within(self.nib.append(true, Vec::new())).await?;
+        self.renewal = Some(AbortOnDropHandle::new(tokio::spawn(self.nib.clone().renew())));
+        self.ingested(lsn).await
+    }
+
+    /// Gives up the write lock, with `changes` if there are any, and returns the entry's position.
+    /// It is on its way then, but no more.
+    pub async fn unlock(&mut self, changes: Vec<(PageNo, Change<&[u8]>)>) -> Result<Lsn, Error> {
+        self.renewal = None;
+        self.within(self.nib.append(false, changes)).await
+    }
+
+    pub async fn ingested(&self, lsn: Lsn) -> Result<(), Error> {
+        self.within(self.nib.writer.wait_ingested(lsn)).await.map(drop)
+    }
+
+    /// Waits until all its entries are durable.
+    pub async fn save(&self) -> Result<(), Error> {
+        self.within(self.nib.writer.flush()).await.map(drop)
+    }
+
+    /// Looks in the history that is saved up to `durable` for this pen's entry at `lsn`.
+    ///
+    /// A conflict alone does not tell: the rival may have built on the entry, and the answer that
+    /// would have said so may have been lost.
+    pub async fn fate(&self, lsn: Lsn, tenant: &Tenant, durable: Position) -> Result<Fate, Error> {
+        let at = Position { lsn: lsn.min(durable.lsn), ..durable };
+        let stamp = Stamp::decode(&tenant.read_page(at, STAMP_PAGE).await?.bytes);
+        Ok(match stamp {
+            Some(stamp) if stamp.pen == self.nib.id && stamp.lsn == lsn => Fate::Saved,
+            Some(stamp) if stamp.pen != self.nib.id && stamp.lsn > self.start => Fate::Displaced,
+            _ if durable.lsn >= lsn => Fate::Displaced,
+            _ => Fate::Open,
+        })
+    }
+
+    /// The writer retries for ever, but SQLite's caller must get an answer.
+    async fn within<T>(&self, wait: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        timeout(self.timeout, wait).await.unwrap_or_else(|_| {
+            let why = self.nib.writer.trouble().map_or("no answer".into(), |why| why.to_string());
+            Err(Error::unavailable(format!("gave up after {:?}: {why}", self.timeout)))
+        })
+    }
+}
+
+impl Nib {
+    async fn append(
+        &self,
+        keeps_lock: bool,
+        changes: Vec<(PageNo, Change<&[u8]>)>,
+    ) -> Result<Lsn, Error> {
+        let mut is_locked = self.is_locked.lock().await;
+        *is_locked = keeps_lock;
+        self.stamp_and_append(keeps_lock, changes).await
+    }
+
+    /// Aborting this task does not stop it at once, hence `is_locked`.
+    async fn renew(self: Arc<Self>) {
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            let is_locked = self.is_locked.lock().await;
+            if !*is_locked || self.stamp_and_append(true, Vec::new()).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// A long run of renewals reaches a multiple of 100, which then is a commit of nothing.
+    async fn stamp_and_append(
+        &self,
+        keeps_lock: bool,
+        changes: Vec<(PageNo, Change<&[u8]>)>,
+    ) -> Result<Lsn, Error> {
+        let last = self.writer.progress().appended.lsn;
+        let lsn =
+            if changes.is_empty() { Lsn(last.0.saturating_add(1)) } else { next_commit(last) };
+        let locked_at_unix_ms = if keeps_lock { now_unix_ms() } else { 0 };
+        let stamp = Stamp { pen: self.id, lsn, locked_at_unix_ms }.encode();
+        let mut entry = Entry { lsn, changes };
+        entry.changes.push((STAMP_PAGE, Change::Patch { offset: 0, data: &stamp }));
+        self.writer.append(&entry).await.map(|()| lsn)
+    }
+}

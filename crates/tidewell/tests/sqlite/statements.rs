@@ -1,0 +1,113 @@
+//! What SQLite does to a file, done to a tenant and to a plain file alike.
+
+use tidewell_client::WriterOptions;
+use tidewell_protocol::http::CreateTenant;
+use tidewell_types::{Change, Entry, Lsn, PageNo};
+use tokio::process::Command;
+
+use crate::rig::Rig;
+use crate::shell::extension;
+
+const FILL: &str = "CREATE TABLE t(k INTEGER PRIMARY KEY, v); \
+    INSERT INTO t SELECT value, printf('%.*c', value % 900, 'x') FROM generate_series(1, 6000);";
+
+/// With a cache this small, SQLite writes pages long before it commits or rolls back.
+const SCRIPT: &[&str] = &[
+    "PRAGMA cache_size=5; PRAGMA journal_mode=WAL;",
+    FILL,
+    "CREATE INDEX by_v ON t(v, k);",
+    "BEGIN; UPDATE t SET v = v || k; DELETE FROM t WHERE k % 3 = 0; ROLLBACK;",
+    "BEGIN; DELETE FROM t WHERE k % 7 = 0; SAVEPOINT s; UPDATE t SET v = k; ROLLBACK TO s; COMMIT;",
+    "PRAGMA synchronous=OFF; INSERT INTO t VALUES (0, zeroblob(1500000));",
+    "CREATE TEMP TABLE u AS SELECT * FROM t; DELETE FROM t WHERE k > 500;",
+    "VACUUM;",
+    "BEGIN; INSERT INTO t SELECT * FROM u WHERE k > 500; ROLLBACK;",
+    "INSERT INTO t SELECT * FROM u WHERE k > 3000; DROP TABLE u;",
+    "PRAGMA synchronous=FULL; DROP INDEX by_v;",
+];
+
+#[tokio::test]
+async fn every_statement_leaves_what_it_would_in_a_plain_file() {
+    let rig = Rig::start(1).await;
+    let setups = ["", "PRAGMA page_size=1024;", "PRAGMA page_size=65536;", "PRAGMA auto_vacuum=1;"];
+    for (number, setup) in setups.into_iter().enumerate() {
+        let name = format!("db-{number}");
+        let mut local = rig.local(&name).await;
+        let mut writer = rig.open(&format!("{name}?cache_mb=1")).await;
+        let mut reader = rig.open(&name).await;
+        for statements in [setup].iter().chain(SCRIPT) {
+            local.ok(statements).await;
+            writer.ok(statements).await;
+            let expected = local.checked_contents().await;
+            assert_eq!(writer.checked_contents().await, expected, "{setup} {statements}");
+            assert_eq!(reader.checked_contents().await, expected, "{setup} {statements}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_plain_file_can_be_copied_in_and_out() {
+    let rig = Rig::start(1).await;
+    let mut local = rig.local("in").await;
+    local.ok(&format!("PRAGMA journal_mode=WAL; {FILL}")).await;
+    let mut shell = rig.open("shop").await;
+    let dir = rig.dir.path().display();
+    shell.ok(&format!(".restore {dir}/in\n.backup {dir}/out")).await;
+    let expected = local.checked_contents().await;
+    assert_eq!(shell.checked_contents().await, expected);
+    assert_eq!(rig.open("shop").await.checked_contents().await, expected);
+    assert_eq!(rig.local("out").await.checked_contents().await, expected);
+}
+
+#[tokio::test]
+async fn a_small_transaction_is_one_position_and_far_less_than_a_page_of_log() {
+    let rig = Rig::start(1).await;
+    let mut shell = rig.open("shop").await;
+    assert_eq!(shell.ok(&format!("{FILL} PRAGMA page_size;")).await, "8192");
+    let before = shell.number("PRAGMA synchronous=NORMAL; PRAGMA tidewell_lsn;").await;
+    shell.ok("UPDATE t SET v = upper(v) WHERE k IN (5, 905, 1805);").await;
+    let state = rig.tenant("shop").state().await.unwrap();
+    assert_eq!((state.durable_lsn, state.ingested_lsn), (Lsn(before), Lsn(before + 100)));
+    assert!((1..1000).contains(&state.undurable_bytes), "{}", state.undurable_bytes);
+}
+
+#[tokio::test]
+async fn a_transaction_too_large_for_one_entry_is_refused_whole() {
+    let rig = Rig::start(1).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok(FILL).await;
+    let before = shell.checked_contents().await;
+    shell.fails("UPDATE t SET v = zeroblob(12000);", "full").await;
+    assert_eq!(shell.checked_contents().await, before);
+    shell.ok("INSERT INTO t VALUES (0, zeroblob(65000000));").await;
+    assert_eq!(rig.open("shop").await.ok("SELECT length(v) FROM t LIMIT 1;").await, "65000000");
+}
+
+#[tokio::test]
+async fn a_tenant_that_holds_something_else_is_left_alone() {
+    let rig = Rig::start(1).await;
+    for (name, page) in [("first", 1), ("seventh", 7)] {
+        let (tenant, create) = (name.parse().unwrap(), CreateTenant::default());
+        let tenant = rig.client.create_tenant(&tenant, &create).await.unwrap();
+        let writer = tenant.open_writer(WriterOptions::default()).await.unwrap();
+        let changes = vec![(PageNo(page), Change::Patch { offset: 0, data: b"hello" })];
+        writer.append(&Entry { lsn: Lsn(10), changes }).await.unwrap();
+        writer.flush().await.unwrap();
+        rig.open(name).await.fails("CREATE TABLE t(x);", "not a database").await;
+        assert_eq!(tenant.state().await.unwrap().ingested_lsn, Lsn(10));
+    }
+}
+
+#[tokio::test]
+async fn the_example_in_the_document_runs_in_the_systems_python() {
+    let rig = Rig::start(1).await;
+    let document = include_str!("../../../../docs/sqlite.md");
+    let example = document.split("```python\n").nth(1).unwrap().split("```").next().unwrap();
+    let example =
+        example.replace("target/release/libtidewell_sqlite", extension().to_str().unwrap());
+    let mut python = Command::new("/usr/bin/python3");
+    let run = python.args(["-c", &example]).env("TIDEWELL_URL", rig.cluster.url()).output();
+    let output = run.await.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(rig.open("shop").await.ok("SELECT * FROM stock;").await, "tea|3");
+}

@@ -1,0 +1,196 @@
+//! Several connections to one database, and each way that a commit can end.
+
+use rustix::process::Signal;
+use tidewell_emulator::{Faults, Hold, Method};
+use tidewell_local::Node;
+
+use crate::rig::Rig;
+use crate::shell::{BUSY, Shell};
+
+const SERVER: Node = Node::Server(0);
+const NAMES: &str = "SELECT group_concat(name, ' ') FROM guests;";
+/// Outlasts the lock of a writer that has stopped.
+const WAIT_FOR_THE_LOCK: &str = ".timeout 120000";
+
+/// A database with one saved row, and the shell that made it.
+async fn start() -> (Rig, Shell) {
+    let rig = Rig::start(1).await;
+    let mut first = rig.open("inn").await;
+    first.ok("CREATE TABLE guests(name); INSERT INTO guests VALUES ('ann');").await;
+    (rig, first)
+}
+
+fn admit(name: &str) -> String {
+    format!("INSERT INTO guests VALUES ('{name}');")
+}
+
+/// What the store alone holds.
+async fn assert_saved(rig: &Rig, names: &str) {
+    rig.wipe(SERVER).await;
+    let mut shell = rig.open("inn").await;
+    shell.checked_contents().await;
+    assert_eq!(shell.ok(NAMES).await, names);
+}
+
+#[tokio::test]
+async fn a_second_writer_is_busy_until_the_first_commits_or_rolls_back() {
+    let (rig, mut first) = start().await;
+    let mut second = rig.open("inn").await;
+    for end in ["COMMIT;", "ROLLBACK;"] {
+        first.ok(&format!("BEGIN IMMEDIATE; {}", admit("bo"))).await;
+        second.fails(&admit("never"), BUSY).await;
+        first.ok(end).await;
+        second.ok(&admit("cy")).await;
+    }
+    assert_saved(&rig, "ann bo cy cy").await;
+}
+
+#[tokio::test]
+async fn a_writer_that_lives_keeps_its_lock_for_longer_than_the_lease() {
+    let (rig, mut first) = start().await;
+    let mut second = rig.open("inn").await;
+    first.ok(&format!("BEGIN; {}", admit("bo"))).await;
+    second.ok(".timeout 8000").await;
+    second.fails(&admit("never"), BUSY).await;
+    first.ok("COMMIT;").await;
+    assert_saved(&rig, "ann bo").await;
+}
+
+#[tokio::test]
+async fn a_reader_keeps_its_snapshot_and_cannot_write_on_it_once_it_is_old() {
+    let (rig, mut writer) = start().await;
+    writer
+        .ok("CREATE TABLE rooms AS SELECT value, zeroblob(4000) FROM generate_series(1, 99);")
+        .await;
+    let mut reader = rig.open("inn").await;
+    assert_eq!(reader.ok(&format!("BEGIN; {NAMES}")).await, "ann");
+    writer.ok(&format!("{} DROP TABLE rooms; VACUUM;", admit("bo"))).await;
+    rig.wipe(SERVER).await;
+    assert_eq!(reader.ok("SELECT sum(value) FROM rooms;").await, "4950");
+    reader.fails(&admit("never"), BUSY).await;
+    assert_eq!(reader.ok(&format!("ROLLBACK; {NAMES}")).await, "ann bo");
+}
+
+#[tokio::test]
+async fn a_writer_that_was_paused_and_overtaken_is_busy_at_its_commit() {
+    let (rig, mut first) = start().await;
+    first.ok(&format!("BEGIN IMMEDIATE; {}", admit("never"))).await;
+    first.process().pause();
+    rig.open("inn").await.ok(&format!("{WAIT_FOR_THE_LOCK}\n{}", admit("bo"))).await;
+    first.process().signal(Signal::CONT);
+    first.fails("COMMIT;", BUSY).await;
+    first.fails("COMMIT;", "disk I/O error").await;
+    assert_eq!(first.ok(&format!("{} {NAMES}", admit("cy"))).await, "ann bo cy");
+    assert_saved(&rig, "ann bo cy").await;
+}
+
+#[tokio::test]
+async fn the_unsaved_commits_of_a_killed_writer_are_kept_if_its_server_lives() {
+    let (rig, mut first) = start().await;
+    first
+        .ok(&format!("PRAGMA synchronous=NORMAL; {} BEGIN; {}", admit("bo"), admit("never")))
+        .await;
+    first.kill().await;
+    rig.open("inn").await.ok(&format!("{WAIT_FOR_THE_LOCK}\n{}", admit("cy"))).await;
+    assert_saved(&rig, "ann bo cy").await;
+}
+
+#[tokio::test]
+async fn when_writer_and_server_both_die_only_normal_commits_are_lost() {
+    let (rig, mut first) = start().await;
+    // SQLite refuses this change of level, so it must not count.
+    first.fails("BEGIN; PRAGMA synchronous=NORMAL;", "inside a transaction").await;
+    first
+        .ok(&format!("{} COMMIT; PRAGMA synchronous=NORMAL; {}", admit("bo"), admit("lost")))
+        .await;
+    first.kill().await;
+    rig.restart(SERVER).await;
+    rig.open("inn").await.ok(&admit("cy")).await;
+    assert_saved(&rig, "ann bo cy").await;
+}
+
+#[tokio::test]
+async fn a_normal_commit_survives_its_server_and_is_saved_on_closing() {
+    let (rig, mut first) = start().await;
+    first.ok(&format!("PRAGMA synchronous=NORMAL; {}", admit("bo"))).await;
+    rig.wipe(SERVER).await;
+    first.ok(&admit("cy")).await;
+    first.quit().await;
+    assert_saved(&rig, "ann bo cy").await;
+}
+
+#[tokio::test]
+async fn a_normal_commit_that_a_reader_has_seen_is_never_lost() {
+    let (rig, mut first) = start().await;
+    first.ok(&format!("PRAGMA synchronous=NORMAL; {}", admit("bo"))).await;
+    assert_eq!(rig.open("inn").await.ok(NAMES).await, "ann bo");
+    first.kill().await;
+    assert_saved(&rig, "ann bo").await;
+}
+
+#[tokio::test]
+async fn a_writer_whose_normal_commit_was_displaced_is_told_and_writes_no_more() {
+    let (rig, mut first) = start().await;
+    first.ok(&format!("PRAGMA synchronous=NORMAL; {}", admit("lost"))).await;
+    first.process().pause();
+    rig.restart(SERVER).await;
+    // This gets the same position and the same change counter as the commit that was lost.
+    rig.open("inn").await.ok(&admit("bo")).await;
+    first.process().signal(Signal::CONT);
+    for statement in [NAMES, &admit("never")] {
+        first.fails(statement, "disk I/O error").await;
+    }
+    assert!(first.ok("PRAGMA tidewell_error;").await.contains("may be lost"));
+    assert_saved(&rig, "ann bo").await;
+}
+
+#[tokio::test]
+async fn a_full_commit_is_not_confirmed_while_the_store_is_down_and_happens_at_most_once() {
+    let (rig, _first) = start().await;
+    let mut hasty = rig.open("inn?timeout=3").await;
+    while hasty.run("BEGIN IMMEDIATE;").await.is_err() {}
+    rig.store().set_faults(&Faults { down: true, ..Faults::default() }).await.unwrap();
+    hasty.fails(&format!("{} COMMIT;", admit("bo")), "disk I/O error").await;
+    assert!(hasty.ok("PRAGMA tidewell_error;").await.contains("may or may not have happened"));
+    rig.store().set_faults(&Faults::default()).await.unwrap();
+    while hasty.run(NAMES).await.inspect(|names| assert_eq!(names, "ann bo")).is_err() {}
+    assert_saved(&rig, "ann bo").await;
+}
+
+/// The server dies as it commits the index. While the writer is paused, another takes over.
+async fn commit_amid_a_crash(hold: Hold) -> (Rig, Result<String, String>) {
+    let (rig, mut first) = start().await;
+    let hold = rig.store().hold(Hold { limit: Some(1), ..hold }).await.unwrap();
+    first.send(&admit("bo")).await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    first.process().pause();
+    rig.restart(SERVER).await;
+    rig.open("inn").await.ok(&admit("cy")).await;
+    first.process().signal(Signal::CONT);
+    (rig, first.answer().await)
+}
+
+#[tokio::test]
+async fn a_commit_that_was_saved_unheard_is_confirmed_and_never_called_busy() {
+    let (rig, outcome) = commit_amid_a_crash(Hold::after(Method::Put, "indexes/")).await;
+    assert_eq!(outcome, Ok(String::new()));
+    assert_saved(&rig, "ann bo cy").await;
+}
+
+#[tokio::test]
+async fn a_commit_that_was_displaced_unsaved_is_busy() {
+    let (rig, outcome) = commit_amid_a_crash(Hold::before(Method::Put, "objects/")).await;
+    assert!(outcome.unwrap_err().contains(BUSY));
+    assert_saved(&rig, "ann cy").await;
+}
+
+#[tokio::test]
+async fn a_reader_notices_commits_that_leave_the_change_counter_alone() {
+    let (rig, mut first) = start().await;
+    let mut reader = rig.open("inn").await;
+    first.ok("PRAGMA locking_mode=EXCLUSIVE;").await;
+    for name in ["bo", "cy", "di"] {
+        first.ok(&format!("UPDATE guests SET name = '{name}';")).await;
+        assert_eq!(reader.ok(NAMES).await, name);
+    }
+}
