@@ -13,11 +13,23 @@ static NOISE: LazyLock<Bytes> = LazyLock::new(|| {
     (0..1 << 20).map(|at| if at < 1 << 19 { rng.u8(..) } else { rng.u8(1..3) }).collect()
 });
 
+/// What kind of changes an author makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Style {
+    /// All kinds and sizes.
+    Mixed,
+    /// Only small ones, so that a page depends on every change that it ever had.
+    Chains,
+    /// Many whole pages, so that layers and caches fill.
+    Bulk,
+}
+
 /// A seeded source of entries over a fixed set of pages.
 #[derive(Clone, Debug)]
 pub struct Author {
     rng: Rng,
     pages: Vec<PageNo>,
+    style: Style,
 }
 
 impl Author {
@@ -27,7 +39,23 @@ impl Author {
     /// Writes the first `dense` pages, and a few far apart up to the very last.
     pub fn new(seed: u64, dense: u64) -> Self {
         let sparse = [Self::UNWRITTEN.0 + 1, 1 << 32, 1 << 63, u64::MAX];
-        Author { rng: Rng::with_seed(seed), pages: (0..dense).chain(sparse).map(PageNo).collect() }
+        let pages = (0..dense).chain(sparse).map(PageNo).collect();
+        Author { rng: Rng::with_seed(seed), pages, style: Style::Mixed }
+    }
+
+    pub(crate) fn in_style(self, style: Style) -> Self {
+        Author { style, ..self }
+    }
+
+    /// Pages to read: neighbours in order, or any, perhaps with repeats.
+    pub(crate) fn some_pages(&mut self, count: usize) -> Vec<PageNo> {
+        let (start, is_scan) = (self.rng.usize(..self.pages.len()), self.rng.u8(..4) == 0);
+        let page = |step| match self.rng.u8(..3) {
+            _ if is_scan => self.pages.get(start + step).copied(),
+            0 => Some(self.page()),
+            _ => self.pages.get(self.rng.usize(..=self.pages.len())).copied(),
+        };
+        (0..count).map(page).map(|page| page.unwrap_or(Self::UNWRITTEN)).collect()
     }
 
     /// The pages that it writes, and one that it does not.
@@ -56,10 +84,15 @@ impl Author {
     }
 
     fn change(&mut self) -> Change {
-        let kind = self.rng.u8(..20);
+        let kind = match self.style {
+            Style::Mixed => self.rng.u8(..20),
+            Style::Chains => self.rng.u8(1..20),
+            Style::Bulk => self.rng.u8(..40).saturating_sub(20),
+        };
         let length = match kind {
             0 => PAGE_BYTES,
             1..=6 => size_of::<u64>(),
+            _ if self.style == Style::Chains => self.rng.usize(..24),
             _ if self.rng.u8(..20) == 0 => self.rng.usize(..=PAGE_BYTES),
             _ => self.rng.usize(..300),
         };

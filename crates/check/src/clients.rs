@@ -4,20 +4,85 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
+use futures::future::join_all;
 use tidewell_client::{LogWriter, Position, Progress, Tenant, WriterOptions};
-use tidewell_protocol::wire::Marks;
+use tidewell_protocol::http::RouteAnswer;
+use tidewell_protocol::wire::{MAX_READ_PAGES, Marks};
 use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PageNo};
+use tokio::task::JoinSet;
 
+use crate::api::{Api, parse};
 use crate::author::Author;
 use crate::direct::Direct;
-use crate::record::{Asked, Fact, fingerprint};
-use crate::stage::{Stage, Subject, dawdle};
+use crate::record::{Asked, Fact, Flags, fingerprint};
+use crate::stage::{Stage, dawdle};
+use crate::subject::Subject;
 
 /// Short, so that a client is seldom stuck for the whole of a fault.
 const DEADLINE: Duration = Duration::from_secs(2);
+/// Longer than a fault, so that a leader which was frozen or cut off has the question when it returns.
+const FAULT: Duration = Duration::from_secs(10);
+/// How many reads a hot tenant's reader has in flight.
+const BURST: usize = 24;
+
+/// Starts all the clients of a tenant. They end after the calm has begun.
+pub(crate) fn start(stage: &Arc<Stage>, subject: &Arc<Subject>, rng: &mut Rng) -> JoinSet<()> {
+    let mut cast = Cast { stage, subject, rng, clients: JoinSet::new() };
+    if subject.part.forks {
+        cast.add(|actor| actor.write_as_rival(true));
+        cast.add(|actor| actor.write_as_rival(false));
+        cast.add(Actor::read_stubbornly);
+    } else {
+        cast.add(Actor::write);
+        cast.add(Actor::read);
+    }
+    if subject.part.is_hot {
+        cast.add(Actor::read_in_bursts);
+    }
+    cast.add(Actor::read_stubbornly);
+    cast.add(Actor::read_bare_positions);
+    cast.add(Actor::ask_controllers);
+    cast.add(Actor::operate);
+    cast.clients
+}
+
+struct Cast<'a> {
+    stage: &'a Arc<Stage>,
+    subject: &'a Arc<Subject>,
+    rng: &'a mut Rng,
+    clients: JoinSet<()>,
+}
+
+impl Cast<'_> {
+    fn add<F: Future<Output = ()> + Send>(
+        &mut self,
+        act: impl FnOnce(Actor) -> F + Send + 'static,
+    ) {
+        let (stage, subject, mut rng) = (self.stage.clone(), self.subject.clone(), self.rng.fork());
+        self.clients.spawn(async move {
+            let tenant = bind(&stage, &subject, &mut rng).await;
+            let author = subject.author(rng.u64(..));
+            act(Actor { stage, subject, tenant, author, rng }).await;
+        });
+    }
+}
+
+/// A handle of a new client that means this very tenant, and no other of its name.
+pub(crate) async fn bind(stage: &Stage, subject: &Subject, rng: &mut Rng) -> Tenant {
+    let client = stage.client(rng.u64(..), DEADLINE);
+    loop {
+        let (asked, tenant) = (subject.now(), client.tenant(&subject.name));
+        match tenant.route().await {
+            Ok(route) if route.incarnation == subject.incarnation => return tenant,
+            Ok(_) => {}
+            Err(error) => subject.note(asked, Fact::Refused(Asked::Other, error)),
+        }
+        dawdle(rng, 200).await;
+    }
+}
 
 /// One client of one tenant.
-pub(crate) struct Actor {
+struct Actor {
     stage: Arc<Stage>,
     subject: Arc<Subject>,
     tenant: Tenant,
@@ -26,14 +91,8 @@ pub(crate) struct Actor {
 }
 
 impl Actor {
-    pub fn new(stage: &Arc<Stage>, subject: &Arc<Subject>, mut rng: Rng) -> Actor {
-        let tenant = stage.client(rng.u64(..), DEADLINE).tenant(&subject.name);
-        let author = subject.author(rng.u64(..));
-        Actor { stage: stage.clone(), subject: subject.clone(), tenant, author, rng }
-    }
-
     /// Writes one history through the library, and ends once all of it is durable.
-    pub async fn write(mut self) {
+    async fn write(mut self) {
         let mut log = Vec::new();
         loop {
             let mut well = self.subject.now();
@@ -58,7 +117,7 @@ impl Actor {
         }
         while self.goes_on(60).await {
             let tip = log.last().map_or(Mark::default(), |(_, mark)| *mark);
-            let entries = self.author.entries(tip.lsn, self.rng.usize(1..=8));
+            let entries = self.author.entries(tip.lsn, self.rng.usize(1..=self.subject.part.batch));
             log.extend(entries.iter().cloned().zip(self.subject.sending(tip, &entries)));
             let now = self.subject.now();
             *well = if writer.trouble().is_none() { now } else { *well };
@@ -86,7 +145,7 @@ impl Actor {
 
     /// Continues whatever log a server holds, with new entries every time. A `stubborn` writer
     /// stays with its server until that sends it away, and so writes to replaced owners.
-    pub async fn write_as_rival(mut self, stubborn: bool) {
+    async fn write_as_rival(mut self, stubborn: bool) {
         while let Some(line) = self.connect().await {
             while self.goes_on(120).await && (stubborn || self.rng.u8(..4) > 0) {
                 match self.append_something(&line).await {
@@ -99,7 +158,8 @@ impl Actor {
 
     async fn append_something(&mut self, line: &Direct) -> Result<(), Error> {
         let previous = self.subject.ask(Asked::Other, line.marks()).await?.ingested;
-        let entries = self.author.entries(previous.lsn, self.rng.usize(1..=8));
+        let entries =
+            self.author.entries(previous.lsn, self.rng.usize(1..=self.subject.part.batch));
         let marks = self.subject.sending(previous, &entries);
         let (first, last) = (marks[0], marks[marks.len() - 1]);
         self.subject.ask(Asked::Append(first, last), line.append(previous, &entries)).await?;
@@ -112,31 +172,90 @@ impl Actor {
     }
 
     /// Reads through the library, which only a tenant with one history allows to be judged.
-    pub async fn read(mut self) {
+    async fn read(mut self) {
         while self.goes_on(20).await {
             let (at, pages) = self.choose_read();
             _ = read_patiently(&self.subject, &self.tenant, at, &pages).await;
         }
     }
 
-    /// Reads through the library at positions that are known to be durable, naming no generation.
-    pub async fn read_bare_positions(mut self) {
+    /// Reads through the library naming no generation, half of the time at durable positions.
+    async fn read_bare_positions(mut self) {
         while self.goes_on(40).await {
-            let (at, pages) = self.choose_read();
-            let lsn = at.lsn.min(self.subject.newest().durable.lsn);
+            let (Position { mut lsn, .. }, pages) = self.choose_read();
+            if self.rng.bool() {
+                lsn = lsn.min(self.subject.newest().durable.lsn);
+            }
             _ = read_patiently(&self.subject, &self.tenant, lsn.into(), &pages).await;
         }
     }
 
+    /// Asks any controller for the route, or for a page.
+    async fn ask_controllers(mut self) {
+        let mut api = Api::new(&self.stage.url, self.rng.fork());
+        let path = format!("/v1/tenants/{}", self.subject.name);
+        while self.goes_on(200).await {
+            let asked = self.subject.now();
+            let fact = if self.rng.bool() {
+                let answer = api.get(&format!("{path}/route"), FAULT).await;
+                match answer.and_then(|body| parse(&body)) {
+                    Ok(RouteAnswer { unconfirmed: true, .. }) => continue,
+                    Ok(RouteAnswer { route: it, .. }) => {
+                        Fact::Route(it.incarnation, it.generation, it.server)
+                    }
+                    Err(error) => Fact::Refused(Asked::Other, error),
+                }
+            } else {
+                let (Position { lsn, .. }, pages) = self.choose_read();
+                let (page, (generation, flags)) = (pages[0], Default::default());
+                let path = format!("{path}/pages/{page}?lsn={lsn}&wait_ms=200");
+                match api.get(&path, DEADLINE).await {
+                    _ if self.subject.doom.is_cancelled() => continue,
+                    Ok(bytes) => {
+                        let pages = vec![(page, fingerprint(&bytes))];
+                        Fact::Pages { generation, lsn, pages, flags }
+                    }
+                    Err(error) => Fact::Refused(Asked::Read(generation, lsn), error),
+                }
+            };
+            self.subject.note(asked, fact);
+        }
+    }
+
+    /// Keeps many reads in flight on one connection, as a busy compute does.
+    async fn read_in_bursts(mut self) {
+        while let Some(line) = self.connect().await {
+            while self.goes_on(10).await {
+                let reads: Vec<_> = (0..BURST).map(|_| self.choose_hot_read()).collect();
+                let read = |(lsn, pages)| read_directly(&self.subject, &line, lsn, pages);
+                let outcomes = join_all(reads.iter().map(|(lsn, pages)| read((*lsn, pages)))).await;
+                if outcomes.iter().any(sends_away) {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Mostly what is being written or was a moment ago, in which a cached page is likeliest stale.
+    fn choose_hot_read(&mut self) -> (Lsn, Vec<PageNo>) {
+        let (sent, written) = self.subject.last_sent();
+        let tip = self.subject.newest().ingested.lsn;
+        match self.rng.u16(..500) {
+            0 => (self.choose_read().0.lsn, self.author.some_pages(MAX_READ_PAGES)),
+            1..5 => (sent, written),
+            5..100 => (tip, written),
+            100..200 => (Lsn(tip.0.saturating_sub(self.rng.u64(..200))), written),
+            200..400 => (tip, self.author.some_pages(1)),
+            _ => (self.choose_read().0.lsn, self.author.some_pages(1)),
+        }
+    }
+
     /// Reads from one server for as long as it answers, naming the generation that it had at first.
-    pub async fn read_stubbornly(mut self) {
-        let is_about_the_position =
-            |code| matches!(code, ErrorCode::BelowHorizon | ErrorCode::NotYetIngested);
+    async fn read_stubbornly(mut self) {
         while let Some(line) = self.connect().await {
             while self.goes_on(20).await {
                 let (at, pages) = self.choose_read();
-                let outcome = read_directly(&self.subject, &line, at.lsn, &pages).await;
-                if outcome.is_err_and(|error| !is_about_the_position(error.code)) {
+                if sends_away(&read_directly(&self.subject, &line, at.lsn, &pages).await) {
                     break;
                 }
             }
@@ -156,19 +275,16 @@ impl Actor {
             _ => self.rng.u64(horizon..=tip),
         };
         let count = self.rng.usize(1..=4);
-        (
-            Position { lsn: Lsn(lsn), generation },
-            self.rng.choose_multiple(self.author.pages(), count),
-        )
+        (Position { lsn: Lsn(lsn), generation }, self.author.some_pages(count))
     }
 
     /// Flushes, compacts, evicts, sweeps and raises the horizon.
-    pub async fn operate(mut self) {
-        while self.goes_on(1500).await {
+    async fn operate(mut self) {
+        while self.goes_on(1500 * self.subject.part.neglect / self.subject.part.sloth).await {
             let (subject, tenant) = (&self.subject, &self.tenant);
             let (chore, outcome) = match self.rng.u8(..8) {
-                0 => ("flush", subject.ask_state(Asked::Other, tenant.flush()).await),
-                1 => ("compaction", subject.ask_state(Asked::Other, tenant.compact()).await),
+                0 => ("flush", subject.ask_state(Asked::Rewrite, tenant.flush()).await),
+                1 => ("compaction", subject.ask_state(Asked::Rewrite, tenant.compact()).await),
                 2 | 3 => ("eviction", subject.ask_state(Asked::Other, tenant.evict()).await),
                 4 => ("sweep", subject.ask_state(Asked::Other, tenant.sweep()).await),
                 5 => ("look", subject.ask_state(Asked::Other, tenant.state()).await),
@@ -207,8 +323,15 @@ impl Actor {
 
     /// Pauses for up to `most_ms`, and says whether the run is still on.
     async fn goes_on(&mut self, most_ms: u64) -> bool {
+        let most_ms = most_ms * self.subject.part.sloth;
         self.stage.calm.run_until_cancelled(dawdle(&mut self.rng, most_ms)).await.is_some()
     }
+}
+
+fn sends_away(outcome: &Result<(), Error>) -> bool {
+    let is_about_the_position =
+        |code| matches!(code, ErrorCode::BelowHorizon | ErrorCode::NotYetIngested);
+    outcome.as_ref().is_err_and(|error| !is_about_the_position(error.code))
 }
 
 /// Reads through the library, and notes how it went.
@@ -224,7 +347,9 @@ pub(crate) async fn read_patiently(
     })?;
     let prints = batch.pages.iter().map(|page| fingerprint(&page.bytes));
     let pages = pages.iter().copied().zip(prints).collect();
-    subject.note(asked, Fact::Pages { generation, lsn, pages });
+    let waited_on_store = batch.pages.iter().any(|page| page.waited_on_store);
+    let flags = Flags { durable: false, waited_on_store };
+    subject.note(asked, Fact::Pages { generation, lsn, pages, flags });
     Ok(())
 }
 
@@ -240,6 +365,8 @@ async fn read_directly(
     })?;
     let prints = answer.iter().map(|(bytes, _)| fingerprint(&bytes));
     let pages = pages.iter().copied().zip(prints).collect();
-    subject.note(asked, Fact::Pages { generation: answer.generation, lsn, pages });
+    let waited_on_store = answer.iter().any(|(_, waited)| waited);
+    let flags = Flags { durable: answer.is_durable(), waited_on_store };
+    subject.note(asked, Fact::Pages { generation: answer.generation, lsn, pages, flags });
     Ok(())
 }

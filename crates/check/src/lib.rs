@@ -1,23 +1,32 @@
 //! Tries to catch a running cluster breaking a promise of `docs/promises.md`.
 //!
-//! [`run`] puts clients and faults on a cluster, and returns the [`Record`] of what the clients sent
-//! and got back. [`judge`] holds that record against each promise. They know a cluster only as a
-//! client does, and share no redo with it.
+//! [`run`] starts a cluster, puts clients and faults on it, and records what the clients sent and
+//! got back. [`visit`] puts the same clients on a cluster that someone else runs and breaks.
+//! [`judge`] holds a [`Record`] against each promise. They know a cluster only as a client does,
+//! and share no redo with it.
 
+mod api;
 mod author;
 mod clients;
 mod direct;
 mod faults;
 mod judge;
+mod life;
 mod model;
+mod network;
+mod operator;
+mod part;
 mod record;
 mod recovery;
 mod run;
+mod site;
 mod stage;
+mod subject;
 
 pub use author::Author;
 pub use direct::Direct;
 pub use judge::{Promise, Verdict, Violation, judge};
 pub use model::Model;
-pub use record::{Asked, Event, Fact, Record, TenantRecord, fingerprint};
-pub use run::run;
+pub use record::{Asked, Event, Fact, Flags, Record, Setting, TenantRecord, fingerprint};
+pub use run::{Outcome, run, visit};
+pub use site::{Layout, SiteError};

@@ -7,6 +7,8 @@ use std::collections::{HashMap, HashSet};
 
 use tidewell_types::{Change, Entry, Lsn, Mark, PAGE_BYTES, PageNo};
 
+use crate::record::fingerprint;
+
 const ROOT: usize = 0;
 
 /// Every history that was written for one tenant. Methods panic on a mark that it does not know.
@@ -14,12 +16,36 @@ const ROOT: usize = 0;
 pub struct Model {
     nodes: Vec<Node>,
     by_mark: HashMap<Mark, usize>,
+    /// Each page's versions, in all histories, in the order that they were written.
+    pages: HashMap<PageNo, Vec<Version>>,
+}
+
+/// One change of one page.
+#[derive(Clone, Debug)]
+struct Version {
+    node: usize,
+    change: Change,
+    /// The version of the same page that it applies to, if any.
+    earlier: Option<usize>,
+}
+
+/// What a page is at some position.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Print {
+    pub fingerprint: u64,
+    /// How many changes it has had since it was last written whole.
+    pub chain: u32,
+}
+
+/// The [`Print`] of every version in a model, so that a read is judged with no redo.
+pub(crate) struct Prints {
+    pages: HashMap<PageNo, Vec<Print>>,
+    unwritten: Print,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Node {
     mark: Mark,
-    changes: Vec<(PageNo, Change)>,
     parent: usize,
     depth: usize,
     /// A further ancestor, chosen so that any is reached in a logarithmic number of steps.
@@ -28,7 +54,8 @@ struct Node {
 
 impl Default for Model {
     fn default() -> Self {
-        Model { nodes: vec![Node::default()], by_mark: HashMap::from([(Mark::default(), ROOT)]) }
+        let by_mark = HashMap::from([(Mark::default(), ROOT)]);
+        Model { nodes: vec![Node::default()], by_mark, pages: HashMap::new() }
     }
 }
 
@@ -48,8 +75,13 @@ impl Model {
         let far = &self.nodes[near.jump];
         let even = near.depth - far.depth == far.depth - self.nodes[far.jump].depth;
         let (depth, jump) = (near.depth + 1, if even { far.jump } else { parent });
-        self.by_mark.insert(mark, self.nodes.len());
-        self.nodes.push(Node { mark, changes: entry.changes.clone(), parent, depth, jump });
+        let node = self.nodes.len();
+        self.by_mark.insert(mark, node);
+        self.nodes.push(Node { mark, parent, depth, jump });
+        for (page, change) in entry.changes.iter().cloned() {
+            let earlier = self.version(node, page);
+            self.pages.entry(page).or_default().push(Version { node, change, earlier });
+        }
         mark
     }
 
@@ -67,12 +99,7 @@ impl Model {
 
     /// The part of a history that lies at or below `lsn`.
     pub fn cut(&self, history: Mark, lsn: Lsn) -> Mark {
-        let mut node = &self.nodes[self.by_mark[&history]];
-        while node.mark.lsn > lsn {
-            let jump = &self.nodes[node.jump];
-            node = if jump.mark.lsn > lsn { jump } else { &self.nodes[node.parent] };
-        }
-        node.mark
+        self.nodes[self.ancestor(self.by_mark[&history], lsn)].mark
     }
 
     /// Whether `history` is `prefix`, or continues it.
@@ -83,28 +110,77 @@ impl Model {
     /// A page as of `lsn` in a history.
     pub fn page(&self, history: Mark, page: PageNo, lsn: Lsn) -> Vec<u8> {
         let mut newest_first = Vec::new();
-        let mut at = self.by_mark[&self.cut(history, lsn)];
-        'entries: while at != ROOT {
-            for (_, change) in self.nodes[at].changes.iter().rev().filter(|(to, _)| *to == page) {
-                newest_first.push(change);
-                if let Change::Image { .. } = change {
-                    break 'entries;
-                }
-            }
-            at = self.nodes[at].parent;
+        let mut next = self.version(self.ancestor(self.by_mark[&history], lsn), page);
+        while let Some(Version { change, earlier, .. }) = next.map(|at| &self.pages[&page][at]) {
+            newest_first.push(change);
+            next = earlier.filter(|_| !matches!(change, Change::Image { .. }));
         }
         let mut bytes = vec![0; PAGE_BYTES];
         newest_first.into_iter().rev().for_each(|change| apply(change, &mut bytes));
         bytes
     }
+
+    /// Applies each change once.
+    pub(crate) fn prints(&self) -> Prints {
+        let pages = self.pages.iter().map(|(page, versions)| (*page, prints_of(versions)));
+        let unwritten = Print { fingerprint: fingerprint(&[0; PAGE_BYTES]), chain: 0 };
+        Prints { pages: pages.collect(), unwritten }
+    }
+
+    /// The print of [`Model::page`].
+    pub(crate) fn print(&self, prints: &Prints, history: Mark, page: PageNo, lsn: Lsn) -> Print {
+        let version = self.version(self.ancestor(self.by_mark[&history], lsn), page);
+        version.map_or(prints.unwritten, |at| prints.pages[&page][at])
+    }
+
+    fn ancestor(&self, mut at: usize, lsn: Lsn) -> usize {
+        while self.nodes[at].mark.lsn > lsn {
+            let Node { jump, parent, .. } = self.nodes[at];
+            at = if self.nodes[jump].mark.lsn > lsn { jump } else { parent };
+        }
+        at
+    }
+
+    /// The last version of a page on the path to `node`. Those of other branches are passed over.
+    fn version(&self, node: usize, page: PageNo) -> Option<usize> {
+        let versions = self.pages.get(&page)?;
+        let older = &versions[..versions.partition_point(|it| it.node <= node)];
+        older.iter().rposition(|it| self.ancestor(node, self.nodes[it.node].mark.lsn) == it.node)
+    }
+}
+
+/// Keeps a version's bytes only for as long as a later one still builds on them.
+fn prints_of(versions: &[Version]) -> Vec<Print> {
+    let mut last_use = vec![None; versions.len()];
+    for (at, version) in versions.iter().enumerate() {
+        version.earlier.into_iter().for_each(|earlier| last_use[earlier] = Some(at));
+    }
+    let (mut kept, mut prints) = (HashMap::<_, Vec<u8>>::new(), Vec::<Print>::new());
+    for (at, Version { change, earlier, .. }) in versions.iter().enumerate() {
+        let mut bytes = match *earlier {
+            Some(earlier) if last_use[earlier] == Some(at) => kept.remove(&earlier),
+            Some(earlier) => kept.get(&earlier).cloned(),
+            None => None,
+        }
+        .unwrap_or_else(|| vec![0; PAGE_BYTES]);
+        apply(change, &mut bytes);
+        let chain = match change {
+            Change::Image { .. } => 0,
+            _ => earlier.map_or(0, |earlier| prints[earlier].chain) + 1,
+        };
+        prints.push(Print { fingerprint: fingerprint(&bytes), chain });
+        if last_use[at].is_some() {
+            kept.insert(at, bytes);
+        }
+    }
+    prints
 }
 
 fn apply(change: &Change, page: &mut Vec<u8>) {
     match change {
         Change::Image { data } => *page = data.to_vec(),
         Change::Patch { offset, data } => {
-            let start = usize::from(*offset);
-            page.splice(start..start + data.len(), data.iter().copied());
+            page[usize::from(*offset)..][..data.len()].copy_from_slice(data);
         }
         Change::Add { offset, value } => {
             let mut carry = 0;
@@ -114,9 +190,8 @@ fn apply(change: &Change, page: &mut Vec<u8>) {
             }
         }
         Change::Shift { offset, data } => {
-            let start = usize::from(*offset);
-            page.splice(start..start, data.iter().copied());
-            page.truncate(PAGE_BYTES);
+            let (before, after) = page.split_at(usize::from(*offset));
+            *page = [before, data, &after[..after.len() - data.len()]].concat();
         }
     }
 }
@@ -146,6 +221,25 @@ mod tests {
         assert_eq!(start(left, 20), b"> hello");
         assert_eq!(start(right, 20), b"> \0gllo");
         assert!(model.continues(right, trunk) && !model.continues(right, left));
+    }
+
+    #[test]
+    fn pages_and_prints_are_those_of_a_plain_replay_in_every_branch() {
+        let (mut rng, mut author) = (fastrand::Rng::with_seed(1), crate::Author::new(1, 3));
+        let (mut model, mut logs) = (Model::default(), vec![(Mark::default(), Vec::new())]);
+        for _ in 0..200 {
+            let (mark, mut log) = logs[rng.usize(logs.len().saturating_sub(4)..logs.len())].clone();
+            log.extend(author.entries(mark.lsn, 1));
+            logs.push((model.extend(mark, &log[log.len() - 1]), log));
+        }
+        let prints = model.prints();
+        for ((history, log), page) in logs.iter().zip(author.pages().into_iter().cycle()) {
+            let (lsn, mut bytes) = (Lsn(rng.u64(..=history.lsn.0)), vec![0; PAGE_BYTES]);
+            let changes = log.iter().filter(|it| it.lsn <= lsn).flat_map(|it| &it.changes);
+            changes.filter(|(to, _)| *to == page).for_each(|(_, it)| apply(it, &mut bytes));
+            assert!(model.page(*history, page, lsn) == bytes);
+            assert_eq!(model.print(&prints, *history, page, lsn).fingerprint, fingerprint(&bytes));
+        }
     }
 
     #[test]

@@ -8,24 +8,35 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{Entry, Error, Generation, Lsn, Mark, PageNo};
+use tidewell_types::{Entry, Error, Generation, Incarnation, Lsn, Mark, PageNo, ServerId};
 
-/// Everything that one run saw.
+/// What a run saw and has not judged yet.
 #[derive(Clone, Debug, Default)]
 pub struct Record {
-    /// Each tenant's events, by its name.
+    /// Each tenant's events, by its name and incarnation.
     pub tenants: BTreeMap<String, TenantRecord>,
-    /// When the controller had been wiped, and had not been told of every tenant again.
-    pub amnesia: Vec<Range<Duration>>,
+    /// What was done to the cluster, as far as it bears on a tenant's answers.
+    pub setting: Setting,
     /// Each fault and chore, in the order that they began.
     pub injected: Vec<(Duration, String, String)>,
     /// What went wrong that no single answer shows: a crash, a failure to recover, a leak.
     pub breakdowns: Vec<String>,
 }
 
+/// The part of a [`Record`] that concerns every tenant.
+#[derive(Clone, Debug, Default)]
+pub struct Setting {
+    /// From the answer to a server's drain until its fill was asked for.
+    pub drains: Vec<(ServerId, Range<Duration>)>,
+    /// While the controllers' records were being erased, or replaced by old ones.
+    pub amnesia: Vec<Range<Duration>>,
+}
+
 /// One tenant's part of a [`Record`].
 #[derive(Clone, Debug, Default)]
 pub struct TenantRecord {
+    /// Which tenant of its name.
+    pub incarnation: Incarnation,
     /// How many positions below durable it keeps, if its horizon moves by itself.
     pub kept_positions: Option<u64>,
     /// In the order that they were recorded, so an entry comes after the one that it continues.
@@ -61,9 +72,28 @@ pub enum Fact {
         lsn: Lsn,
         /// Each page, with the [`fingerprint`] of its bytes.
         pages: Vec<(PageNo, u64)>,
+        /// What else the answer said.
+        flags: Flags,
     },
+    /// A controller vouched for a route: it did not call it unconfirmed.
+    Route(Incarnation, Generation, ServerId),
+    /// The tenant's deletion is about to be asked for.
+    Deleting,
+    /// Its deletion was confirmed.
+    Deleted,
+    /// After that its name was created again, as this incarnation.
+    Succeeded(Incarnation),
     /// A request was refused, or got no answer.
     Refused(Asked, Error),
+}
+
+/// What an answer says of its pages. Each is false if the way that it came by does not tell.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Flags {
+    /// The position is durable.
+    pub durable: bool,
+    /// Some page had to wait for the store.
+    pub waited_on_store: bool,
 }
 
 /// What a request was for.
@@ -77,6 +107,8 @@ pub enum Asked {
     Flush(Mark),
     /// To raise the horizon.
     Horizon(Lsn),
+    /// To flush or compact whatever the server holds.
+    Rewrite,
     /// Anything else that names no history, or the work of the library's writer.
     Other,
 }

@@ -1,23 +1,49 @@
-//! One run: a cluster with small budgets, clients and faults on it, and then its recovery.
+//! One run: clients and faults on a cluster, and then its recovery.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use fastrand::Rng;
-use tidewell_emulator::{Control, Faults};
-use tidewell_local::{Cluster, LaunchError, Node, Options};
+use tidewell_client::{Client, ClientOptions};
+use tidewell_emulator::Faults;
+use tidewell_local::Node;
+use tidewell_types::{Error, ServerId};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::clients::Actor;
-use crate::faults::{EVERYDAY_FAULTS, inject};
+use crate::faults::inject;
+use crate::judge::{Verdict, Violation, judge};
+use crate::life::{finish, play};
+use crate::operator::operate;
+use crate::part::Part;
 use crate::record::Record;
-use crate::recovery::recover;
-use crate::stage::{PATIENCE, SERVERS, Stage, Subject};
+use crate::recovery::{recover, recover_as_a_guest};
+use crate::site::{Layout, Site, SiteError, insist};
+use crate::stage::{PATIENCE, Stage};
 
-const TENANTS: usize = 24;
+/// What a run found.
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    /// Of the whole run.
+    pub verdict: Verdict,
+    /// What was done, and the events of the tenants that were alive at the end.
+    pub record: Record,
+}
+
+impl Outcome {
+    /// Writes every fault and chore to `faults.log`, and every violation to `violations.log`.
+    pub fn write_evidence(&self, dir: &Path) -> io::Result<()> {
+        let line = |(at, what, into): &_| format!("{at:.3?} {what}: {into}\n");
+        let faults: String = self.record.injected.iter().map(line).collect();
+        fs::write(dir.join("faults.log"), faults)?;
+        let line = |it: &Violation| format!("{:?}: {}\n", it.promise, it.evidence);
+        let violations: String = self.verdict.violations.iter().map(line).collect();
+        fs::write(dir.join("violations.log"), violations)
+    }
+}
 
 /// Runs the `tidewell` executable as a cluster in `dir`, under faults for at least `length`.
 ///
@@ -25,80 +51,76 @@ const TENANTS: usize = 24;
 pub async fn run(
     executable: &Path,
     dir: &Path,
+    layout: Layout,
     seed: u64,
     length: Duration,
-) -> Result<Record, LaunchError> {
-    let cluster = Cluster::launch(options(executable, dir, seed)).await?;
-    let store =
-        Control::new(&cluster.url_of(Node::Emulator)).expect("the launch made a client too");
-    let start = Instant::now();
-    let subjects = (0..TENANTS).map(|number| Arc::new(Subject::new(number, start))).collect();
-    let (calm, record) = Default::default();
-    let stage = Arc::new(Stage { cluster, store, subjects, calm, record, start });
-    stage.create_tenants().await;
-
+) -> Result<Outcome, SiteError> {
+    let (site, mut etcd) = Site::launch(executable, dir, layout, seed).await?;
+    let id = |node| if let Node::Server(id) = node { Some(ServerId(id)) } else { None };
+    let stage = Stage::new(site.cluster.url(), site.cluster.nodes().filter_map(id).collect());
     let mut rng = Rng::with_seed(seed);
-    let mut clients = start_clients(&stage, &mut rng);
-    inject(&stage, &mut rng, Instant::now() + length).await;
-    if let Err(why) = stage.store.set_faults(&Faults::default()).await {
-        stage.broke(why.to_string());
+    perform(&stage, "tenant", rng.fork(), async {
+        inject(&stage, &site, etcd.as_mut(), &mut rng, Instant::now() + length).await;
+        if insist(|| async { site.store.set_faults(&Faults::default()).await }).await.is_none() {
+            stage.broke("the store's faults could not be ended".into());
+        }
+    })
+    .await;
+    recover(&stage, &site, seed).await;
+    look_for_panics(&stage, &site);
+    Ok(conclude(&stage))
+}
+
+/// Puts the same clients for `length` on a cluster that is running, whose faults are up to the
+/// caller. By the end of `length`, every server that it had at the start must be back.
+///
+/// It drains and fills servers, which moves other tenants too. Its own are named for the seed.
+pub async fn visit(url: &str, seed: u64, length: Duration) -> Result<Outcome, Error> {
+    let servers = Client::new(url, ClientOptions::default())?.servers().await?;
+    if servers.is_empty() {
+        return Err(Error::unavailable(format!("the cluster at {url} has no servers")));
     }
-    stage.calm.cancel();
-    let finished = async {
-        while let Some(outcome) = clients.join_next().await {
-            outcome.unwrap_or_else(|why| stage.broke(format!("a client failed: {why}")));
+    let stage = Stage::new(url.into(), servers.iter().map(|it| it.server).collect());
+    perform(&stage, &format!("check-{seed}"), Rng::with_seed(seed), sleep(length)).await;
+    recover_as_a_guest(&stage, seed).await;
+    Ok(conclude(&stage))
+}
+
+/// Has every part played until the trouble is over, and then has the clients finish.
+async fn perform(
+    stage: &Arc<Stage>,
+    prefix: &str,
+    mut rng: Rng,
+    trouble: impl Future<Output = ()>,
+) {
+    let now = SystemTime::now();
+    stage.injected("start of the run", humantime::format_rfc3339_millis(now));
+    let parts = Part::all().map(|part| play(stage.clone(), part, prefix.into(), rng.fork()));
+    let parts: JoinSet<()> = parts.collect();
+    let until_finished = async {
+        trouble.await;
+        stage.calm.cancel();
+        if timeout(PATIENCE, finish(stage, parts)).await.is_err() {
+            stage.broke("some writer, creation or deletion never finished".into());
         }
     };
-    if timeout(PATIENCE, finished).await.is_err() {
-        stage.broke(format!("{} writers could not save their logs", clients.len()));
-        clients.shutdown().await;
-    }
-    recover(&stage, seed).await;
-    look_for_panics(&stage);
-
-    let tenants = stage.subjects.iter().map(|it| (it.name.to_string(), it.take_record()));
-    let rest = std::mem::take(&mut *stage.record.lock());
-    Ok(Record { tenants: tenants.collect(), ..rest })
+    tokio::join!(until_finished, operate(stage, rng));
 }
 
-/// The budgets are far below the data's size, so that every kind of background work is needed.
-fn options(executable: &Path, dir: &Path, seed: u64) -> Options {
-    let words = |flags: &str| flags.split_whitespace().map(String::from).collect();
-    let mut options = Options::new(executable, dir, SERVERS);
-    options.emulator.args = words(&format!("--seed {seed} {EVERYDAY_FAULTS}"));
-    let budgets = [
-        "--memory-mb 16 --disk-mb 24 --max-undurable-seconds 60",
-        "--memory-mb 32 --disk-mb 16 --max-undurable-seconds 1",
-        "--memory-mb 128 --disk-mb 64 --max-undurable-seconds 5 --max-undurable-mb 4",
-    ];
-    options.servers.iter_mut().zip(budgets).for_each(|(server, flags)| server.args = words(flags));
-    options
+fn conclude(stage: &Stage) -> Outcome {
+    let tenants = stage.subjects().into_iter().map(|it| (it.title(), it.take_record())).collect();
+    let record = Record { tenants, ..std::mem::take(&mut *stage.record.lock()) };
+    let mut verdict = std::mem::take(&mut *stage.verdict.lock());
+    verdict.absorb(judge(&record));
+    Outcome { verdict, record }
 }
 
-fn start_clients(stage: &Arc<Stage>, rng: &mut Rng) -> JoinSet<()> {
-    let mut clients = JoinSet::new();
-    for subject in &stage.subjects {
-        let mut actor = || Actor::new(stage, subject, rng.fork());
-        if subject.forks {
-            clients.spawn(actor().write_as_rival(true));
-            clients.spawn(actor().write_as_rival(false));
-            clients.spawn(actor().read_stubbornly());
-            clients.spawn(actor().read_bare_positions());
-        } else {
-            clients.spawn(actor().write());
-            clients.spawn(actor().read());
-        }
-        clients.spawn(actor().read_stubbornly());
-        clients.spawn(actor().operate());
-    }
-    clients
-}
-
-fn look_for_panics(stage: &Stage) {
-    for node in stage.cluster.nodes() {
-        let log = fs::read_to_string(stage.cluster.log_of(node)).unwrap_or_default();
-        if let Some(at) = log.find("panicked at") {
-            let words: Vec<_> = log[at..].lines().take(2).collect();
+fn look_for_panics(stage: &Stage, site: &Site) {
+    for node in site.cluster.nodes() {
+        let Ok(log) = File::open(site.cluster.log_of(node)) else { continue };
+        let lines = BufReader::new(log).lines().map_while(Result::ok);
+        let words: Vec<_> = lines.skip_while(|it| !it.contains("panicked at")).take(2).collect();
+        if !words.is_empty() {
             stage.broke(format!("{node} {}", words.join(" ")));
         }
     }

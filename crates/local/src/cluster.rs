@@ -58,8 +58,9 @@ impl Cluster {
 
         let mut slots = BTreeMap::new();
         for (node, launch) in launches {
-            let reserve =
-                |port| Port::reserve(port).map_err(|why| LaunchError::Port { node, port, why });
+            let reserve = |port| {
+                reserve(node, port, &options).map_err(|why| LaunchError::Port { node, port, why })
+            };
             let http = reserve(if node == Node::Controller { options.port } else { 0 })?;
             let wire = matches!(node, Node::Server(_)).then(|| reserve(0)).transpose()?;
             let process = Mutex::new(None);
@@ -189,12 +190,12 @@ impl Cluster {
 
     /// A node's base URL.
     pub fn url_of(&self, node: Node) -> String {
-        format!("http://{}", self.slot(node).http.address)
+        format!("http://{}", self.slot(node).http.front)
     }
 
     /// A server's `host:port` for the binary protocol. Other nodes have none.
     pub fn address_of(&self, node: Node) -> Option<String> {
-        self.slot(node).wire.as_ref().map(|port| port.address.to_string())
+        self.slot(node).wire.as_ref().map(|port| port.front.to_string())
     }
 
     /// A node's directory.
@@ -243,6 +244,10 @@ impl Cluster {
             Some(etcd) if node.is_controller() => command.args(["--etcd", etcd]),
             _ => command.arg("--dir").arg(self.dir_of(node)),
         };
+        if self.options.detour.is_some() && node != Node::Emulator {
+            command.args(["--advertise-url", &self.url_of(node)]);
+            command.args(self.address_of(node).iter().flat_map(|front| ["--advertise", front]));
+        }
         command.args(&slot.launch.args);
         command.env(PARENT_VARIABLE, std::process::id().to_string());
         command.envs(slot.launch.open_files.map(|limit| (OPEN_FILES_VARIABLE, limit.to_string())));
@@ -259,7 +264,7 @@ impl Cluster {
         let node = Node::Server(id);
         let flags = [
             ("--id", Some(id.to_string())),
-            ("--listen", self.address_of(node)),
+            ("--listen", self.slot(node).wire.as_ref().map(|port| port.address.to_string())),
             ("--http-listen", Some(self.slot(node).http.address.to_string())),
             ("--controller", Some(self.url())),
             ("--store", Some(self.store_url())),
@@ -308,6 +313,14 @@ impl Cluster {
         let process = self.process(node).filter(|process| process.is_running());
         process.ok_or(LaunchError::NotRunning(node))
     }
+}
+
+fn reserve(node: Node, port: u16, options: &Options) -> io::Result<Port> {
+    let mut port = Port::reserve(port)?;
+    if let Some(detour) = options.detour.clone() {
+        port.front = detour.front(node, port.address)?;
+    }
+    Ok(port)
 }
 
 fn file_error(path: &Path) -> impl FnOnce(io::Error) -> LaunchError {

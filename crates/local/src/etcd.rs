@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -41,6 +42,11 @@ impl Etcd {
     /// The members' base URLs, with commas between them.
     pub fn urls(&self) -> String {
         self.members.iter().map(|member| url(&member.client)).collect::<Vec<_>>().join(",")
+    }
+
+    /// Where each member listens for clients.
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.members.iter().map(|member| member.client.address).collect()
     }
 
     /// Starts every member that is not running, and returns once all work.

@@ -26,4 +26,5 @@ pub use child::prepare_process;
 pub use cluster::Cluster;
 pub use error::LaunchError;
 pub use etcd::Etcd;
-pub use options::{Launch, Logs, Node, Options, Store};
+pub use options::{Detour, Launch, Logs, Node, Options, Store};
+pub use port::Port;

@@ -1,7 +1,10 @@
 //! What a cluster is made of.
 
 use std::fmt;
+use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_types::ServerId;
@@ -82,6 +85,12 @@ pub enum Logs {
     Inherit,
 }
 
+/// Stands between processes, so that their network can be made to fail.
+pub trait Detour: fmt::Debug + Send + Sync {
+    /// Gives the address at which everyone is to call what `node` serves at `listen`.
+    fn front(self: Arc<Self>, node: Node, listen: SocketAddr) -> io::Result<SocketAddr>;
+}
+
 /// Everything that [`Cluster::launch`](crate::Cluster::launch) needs.
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -97,6 +106,8 @@ pub struct Options {
     pub etcd: Option<String>,
     /// How many controllers there are. More than one need `etcd`.
     pub controllers: u32,
+    /// What all connections pass through. `None`: they are direct.
+    pub detour: Option<Arc<dyn Detour>>,
     /// Where logs go.
     pub logs: Logs,
     /// Each server's memory budget. `None` leaves it to the server.
@@ -123,6 +134,7 @@ impl Options {
             store: Store::Emulator { dir: None },
             etcd: None,
             controllers: 1,
+            detour: None,
             logs: Logs::Files,
             memory_mb: None,
             disk_mb: None,

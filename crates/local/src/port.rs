@@ -9,18 +9,24 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use tokio::net::TcpSocket;
 
-pub(crate) struct Port {
-    pub(crate) address: SocketAddr,
+/// A port on loopback that nobody else is given.
+#[derive(Debug)]
+pub struct Port {
+    /// Where to listen.
+    pub address: SocketAddr,
+    /// Where others call: the same, unless there is a detour.
+    pub(crate) front: SocketAddr,
     _placeholder: TcpSocket,
 }
 
 impl Port {
     /// Reserves `port` on loopback, or any free one if it is 0.
-    pub(crate) fn reserve(port: u16) -> io::Result<Port> {
+    pub fn reserve(port: u16) -> io::Result<Port> {
         let socket = TcpSocket::new_v4()?;
         socket.set_reuseaddr(true)?;
         socket.bind((Ipv4Addr::LOCALHOST, port).into())?;
-        Ok(Port { address: socket.local_addr()?, _placeholder: socket })
+        let address = socket.local_addr()?;
+        Ok(Port { address, front: address, _placeholder: socket })
     }
 }
 

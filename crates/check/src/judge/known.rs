@@ -1,13 +1,14 @@
 //! What one tenant's events, taken together, say was true at each moment.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{Generation, Lsn, Mark};
+use tidewell_types::{Generation, Lsn, Mark, PageNo};
 
-use crate::model::Model;
-use crate::record::{Event, Fact, TenantRecord};
+use crate::model::{Model, Print, Prints};
+use crate::record::{Asked, Event, Fact, TenantRecord};
 
 /// A value that only rises, and when it did.
 #[derive(Default)]
@@ -25,6 +26,11 @@ impl<T: Copy + Default> Rising<T> {
 
 pub(super) struct Known {
     pub model: Model,
+    /// When its deletion was first asked for, and when it was confirmed. `MAX` for never.
+    pub dying: Range<Duration>,
+    prints: Prints,
+    /// When the flushes and compactions that had been asked for by then were all answered.
+    rewriting: Rising<Duration>,
     ends: Vec<Mark>,
     sent: Rising<Lsn>,
     saved: Rising<Marks>,
@@ -46,9 +52,18 @@ impl Known {
                 _ => {}
             }
         }
-        let (sent, saved, horizon_asked, reported, bequeathed) = Default::default();
-        let mut known =
-            Known { ends: model.ends(), model, sent, saved, horizon_asked, reported, bequeathed };
+        let mut known = Known {
+            dying: Duration::MAX..Duration::MAX,
+            prints: model.prints(),
+            rewriting: rewritings(record),
+            ends: model.ends(),
+            model,
+            sent: Rising::default(),
+            saved: Rising::default(),
+            horizon_asked: Rising::default(),
+            reported: BTreeMap::new(),
+            bequeathed: BTreeMap::new(),
+        };
         let mut events: Vec<_> = record.events.iter().collect();
         events.sort_by_key(|event| event.answered);
         events.into_iter().for_each(|event| known.learn(event));
@@ -65,6 +80,8 @@ impl Known {
         match fact {
             Fact::Sending(_, entry) => raise(&mut self.sent, entry.lsn),
             Fact::RaisingHorizon(lsn) => raise(&mut self.horizon_asked, *lsn),
+            Fact::Deleting => self.dying.start = self.dying.start.min(*answered),
+            Fact::Deleted => self.dying.end = self.dying.end.min(*answered),
             Fact::Marks(_, marks) if self.is_of_sent_log(marks) => {
                 self.saved.0.push((*answered, furthest(self.saved.last(), *marks)));
                 let reported = self.reported.entry(marks.generation).or_default();
@@ -76,6 +93,20 @@ impl Known {
 
     pub fn is_of_sent_log(&self, marks: &Marks) -> bool {
         self.model.knows(marks.ingested) && self.model.knows(marks.durable)
+    }
+
+    pub fn print(&self, history: Mark, page: PageNo, lsn: Lsn) -> Print {
+        self.model.print(&self.prints, history, page, lsn)
+    }
+
+    /// Whether a flush or a compaction that was asked for ran at some time during a request.
+    pub fn raced_a_rewrite(&self, event: &Event) -> bool {
+        self.rewriting.before(event.answered).is_some_and(|end| end > event.asked)
+    }
+
+    /// The highest generation that had answered by `time`.
+    pub fn generation_by(&self, time: Duration) -> Generation {
+        self.saved.before(time).unwrap_or_default().generation
     }
 
     /// The highest position that had been sent by `time`.
@@ -128,6 +159,16 @@ impl Known {
     pub fn generations_from(&self, lowest: Generation) -> impl Iterator<Item = Generation> {
         self.reported.range(lowest..).map(|(generation, _)| *generation)
     }
+}
+
+fn rewritings(record: &TenantRecord) -> Rising<Duration> {
+    let rewrites =
+        |it: &&Event| matches!(it.fact, Fact::Marks(Asked::Rewrite | Asked::Flush(_), _));
+    let mut events: Vec<_> = record.events.iter().filter(rewrites).collect();
+    events.sort_by_key(|event| event.asked);
+    let mut ends = Rising::<Duration>::default();
+    events.into_iter().for_each(|it| ends.0.push((it.asked, it.answered.max(ends.last()))));
+    ends
 }
 
 fn furthest(old: Marks, new: Marks) -> Marks {

@@ -10,17 +10,24 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{Error, ErrorCode, Generation, Lsn, PageNo};
+use tidewell_types::{Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PageNo, ServerId};
 
-use crate::record::{Asked, Event, Fact, Record, TenantRecord, fingerprint};
+use crate::record::{Asked, Event, Fact, Flags, Record, Setting, TenantRecord};
 use known::Known;
 pub use verdict::{Promise, Verdict, Violation};
+
+/// A position that was sent less than this before its read counts as just written.
+const A_MOMENT: Duration = Duration::from_millis(20);
+/// One that was sent more than this before counts as old.
+const LONG_AGO: Duration = Duration::from_secs(5);
+/// Far more changes than a server lets a read apply.
+const LONG_CHAIN: u32 = 500;
 
 /// Finds every answer in a record that breaks a promise.
 pub fn judge(record: &Record) -> Verdict {
     let mut verdict = Verdict::default();
     let tenants = record.tenants.par_iter();
-    let tenants = tenants.map(|(name, tenant)| judge_tenant(name, tenant, &record.amnesia));
+    let tenants = tenants.map(|(name, tenant)| judge_tenant(name, tenant, &record.setting));
     tenants.collect::<Vec<_>>().into_iter().for_each(|part| verdict.absorb(part));
     record.injected.iter().for_each(|(_, what, _)| verdict.count(&format!("done, {what}"), 1));
     let breakdowns = record.breakdowns.iter().cloned();
@@ -29,16 +36,21 @@ pub fn judge(record: &Record) -> Verdict {
     verdict
 }
 
-fn judge_tenant(name: &str, tenant: &TenantRecord, amnesia: &[Range<Duration>]) -> Verdict {
+/// The same for one tenant, which needs nothing of any other.
+pub(crate) fn judge_tenant(name: &str, tenant: &TenantRecord, setting: &Setting) -> Verdict {
     let (known, mut verdict) = (Known::new(tenant), Verdict::default());
     for event in &tenant.events {
-        let (known, verdict, kept) = (&known, &mut verdict, tenant.kept_positions);
-        let mut case = Case { name, known, kept, amnesia, event, verdict };
+        let mut case = Case { name, tenant, known: &known, setting, event, verdict: &mut verdict };
         match &event.fact {
             Fact::Sending(..) => case.verdict.count("sent, entries", 1),
-            Fact::RaisingHorizon(_) => {}
+            Fact::RaisingHorizon(_) | Fact::Deleting => {}
+            Fact::Deleted => case.verdict.count("checked, deletions", 1),
+            Fact::Succeeded(next) => case.succession(*next),
+            Fact::Route(incarnation, generation, at) => case.route(*incarnation, *generation, *at),
             Fact::Marks(asked, marks) => case.marks(*asked, *marks),
-            Fact::Pages { generation, lsn, pages } => case.pages(*generation, *lsn, pages),
+            Fact::Pages { generation, lsn, pages, flags } => {
+                case.pages(*generation, *lsn, pages, *flags);
+            }
             Fact::Refused(asked, error) => case.refusal(*asked, error),
         }
     }
@@ -50,15 +62,15 @@ fn judge_tenant(name: &str, tenant: &TenantRecord, amnesia: &[Range<Duration>]) 
 struct Case<'a> {
     name: &'a str,
     known: &'a Known,
-    kept: Option<u64>,
-    amnesia: &'a [Range<Duration>],
+    tenant: &'a TenantRecord,
+    setting: &'a Setting,
     event: &'a Event,
     verdict: &'a mut Verdict,
 }
 
 impl Case<'_> {
     fn marks(&mut self, asked: Asked, marks: Marks) {
-        use Promise::{Durability, Fencing, HonestMarks, Horizon};
+        use Promise::{Deletion, Durability, Fencing, HonestMarks, Horizon};
         let (known, Marks { generation, ingested, durable, horizon }) = (self.known, marks);
         self.verdict.count("checked, reports of marks", 1);
         if !self.demand(known.is_of_sent_log(&marks), HonestMarks, "nobody sent this log") {
@@ -79,6 +91,8 @@ impl Case<'_> {
         // The library's writer, whose requests have no known start, is not told the horizon.
         let fell = horizon < floor.horizon && !self.event.asked.is_zero();
         self.demand(!fell, Horizon, "the horizon fell");
+        let in_life = durable.lsn <= known.sent_by(known.dying.end);
+        self.demand(in_life, Deletion, "log was saved after the deletion");
 
         match asked {
             Asked::Append(first, last) => {
@@ -95,11 +109,11 @@ impl Case<'_> {
                 self.demand(continues(durable, through), Durability, "a flush saved too little");
             }
             Asked::Horizon(lsn) => _ = self.demand(horizon >= lsn, Horizon, "it was not raised"),
-            Asked::Read(..) | Asked::Other => {}
+            Asked::Read(..) | Asked::Rewrite | Asked::Other => {}
         }
     }
 
-    fn pages(&mut self, generation: Generation, lsn: Lsn, pages: &[(PageNo, u64)]) {
+    fn pages(&mut self, generation: Generation, lsn: Lsn, pages: &[(PageNo, u64)], flags: Flags) {
         let Case { known, event, .. } = *self;
         let floor = known.floor(generation, event.asked);
         let saved = known.saved_by(event.asked);
@@ -114,19 +128,78 @@ impl Case<'_> {
         self.demand(lsn >= floor.horizon, Promise::Horizon, "answered below the horizon");
         let sent = lsn <= known.sent_by(event.answered);
         self.demand(sent, Promise::ExactReads, "answered before its position was sent");
-        let histories = if is_bare { vec![saved] } else { known.histories(generation, lsn) };
-        let exact = histories.into_iter().any(|history| {
-            let page = |number| fingerprint(&known.model.page(history, number, lsn));
-            pages.iter().all(|&(number, print)| page(number) == print)
-        });
-        self.demand(exact, Promise::ExactReads, "wrong bytes");
+
+        let fits = |history: &Mark| {
+            pages.iter().all(|&(page, print)| known.print(*history, page, lsn).fingerprint == print)
+        };
+        let history = if is_bare {
+            Some(saved).filter(fits)
+        } else if generation == Generation(0) {
+            // The controller has been asked, so no owner that was known to be replaced may answer.
+            let newest = known.generation_by(event.asked);
+            let allowed = [newest].into_iter().chain(known.generations_from(newest));
+            allowed.flat_map(|it| known.histories(it, lsn)).find(fits)
+        } else {
+            known.histories(generation, lsn).into_iter().find(fits)
+        };
+        let Some(history) = history else {
+            self.demand(false, Promise::ExactReads, "wrong bytes");
+            return;
+        };
+        if flags.durable
+            && let Some(heir) = known.successor(generation, Duration::MAX)
+        {
+            let log = known.log_of(heir);
+            let kept = log.lsn >= lsn && fits(&log);
+            self.demand(kept, Promise::Durability, "pages that were called durable are gone");
+        }
+        self.count_paths(history, lsn, pages, flags);
+    }
+
+    /// Counts the reads that were hard in some way, to show that a run had them.
+    fn count_paths(&mut self, history: Mark, lsn: Lsn, pages: &[(PageNo, u64)], flags: Flags) {
+        let Case { known, event, .. } = *self;
+        let sent_before = |time| known.sent_by(event.asked.saturating_sub(time));
+        let is_long = |&(page, _): &_| known.print(history, page, lsn).chain >= LONG_CHAIN;
+        let paths = [
+            ("reached, reads of what was just written", lsn > sent_before(A_MOMENT)),
+            ("reached, reads of old positions", lsn < sent_before(LONG_AGO)),
+            ("reached, reads of long chains", pages.iter().any(is_long)),
+            ("reached, reads that waited for the store", flags.waited_on_store),
+            ("reached, reads beside a flush or compaction", known.raced_a_rewrite(event)),
+            ("reached, reads at a deleted tenant's old owner", event.asked > known.dying.end),
+        ];
+        paths.into_iter().filter(|(_, was)| *was).for_each(|(it, _)| self.verdict.count(it, 1));
+    }
+
+    fn route(&mut self, incarnation: Incarnation, generation: Generation, server: ServerId) {
+        let Case { known, event, setting, .. } = *self;
+        self.verdict.count("checked, confirmed routes", 1);
+        let is_current = generation >= known.generation_by(event.asked);
+        self.demand(is_current, Promise::Routes, "a replaced owner was vouched for");
+        let revived = incarnation <= self.tenant.incarnation && event.asked > known.dying.end;
+        self.demand(!revived, Promise::Deletion, "a deleted tenant has a route");
+        for (drained, during) in &setting.drains {
+            let forgotten = |it: &Range<_>| it.start <= event.answered && during.start <= it.end;
+            if during.contains(&event.asked)
+                && during.contains(&event.answered)
+                && !setting.amnesia.iter().any(forgotten)
+            {
+                self.verdict.count("checked, routes during a drain", 1);
+                self.demand(server != *drained, Promise::Drains, "its server is drained");
+            }
+        }
+    }
+
+    fn succession(&mut self, next: Incarnation) {
+        self.verdict.count("checked, names that were used again", 1);
+        let last = self.known.generation_by(Duration::MAX).0.max(self.tenant.incarnation.0);
+        self.demand(next.0 > last, Promise::Deletion, "the next of its name is no later tenant");
     }
 
     fn refusal(&mut self, asked: Asked, error: &Error) {
         let Case { known, event, .. } = *self;
         self.verdict.count(&format!("checked, refusals as {}", error.code), 1);
-        let forgotten =
-            self.amnesia.iter().any(|it| event.asked <= it.end && it.start <= event.answered);
         match (asked, error.code) {
             (Asked::Read(_, lsn), ErrorCode::BelowHorizon) => {
                 let given_up = lsn < self.highest_horizon(known.sent_by(event.answered));
@@ -140,7 +213,7 @@ impl Case<'_> {
             (Asked::Append(..) | Asked::Flush(_), ErrorCode::Conflict) => {}
             // The position was lost since it was seen, or a replaced owner never had it.
             (Asked::Horizon(_), ErrorCode::Invalid) => {}
-            (_, ErrorCode::NoSuchTenant) if forgotten => {}
+            (_, ErrorCode::NoSuchTenant) if event.answered > known.dying.start => {}
             (_, code) => {
                 self.demand(code.is_retryable(), Promise::RetryableRefusals, "refused for good");
             }
@@ -149,7 +222,7 @@ impl Case<'_> {
 
     /// How high requests and retention can have taken the horizon, with the log saved up to `tip`.
     fn highest_horizon(&self, tip: Lsn) -> Lsn {
-        let retained = self.kept.map_or(0, |kept| tip.0.saturating_sub(kept));
+        let retained = self.tenant.kept_positions.map_or(0, |kept| tip.0.saturating_sub(kept));
         self.known.horizon_asked_by(self.event.answered).max(Lsn(retained))
     }
 

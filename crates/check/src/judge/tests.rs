@@ -4,6 +4,7 @@ use tidewell_types::{Change, Digest, Entry, Mark};
 
 use super::*;
 use crate::model::Model;
+use crate::record::fingerprint;
 
 const PAGE: PageNo = PageNo(7);
 
@@ -12,6 +13,7 @@ const PAGE: PageNo = PageNo(7);
 struct Story {
     model: Model,
     events: Vec<Event>,
+    setting: Setting,
     first: Mark,
     saved: Mark,
     doomed: Mark,
@@ -20,8 +22,8 @@ struct Story {
 
 impl Story {
     fn honest() -> Story {
-        let (model, events, first, saved, doomed, tip) = Default::default();
-        let mut story = Story { model, events, first, saved, doomed, tip };
+        let (model, events, setting, first, saved, doomed, tip) = Default::default();
+        let mut story = Story { model, events, setting, first, saved, doomed, tip };
         let first = story.send(Mark::default(), 10, 1);
         let saved = story.send(first, 20, 2);
         story.report(Asked::Flush(saved), 1, saved, saved, 0);
@@ -41,8 +43,25 @@ impl Story {
         Story { first, saved, doomed, tip, ..story }
     }
 
+    fn now(&self) -> Duration {
+        Duration::from_secs(3 * self.events.len() as u64)
+    }
+
+    fn route(&mut self, incarnation: u64, generation: u64, server: u32) {
+        self.add(Fact::Route(Incarnation(incarnation), Generation(generation), ServerId(server)));
+    }
+
+    fn delete(&mut self) {
+        self.add(Fact::Deleting);
+        self.add(Fact::Deleted);
+    }
+
+    fn drain(&mut self, server: u32) {
+        self.setting.drains.push((ServerId(server), self.now()..Duration::MAX));
+    }
+
     fn add(&mut self, fact: Fact) {
-        let asked = Duration::from_secs(2 * self.events.len() as u64 + 1);
+        let asked = self.now() + Duration::from_secs(1);
         self.events.push(Event { asked, answered: asked + Duration::from_secs(1), fact });
     }
 
@@ -61,7 +80,8 @@ impl Story {
     /// A read at `lsn` that is answered with the page of `history` as of `as_of`.
     fn read(&mut self, generation: u64, lsn: u64, history: Mark, as_of: u64) {
         let pages = vec![(PAGE, fingerprint(&self.model.page(history, PAGE, Lsn(as_of))))];
-        self.add(Fact::Pages { generation: Generation(generation), lsn: Lsn(lsn), pages });
+        let (generation, flags) = (Generation(generation), Flags::default());
+        self.add(Fact::Pages { generation, lsn: Lsn(lsn), pages, flags });
     }
 
     fn refuse(&mut self, asked: Asked, code: ErrorCode) {
@@ -69,8 +89,9 @@ impl Story {
     }
 
     fn record(self) -> Record {
-        let tenant = TenantRecord { kept_positions: None, events: self.events };
-        Record { tenants: [("shop".into(), tenant)].into(), ..Record::default() }
+        let Story { events, setting, .. } = self;
+        let tenant = TenantRecord { incarnation: Incarnation(1), kept_positions: None, events };
+        Record { tenants: [("shop".into(), tenant)].into(), setting, ..Record::default() }
     }
 }
 
@@ -164,4 +185,82 @@ fn a_final_refusal_or_a_breakdown_is_caught() {
     }
     let record = Record { breakdowns: vec!["it crashed".into()], ..Story::honest().record() };
     assert_eq!(judge(&record).violations[0].promise, Promise::Recovery);
+}
+
+#[test]
+fn a_replaced_owners_tail_at_a_bare_position_is_caught() {
+    assert_caught(Promise::ExactReads, "wrong bytes", |it| {
+        let (lost, kept) = (it.send(it.doomed, 40, 1), it.send(it.tip, 40, 1));
+        it.report(Asked::Other, 1, lost, it.saved, 10);
+        it.report(Asked::Other, 2, kept, it.tip, 10);
+        it.read(0, 40, lost, 40);
+    });
+}
+
+#[test]
+fn pages_that_are_called_durable_and_then_lost_are_caught() {
+    assert_caught(Promise::Durability, "called durable", |it| {
+        it.read(1, 30, it.doomed, 30);
+        if let Some(Event { fact: Fact::Pages { flags, .. }, .. }) = it.events.last_mut() {
+            flags.durable = true;
+        }
+    });
+}
+
+#[test]
+fn an_honest_drain_and_deletion_pass() {
+    let mut story = Story::honest();
+    story.drain(0);
+    story.route(1, 2, 1);
+    story.setting.amnesia.push(story.now()..story.now());
+    story.route(1, 3, 0);
+    story.delete();
+    story.refuse(Asked::Other, ErrorCode::NoSuchTenant);
+    // An owner that has not heard yet still answers, and takes log that it cannot save.
+    let unsaved = story.send(story.tip, 40, 1);
+    story.report(Asked::Append(unsaved, unsaved), 2, unsaved, story.tip, 10);
+    story.read(2, 40, unsaved, 40);
+    story.add(Fact::Succeeded(Incarnation(5)));
+    story.route(5, 5, 1);
+    let verdict = judge(&story.record());
+    assert!(verdict.violations.is_empty(), "{verdict}");
+    assert_eq!(verdict.counts["checked, routes during a drain"], 1);
+}
+
+#[test]
+fn a_stale_route_is_caught() {
+    assert_caught(Promise::Routes, "vouched for", |it| it.route(1, 1, 0));
+}
+
+#[test]
+fn a_tenant_on_a_drained_server_is_caught() {
+    assert_caught(Promise::Drains, "is drained", |it| {
+        it.setting.amnesia.push(Duration::ZERO..Duration::from_secs(1));
+        it.drain(1);
+        it.route(1, 2, 1);
+    });
+}
+
+#[test]
+fn a_deleted_tenant_that_lives_on_is_caught() {
+    let promise = Promise::Deletion;
+    assert_caught(promise, "has a route", |it| {
+        it.delete();
+        it.route(1, 3, 0);
+    });
+    assert_caught(promise, "saved after", |it| {
+        it.delete();
+        let late = it.send(it.tip, 40, 1);
+        it.report(Asked::Flush(late), 2, late, late, 10);
+    });
+    for next in [1, 2] {
+        assert_caught(promise, "no later tenant", |it| {
+            it.delete();
+            it.add(Fact::Succeeded(Incarnation(next)));
+        });
+    }
+    assert_caught(Promise::RetryableRefusals, "for good", |it| {
+        it.refuse(Asked::Other, ErrorCode::NoSuchTenant);
+        it.delete();
+    });
 }

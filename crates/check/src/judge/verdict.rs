@@ -16,6 +16,12 @@ pub enum Promise {
     Horizon,
     /// Marks are in order, are of log that was sent, and answer their request.
     HonestMarks,
+    /// A deleted tenant stays deleted, and has nothing to do with the next of its name.
+    Deletion,
+    /// No controller vouches for an owner that has been replaced.
+    Routes,
+    /// A drained server has no tenant until it is filled.
+    Drains,
     /// Faults cause only refusals that can be retried.
     RetryableRefusals,
     /// Nothing crashes, and when the faults end everything works again.
@@ -48,7 +54,7 @@ impl Verdict {
         }
     }
 
-    pub(super) fn absorb(&mut self, other: Verdict) {
+    pub(crate) fn absorb(&mut self, other: Verdict) {
         other.counts.iter().for_each(|(what, &count)| self.count(what, count as usize));
         self.violations.extend(other.violations);
     }

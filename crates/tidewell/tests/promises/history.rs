@@ -1,35 +1,67 @@
 //! The recorded-history check. `scripts/check-promises` runs it for longer, with a fresh seed.
 
 use std::time::Duration;
-use std::{env, fs};
 
-use tidewell_check::{Fact, Promise, Record, judge, run};
+use tempfile::TempDir;
+use tidewell_check::{Fact, Layout, Outcome, Promise, Record, judge, run, visit};
+use tidewell_local::Node;
 
-use crate::rig::{TIDEWELL, scratch};
+use crate::rig::{Rig, TIDEWELL, eventually, scratch};
 
-fn setting(variable: &str, default: u64) -> u64 {
-    env::var(variable).map_or(default, |text| text.parse().expect(variable))
-}
+const SEED: u64 = 1;
+const LENGTH: Duration = Duration::from_secs(15);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn what_clients_see_under_faults_keeps_every_promise() {
-    let (seed, seconds) = (setting("CHECK_SEED", 1), setting("CHECK_SECONDS", 15));
-    println!("seed {seed}, with faults for at least {seconds} s");
+    check(Layout::Lone).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn so_it_does_with_several_controllers_and_etcd() {
+    check(Layout::Etcd).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_cluster_is_checked_by_its_address_alone() {
+    let rig = Rig::start(2).await;
+    let url = rig.cluster.url();
+    let trouble = async {
+        let has_tenants = async || !rig.client.list_tenants().await.unwrap().is_empty();
+        eventually("the check has begun", has_tenants).await;
+        rig.wipe(Node::Server(0)).await;
+    };
+    let (outcome, ()) = tokio::join!(visit(&url, SEED, LENGTH / 3), trouble);
+    assert_kept(outcome.unwrap(), scratch(), &["checked, pages at durable positions"]);
+    assert_eq!(rig.client.list_tenants().await.unwrap(), []);
+}
+
+async fn check(layout: Layout) {
     let dir = scratch();
-    let record = run(TIDEWELL.as_ref(), dir.path(), seed, Duration::from_secs(seconds)).await;
-    let record = record.unwrap();
-    let verdict = judge(&record);
-    println!("{verdict}");
-    if !verdict.violations.is_empty() {
-        let line = |(at, what, into): &_| format!("{at:.3?} {what}: {into}\n");
-        let faults: String = record.injected.iter().map(line).collect();
-        fs::write(dir.path().join("faults.log"), faults).unwrap();
-        panic!("seed {seed} broke a promise; the logs are in {}", dir.keep().display());
+    let outcome = run(TIDEWELL.as_ref(), dir.path(), layout, SEED, LENGTH).await.unwrap();
+    let needed = [
+        "checked, pages at durable positions",
+        "checked, pages above durable",
+        "checked, pages at the horizon",
+        "checked, confirmed routes",
+        "checked, deletions",
+        "reached, reads of what was just written",
+        "reached, reads of old positions",
+        "reached, reads that waited for the store",
+        "reached, reads beside a flush or compaction",
+    ];
+    assert_kept(outcome, dir, &needed);
+}
+
+fn assert_kept(outcome: Outcome, dir: TempDir, needed: &[&str]) {
+    println!("{}", outcome.verdict);
+    if !outcome.verdict.violations.is_empty() {
+        outcome.write_evidence(dir.path()).unwrap();
+        panic!("a promise was broken; the evidence is in {}", dir.keep().display());
     }
-    for needed in ["pages at durable positions", "pages above durable", "pages at the horizon"] {
-        assert!(verdict.counts.contains_key(&format!("checked, {needed}")), "no {needed}");
+    for needed in needed {
+        assert!(outcome.verdict.counts.contains_key(*needed), "no {needed}");
     }
-    assert_one_wrong_page_is_found(record);
+    assert_one_wrong_page_is_found(outcome.record);
 }
 
 /// Shows on this very record that the judge was looking.

@@ -1,0 +1,81 @@
+//! Faults of etcd. The controllers run on through all of them.
+
+use std::io;
+use std::path::PathBuf;
+
+use fastrand::Rng;
+use tidewell_local::Etcd;
+use tokio::time::{Instant, timeout};
+
+use super::deck::Deck;
+use super::{LONG_REST_MS, NEGLECT, disk};
+use crate::site::ETCD_MEMBERS;
+use crate::stage::{PATIENCE, Stage, dawdle};
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    KillOne,
+    PauseOne,
+    PauseMajority,
+    /// Every member is killed, and a backup is taken.
+    KillAll,
+    /// Every member starts again from the last backup.
+    Restore,
+    /// Every member starts again with nothing.
+    Wipe,
+}
+
+use Fault::*;
+
+const ALL: &[Fault] = &[KillOne, PauseOne, PauseMajority, KillAll, Restore, Wipe];
+
+pub(super) async fn inject(stage: &Stage, etcd: &mut Etcd, mut rng: Rng, end: Instant) {
+    let mut deck = Deck::new(ALL, LONG_REST_MS, &mut rng);
+    let mut outcome = back_up(etcd).await;
+    while outcome.is_ok()
+        && let Some(fault) = deck.deal(end).await
+    {
+        stage.injected(format!("etcd: {fault:?}"), "etcd");
+        let _amnesia = matches!(fault, Restore | Wipe).then(|| stage.amnesia());
+        outcome = suffer(etcd, fault, &mut rng).await;
+    }
+    outcome.unwrap_or_else(|why| stage.broke(format!("etcd: {why}")));
+}
+
+async fn suffer(etcd: &mut Etcd, fault: Fault, rng: &mut Rng) -> io::Result<()> {
+    let one = rng.usize(..ETCD_MEMBERS);
+    for member in 0..ETCD_MEMBERS {
+        match fault {
+            KillOne if member == one => etcd.kill(member),
+            PauseOne if member == one => etcd.freeze(member, true),
+            PauseMajority if member != one => etcd.freeze(member, true),
+            KillOne | PauseOne | PauseMajority => {}
+            KillAll | Restore | Wipe => etcd.kill(member),
+        }
+    }
+    for member in 0..ETCD_MEMBERS {
+        match fault {
+            KillAll => disk::copy(etcd.dir_of(member), backup_of(etcd, member)).await?,
+            Restore => disk::copy(backup_of(etcd, member), etcd.dir_of(member)).await?,
+            Wipe => tokio::fs::remove_dir_all(etcd.dir_of(member)).await?,
+            KillOne | PauseOne | PauseMajority => {}
+        }
+    }
+    dawdle(rng, NEGLECT.as_millis() as u64 / 2).await;
+    (0..ETCD_MEMBERS).for_each(|member| etcd.freeze(member, false));
+    timeout(PATIENCE, etcd.start()).await?
+}
+
+/// The first backup, which is of members that are frozen and not of ones that are dead.
+async fn back_up(etcd: &Etcd) -> io::Result<()> {
+    (0..ETCD_MEMBERS).for_each(|member| etcd.freeze(member, true));
+    for member in 0..ETCD_MEMBERS {
+        disk::copy(etcd.dir_of(member), backup_of(etcd, member)).await?;
+    }
+    (0..ETCD_MEMBERS).for_each(|member| etcd.freeze(member, false));
+    Ok(())
+}
+
+fn backup_of(etcd: &Etcd, member: usize) -> PathBuf {
+    etcd.dir_of(member).with_extension("old")
+}

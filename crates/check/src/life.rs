@@ -1,0 +1,128 @@
+//! The tenants that play one part: each is created, worked on, deleted under load, and judged.
+//!
+//! A deletion names no incarnation, so one that got no answer might strike a later tenant by right.
+//! That name is then never used again. Otherwise the next tenant takes the same name at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use reqwest::Method;
+use tidewell_protocol::http::{CreateTenant, TenantState};
+use tidewell_types::{ErrorCode, TenantName};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::{sleep, timeout};
+
+use crate::api::{Api, parse};
+use crate::clients::{self, bind};
+use crate::judge::judge_tenant;
+use crate::part::Part;
+use crate::record::{Asked, Fact};
+use crate::recovery::read_back;
+use crate::stage::{Stage, dawdle};
+use crate::subject::Subject;
+
+/// How long a deleted tenant's clients go on trying beside the next tenant's.
+const AFTERLIFE: Duration = Duration::from_secs(3);
+
+/// Ends after the calm has begun, with a living tenant whose clients have all finished.
+pub(crate) async fn play(stage: Arc<Stage>, part: Part, prefix: String, mut rng: Rng) {
+    let mut names = (0..).map(|take| format!("{prefix}-{}-{take}", part.number));
+    let mut new_name = || names.next().unwrap_or_default().parse().expect("the prefix is valid");
+    let mut subject = create(&stage, &part, new_name(), &mut rng).await;
+    let mut burials = JoinSet::new();
+    loop {
+        let clients = clients::start(&stage, &subject, &mut rng);
+        let life = part.life_ms.clone().map_or(u64::MAX, |range| rng.u64(range));
+        if timeout(Duration::from_millis(life), stage.calm.cancelled()).await.is_ok() {
+            finish(&stage, clients).await;
+            return finish(&stage, burials).await;
+        }
+        let last_look = async {
+            let tenant = bind(&stage, &subject, &mut rng).await;
+            read_back(&subject, &tenant, rng.u64(..)).await
+        };
+        _ = timeout(Duration::from_millis(life / 4), last_look).await;
+
+        let is_name_free = delete(&stage, &subject, &mut rng).await;
+        let pause_ms = if rng.bool() { 0 } else { 2000 };
+        dawdle(&mut rng, pause_ms).await;
+        let (asked, name) =
+            (subject.now(), if is_name_free { subject.name.clone() } else { new_name() });
+        let next = create(&stage, &part, name, &mut rng).await;
+        if is_name_free {
+            subject.note(asked, Fact::Succeeded(next.incarnation));
+        }
+        burials.spawn(bury(stage.clone(), std::mem::replace(&mut subject, next), clients));
+    }
+}
+
+async fn create(stage: &Stage, part: &Part, name: TenantName, rng: &mut Rng) -> Arc<Subject> {
+    let (mut api, path) = (Api::new(&stage.url, rng.fork()), format!("/v1/tenants/{name}"));
+    let body = serde_json::to_value(CreateTenant { server: None, settings: part.settings }).ok();
+    loop {
+        let answer = api.change(Method::PUT, &path, body.clone()).await;
+        match answer.and_then(|body| parse::<TenantState>(&body)) {
+            Ok(state) => {
+                let subject = Subject::new(name, state.incarnation, part.clone(), stage.start);
+                let subject = Arc::new(subject);
+                _ = subject.ask_state(Asked::Other, async { Ok(state) }).await;
+                stage.living.lock().insert(part.number, subject.clone());
+                stage.injected("operator: creation", subject.title());
+                return subject;
+            }
+            Err(why) if why.code.is_retryable() => {}
+            Err(why) => stage.broke(format!("{name} could not be created: {why}")),
+        }
+        dawdle(rng, 500).await;
+    }
+}
+
+/// Returns once the deletion is confirmed, and says whether every request for it was answered.
+async fn delete(stage: &Stage, subject: &Subject, rng: &mut Rng) -> bool {
+    let (mut api, path) =
+        (Api::new(&stage.url, rng.fork()), format!("/v1/tenants/{}", subject.name));
+    subject.doom.cancel();
+    subject.note(subject.now(), Fact::Deleting);
+    let mut is_repeat = false;
+    loop {
+        let asked = subject.now();
+        match api.change(Method::DELETE, &path, None).await {
+            Ok(_) => break,
+            Err(error) if error.code == ErrorCode::NoSuchTenant && is_repeat => break,
+            Err(error) if error.code == ErrorCode::NoSuchTenant => {
+                stage.broke(format!("{} was gone before its deletion", subject.title()));
+            }
+            // The controller's records were of an earlier tenant of this name.
+            Err(error) if error.code == ErrorCode::Conflict => {}
+            Err(error) => subject.note(asked, Fact::Refused(Asked::Other, error)),
+        }
+        is_repeat = true;
+        dawdle(rng, 500).await;
+    }
+    subject.note(subject.now(), Fact::Deleted);
+    stage.injected("operator: deletion", subject.title());
+    !api.is_in_doubt
+}
+
+async fn bury(stage: Arc<Stage>, subject: Arc<Subject>, mut clients: JoinSet<()>) {
+    sleep(AFTERLIFE).await;
+    clients.abort_all();
+    finish(&stage, clients).await;
+    stage.buried.lock().push(subject.title());
+    let setting = stage.record.lock().setting.clone();
+    let judge = move || judge_tenant(&subject.title(), &subject.take_record(), &setting);
+    match spawn_blocking(judge).await {
+        Ok(verdict) => stage.verdict.lock().absorb(verdict),
+        Err(why) => stage.broke(format!("the judge failed: {why}")),
+    }
+}
+
+/// Waits for tasks, none of which may have panicked.
+pub(crate) async fn finish(stage: &Stage, mut tasks: JoinSet<()>) {
+    while let Some(outcome) = tasks.join_next().await {
+        if let Some(why) = outcome.err().filter(|why| why.is_panic()) {
+            stage.broke(format!("a client failed: {why}"));
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! A cluster that a run starts on this machine, with a network that can be cut.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_emulator::{Control, ControlError};
+use tidewell_local::{Cluster, Etcd, LaunchError, Node, Options};
+use tokio::time::{sleep, timeout};
+
+use crate::network::{Network, Party};
+use crate::stage::PATIENCE;
+
+pub(crate) const ETCD_MEMBERS: usize = 3;
+/// The emulator's flags for the faults that it always has, after a restart too.
+const EVERYDAY_FAULTS: &str = "--latency-ms 2 --latency-p99-ms 30 --conn-mb-s 90 \
+    --link-mb-s 500 --get-error 0.02 --put-error 0.02 --corrupt 0.01 --stall 0.001 --stall-s 3";
+/// The first three are far below the data's size, so that every kind of background work is needed.
+/// The last lets caches fill before they must evict.
+const BUDGETS: [&str; 4] = [
+    "--memory-mb 16 --disk-mb 24 --max-undurable-seconds 60",
+    "--memory-mb 32 --disk-mb 16 --max-undurable-seconds 1",
+    "--memory-mb 128 --disk-mb 64 --max-undurable-seconds 5 --max-undurable-mb 4",
+    "--memory-mb 500 --disk-mb 200 --max-undurable-seconds 20",
+];
+/// Longer than a request can be held up by faults, and short enough to wait for.
+const SECOND_PURGE: &str = "--second-purge-ms 30000";
+
+/// Who keeps the records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Layout {
+    /// One controller, on its own disk.
+    Lone,
+    /// Three controllers and three members of etcd.
+    Etcd,
+}
+
+/// Why a run could not begin.
+#[derive(Debug, thiserror::Error)]
+pub enum SiteError {
+    /// A process of the cluster did not start.
+    #[error(transparent)]
+    Launch(#[from] LaunchError),
+    /// Nor did etcd.
+    #[error("cannot start etcd: {0}")]
+    Etcd(#[from] io::Error),
+}
+
+pub(crate) struct Site {
+    pub cluster: Arc<Cluster>,
+    pub store: Control,
+    pub network: Arc<Network>,
+}
+
+impl Site {
+    pub async fn launch(
+        executable: &Path,
+        dir: &Path,
+        layout: Layout,
+        seed: u64,
+    ) -> Result<(Site, Option<Etcd>), SiteError> {
+        let words = |flags: &str| flags.split_whitespace().map(String::from).collect();
+        let network = Arc::new(Network::default());
+        let mut options = Options::new(executable, dir, BUDGETS.len() as u32);
+        options.detour = Some(network.clone());
+        options.emulator.args = words(&format!("--seed {seed} {EVERYDAY_FAULTS}"));
+        options.controller.args = words(SECOND_PURGE);
+        options.servers.iter_mut().zip(BUDGETS).for_each(|(it, flags)| it.args = words(flags));
+        let mut etcd = None;
+        if layout == Layout::Etcd {
+            let members = etcd.insert(Etcd::launch(dir, ETCD_MEMBERS).await?).addresses();
+            let url = |at| Ok(format!("http://{}", network.relay(Party::Etcd, at)?));
+            let urls = members.into_iter().map(url).collect::<io::Result<Vec<_>>>()?;
+            (options.etcd, options.controllers) = (Some(urls.join(",")), 3);
+        }
+        let cluster = Arc::new(Cluster::launch(options).await?);
+        network.serve(&cluster);
+        let store = Control::new(&cluster.url_of(Node::Emulator));
+        Ok((Site { cluster, store: store.expect("the launch made a client too"), network }, etcd))
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        self.network.close();
+    }
+}
+
+/// Repeats a call to the emulator, which its own lane may have killed, until it is answered.
+pub(crate) async fn insist<T, F>(call: impl Fn() -> F) -> Option<T>
+where
+    F: Future<Output = Result<T, ControlError>>,
+{
+    let answered = async {
+        loop {
+            match call().await {
+                Err(ControlError::Unreachable(_)) => sleep(Duration::from_millis(50)).await,
+                outcome => return outcome.ok(),
+            }
+        }
+    };
+    timeout(PATIENCE, answered).await.ok().flatten()
+}
