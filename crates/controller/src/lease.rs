@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep_until};
 pub struct Lease(Option<watch::Receiver<Instant>>);
 
 impl Lease {
-    pub(crate) const ENDLESS: Lease = Lease(None);
+    /// That of the only controller.
+    pub const ENDLESS: Lease = Lease(None);
 
     /// A lease that ends at whichever time was last sent.
     pub(crate) fn until(end: Instant) -> (Lease, watch::Sender<Instant>) {

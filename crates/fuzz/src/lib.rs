@@ -8,12 +8,16 @@
 
 mod bodies;
 mod bucket;
+mod cluster;
 mod heat;
 mod index;
 mod layer;
+mod loopback;
 mod names;
 mod parts;
 mod paused;
+mod served;
+mod stored;
 mod wire;
 
 /// A way to feed bytes to some decoders.
@@ -35,4 +39,7 @@ pub const TARGETS: &[Target] = &[
     heat::HEAT,
     index::INDEX,
     layer::LAYER,
+    served::BINARY_PORT,
+    served::HTTP,
+    stored::STORED,
 ];

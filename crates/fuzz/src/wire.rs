@@ -57,6 +57,15 @@ fn frames(stream: &[u8], piece_bytes: usize) -> Vec<Frame> {
     frames
 }
 
+/// Whether a server's answers include no refusal.
+///
+/// # Panics
+/// If one of them is malformed.
+pub fn are_all_granted(stream: &[u8]) -> bool {
+    let answers = frames(stream, usize::MAX).into_iter().map(|it| Response::decode(&it).unwrap());
+    answers.filter(|answer| matches!(answer, Response::Refused { .. })).count() == 0
+}
+
 /// A record that passes the check at ingest must never fail when it is read.
 fn redo(request: &Request) {
     let Request::Tenant { operation: Operation::Append { previous, entries }, .. } = request else {

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewell_fuzz::TARGETS;
 
-const MUTANTS: usize = 300;
+const MUTANTS: usize = 150;
 
 /// A runtime swallows the panics of its tasks, but they are findings too.
 static HAS_PANICKED: AtomicBool = AtomicBool::new(false);

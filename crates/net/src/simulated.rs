@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, DuplexStream};
 
 use crate::http::{HttpError, HttpOptions};
 
@@ -30,6 +30,8 @@ pub trait Port: Send {
 
 /// One end of a connection.
 pub trait Socket: AsyncRead + AsyncWrite + Debug + Send + Sync + Unpin {}
+
+impl Socket for DuplexStream {}
 
 /// Carries HTTP requests.
 pub trait Exchange: Debug + Send + Sync {

@@ -1,0 +1,116 @@
+//! The real controller and one real server, which last for one input.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use clap::{Args, Command, FromArgMatches};
+use tempfile::TempDir;
+use tidewell_controller::{Lease, Records, Standing, Storage, StorageError, Timing};
+use tidewell_net::Network;
+use tidewell_remote::testing::TestBucket;
+use tidewell_residency::LocalFiles;
+use tidewell_server::{Config, Surroundings, Threads};
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::loopback::Loopback;
+
+pub const CONTROLLER: &str = "127.0.0.1:1";
+pub const SERVER: &str = "127.0.0.1:2";
+pub const BINARY: &str = "127.0.0.1:3";
+pub const BOOT: u64 = 7;
+/// A request may ask to wait for weeks, so no answer is waited for longer than this.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+
+static CONFIG: LazyLock<Config> = LazyLock::new(|| {
+    parse(&format!(
+        "--id 0 --dir . --store s3://b --memory-mb 64 --disk-mb 8 \
+         --controller http://{CONTROLLER} --http-listen {SERVER} --listen {BINARY}"
+    ))
+});
+static TIMING: LazyLock<Timing> = LazyLock::new(|| parse(""));
+
+fn parse<T: Args + FromArgMatches>(flags: &str) -> T {
+    let command = T::augment_args(Command::new("fuzz").no_binary_name(true));
+    T::from_arg_matches(&command.get_matches_from(flags.split_whitespace())).unwrap()
+}
+
+pub struct Cluster {
+    pub network: Loopback,
+}
+
+/// Runs `work` on a cluster that has just started on `bucket`.
+pub fn with_cluster<T>(bucket: &Arc<TestBucket>, work: impl AsyncFnOnce(&Cluster) -> T) -> T {
+    let directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
+    crate::paused::run(async { work(&Cluster::start(bucket, &directory).await).await })
+}
+
+impl Cluster {
+    async fn start(bucket: &Arc<TestBucket>, directory: &TempDir) -> Cluster {
+        let cluster = Cluster { network: Loopback::default() };
+        let network = Network::simulated(Arc::new(cluster.network.clone()));
+        let listener = network.listen(CONTROLLER.parse().unwrap()).unwrap();
+        let (url, never) = (format!("http://{CONTROLLER}"), CancellationToken::new());
+        let (storage, its_network) = (Box::new(NeverRestarts), network.clone());
+        let controller =
+            tidewell_controller::serve(storage, its_network, listener, url, *TIMING, never.clone());
+        tokio::spawn(async { panic!("the controller stopped: {:?}", controller.await) });
+
+        let config = Config { dir: directory.path().into(), ..CONFIG.clone() };
+        let surroundings = Surroundings {
+            boot: BOOT,
+            threads: Threads::only(Handle::current()),
+            network,
+            files: LocalFiles::under(&config.dir).unwrap(),
+            store: bucket.store(),
+            tenants: config.tenants(1, BOOT),
+            open_files: 1024,
+            resident_bytes: || None,
+        };
+        let server = tidewell_server::serve(config, surroundings, |_| {}, never);
+        tokio::spawn(async { panic!("the server stopped: {:?}", server.await) });
+        sleep(Duration::from_millis(500)).await;
+        cluster
+    }
+
+    /// The body of the answer to `METHOD PATH`, if that succeeds in time.
+    pub async fn ask(&self, address: &str, line: &str, body: impl AsRef<[u8]>) -> Option<Bytes> {
+        let (method, path) = line.split_once(' ')?;
+        let request = http::Request::builder().method(method).uri(path);
+        let request = request.body(body.as_ref().to_vec().into()).ok()?;
+        let response = timeout(PATIENCE, self.network.call(address, request)).await.ok()?.ok()?;
+        response.status().is_success().then(|| response.into_body())
+    }
+
+    /// # Panics
+    /// If either no longer answers.
+    pub async fn assert_alive(&self) {
+        sleep(PATIENCE).await;
+        for (address, line) in [(SERVER, "GET /metrics"), (CONTROLLER, "GET /v1/servers")] {
+            assert!(self.ask(address, line, "").await.is_some(), "{address} fails {line}");
+        }
+    }
+}
+
+/// The storage of a controller that starts with no records, and so need keep none.
+struct NeverRestarts;
+
+#[async_trait]
+impl Storage for NeverRestarts {
+    async fn campaign(&mut self, _: &str) -> Result<Standing, StorageError> {
+        Ok(Standing::Leader(Lease::ENDLESS))
+    }
+
+    async fn resign(&mut self) {}
+
+    async fn load(&mut self) -> Result<Records, StorageError> {
+        Ok(Records::default())
+    }
+
+    async fn save(&mut self, _: Records) -> Result<(), StorageError> {
+        Ok(())
+    }
+}
