@@ -11,7 +11,7 @@ use tidewell_remote::keys::{CHUNK_SUFFIX, INDEXES, OBJECTS};
 use tidewell_remote::testing::TestBucket;
 use tidewell_types::{Incarnation, TenantName};
 
-use crate::{layer, parts};
+use crate::{disk, layer, parts};
 
 /// The one tenant that the targets ask for.
 pub fn tenant() -> TenantName {
@@ -23,7 +23,8 @@ pub fn namespace() -> Namespace {
 }
 
 pub fn plant(input: &[u8]) -> Arc<TestBucket> {
-    let objects: Vec<_> = parts::split(input).filter_map(parts::labelled).collect();
+    let objects = parts::split(input).filter_map(parts::labelled);
+    let objects: Vec<_> = objects.filter(|(key, _)| !key.starts_with(disk::LAYERS)).collect();
     let chunks = objects.iter().filter(|(key, _)| key.ends_with(CHUNK_SUFFIX));
     let checksums: Vec<_> = chunks.map(|(_, content)| checksum(content)).collect();
     let bucket = TestBucket::new(1);

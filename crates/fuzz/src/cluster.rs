@@ -6,17 +6,17 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use clap::{Args, Command, FromArgMatches};
-use tempfile::TempDir;
 use tidewell_controller::{Lease, Records, Standing, Storage, StorageError, Timing};
 use tidewell_net::Network;
 use tidewell_remote::testing::TestBucket;
-use tidewell_residency::LocalFiles;
 use tidewell_server::{Config, Surroundings, Threads};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::disk::Disk;
 use crate::loopback::Loopback;
+use crate::{bucket, parts, paused};
 
 pub const CONTROLLER: &str = "127.0.0.1:1";
 pub const SERVER: &str = "127.0.0.1:2";
@@ -40,17 +40,19 @@ fn parse<T: Args + FromArgMatches>(flags: &str) -> T {
 
 pub struct Cluster {
     pub network: Loopback,
+    bucket: Arc<TestBucket>,
+    disk: Arc<Disk>,
 }
 
-/// Runs `work` on a cluster that has just started on `bucket`.
-pub fn with_cluster<T>(bucket: &Arc<TestBucket>, work: impl AsyncFnOnce(&Cluster) -> T) -> T {
-    let directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
-    crate::paused::run(async { work(&Cluster::start(bucket, &directory).await).await })
+/// Runs `work` on a cluster that has just started on the bucket and the disk that `state` holds.
+pub fn with_cluster<T>(state: &[u8], work: impl AsyncFnOnce(&Cluster) -> T) -> T {
+    paused::run(async { work(&Cluster::start(state).await).await })
 }
 
 impl Cluster {
-    async fn start(bucket: &Arc<TestBucket>, directory: &TempDir) -> Cluster {
-        let cluster = Cluster { network: Loopback::default() };
+    async fn start(state: &[u8]) -> Cluster {
+        let (bucket, disk) = (bucket::plant(state), Disk::plant(state));
+        let cluster = Cluster { network: Loopback::default(), bucket, disk };
         let network = Network::simulated(Arc::new(cluster.network.clone()));
         let listener = network.listen(CONTROLLER.parse().unwrap()).unwrap();
         let (url, never) = (format!("http://{CONTROLLER}"), CancellationToken::new());
@@ -59,13 +61,13 @@ impl Cluster {
             tidewell_controller::serve(storage, its_network, listener, url, *TIMING, never.clone());
         tokio::spawn(async { panic!("the controller stopped: {:?}", controller.await) });
 
-        let config = Config { dir: directory.path().into(), ..CONFIG.clone() };
+        let config = Config { dir: cluster.disk.path().into(), ..CONFIG.clone() };
         let surroundings = Surroundings {
             boot: BOOT,
             threads: Threads::only(Handle::current()),
             network,
-            files: LocalFiles::under(&config.dir).unwrap(),
-            store: bucket.store(),
+            files: cluster.disk.clone(),
+            store: cluster.bucket.store(),
             tenants: config.tenants(1, BOOT),
             open_files: 1024,
             resident_bytes: || None,
@@ -74,6 +76,13 @@ impl Cluster {
         tokio::spawn(async { panic!("the server stopped: {:?}", server.await) });
         sleep(Duration::from_millis(500)).await;
         cluster
+    }
+
+    /// The state that another cluster can start on.
+    pub fn dump(&self, with_disk: bool) -> Vec<u8> {
+        parts::join(
+            [bucket::dump(&self.bucket)].into_iter().chain(with_disk.then(|| self.disk.dump())),
+        )
     }
 
     /// The body of the answer to `METHOD PATH`, if that succeeds in time.

@@ -9,6 +9,7 @@
 mod bodies;
 mod bucket;
 mod cluster;
+mod disk;
 mod heat;
 mod index;
 mod layer;

@@ -4,7 +4,6 @@
 //! change.
 
 use tidewell_protocol::wire::GREETING;
-use tidewell_remote::testing::TestBucket;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -37,7 +36,7 @@ fn beside_a_bystander(input: &[u8], work: impl AsyncFnOnce(&Cluster) -> bool) ->
     if memchr::memmem::find(input, BYSTANDER.as_bytes()).is_some() {
         return false;
     }
-    with_cluster(&TestBucket::new(1), async |cluster| {
+    with_cluster(&[], async |cluster| {
         for tenant in ["t", BYSTANDER] {
             cluster.ask(CONTROLLER, &format!("PUT /v1/tenants/{tenant}"), "").await.unwrap();
         }

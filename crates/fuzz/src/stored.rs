@@ -1,24 +1,23 @@
-//! A cluster that starts on a bucket which the fuzzer has written: index, layers and heat map.
+//! A cluster that starts on a bucket and a disk which the fuzzer has written.
 //!
 //! The parts may each be well formed and still contradict each other, as when an index gives a layer
 //! a size that it does not have. The server warms, reads, ingests, compacts and sweeps all the same.
 
 use tidewell_protocol::http::TenantState;
-use tidewell_remote::testing::TestBucket;
 
+use crate::Target;
 use crate::cluster::{CONTROLLER, Cluster, PATIENCE, SERVER, with_cluster};
-use crate::{Target, bucket};
 
 pub const STORED: Target = Target {
     name: "stored",
     run: |input| {
-        with_cluster(&bucket::plant(input), async |cluster| {
+        with_cluster(input, async |cluster| {
             let is_whole = use_tenant(cluster).await.unwrap_or(false);
             cluster.assert_alive().await;
             is_whole
         })
     },
-    seeds: || vec![seed(&[]), seed(&["flush"]), seed(&["flush", "compact", "flush"])],
+    seeds: || [&[][..], &["flush"], &["flush", "compact", "flush"]].map(seeds).concat(),
 };
 
 async fn use_tenant(cluster: &Cluster) -> Option<bool> {
@@ -50,10 +49,9 @@ fn log(after: u64) -> String {
     format!(r#"{{"prev_lsn":{after},"entries":[{{"lsn":{lsn},"changes":[{changes}]}}]}}"#)
 }
 
-/// The bucket after an append and then one of `steps`, for each of them.
-fn seed(steps: &[&str]) -> Vec<u8> {
-    let bucket = TestBucket::new(1);
-    with_cluster(&bucket, async |cluster| {
+/// The state, without the disk and with it, after an append and one of `steps`, for each of them.
+fn seeds(steps: &[&str]) -> [Vec<u8>; 2] {
+    with_cluster(&[], async |cluster| {
         let ask = async |line: &str, body: &str| cluster.ask(SERVER, line, body).await.unwrap();
         cluster.ask(CONTROLLER, "PUT /v1/tenants/t", "").await.unwrap();
         for (after, step) in (0..).step_by(10).zip(steps) {
@@ -64,6 +62,6 @@ fn seed(steps: &[&str]) -> Vec<u8> {
             }
         }
         ask("POST /v1/internal/publish-heat", r#"{"tenant":"t"}"#).await;
-        bucket::dump(&bucket)
+        [false, true].map(|with_disk| cluster.dump(with_disk))
     })
 }
