@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use tidewell_local::{Cluster, Node, Store};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
 
 use crate::drive::{OwnCluster, Readers, Run, Stage, audit, blocking, guest, run_phases, set_up};
 use crate::machine::{
@@ -14,6 +15,7 @@ use crate::machine::{
 };
 use crate::plan::Plan;
 use crate::progress::Progress;
+use crate::reach::Reach;
 use crate::record::Outcome;
 use crate::report::{self, Report, Series};
 use crate::target::{Given, Own, Target};
@@ -81,8 +83,9 @@ fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Result
         async move {
             let readers = deal(&run, &cores, &options).await?;
             let cluster = Cluster::launch(launch).await?;
-            let (url, own) = (cluster.url(), OwnCluster::new(cluster, &run.plan.workload).await?);
-            let stage = Arc::new(Stage::new(run, url, Some(own))?);
+            let reach = Reach::of(&cluster);
+            let own = OwnCluster::new(cluster, &run.plan.workload).await?;
+            let stage = Arc::new(Stage::new(run, reach, Some(own))?);
             perform(stage, readers, None, &cores, options).await
         }
     });
@@ -99,7 +102,7 @@ fn run_on_given(workload: Workload, options: &Options, given: Given) -> Result<R
         let (run, cores, options) = (run.clone(), cores.clone(), options.clone());
         async move {
             let readers = deal(&run, &cores, &options).await?;
-            let stage = Arc::new(Stage::new(run, given.url, None)?);
+            let stage = Arc::new(Stage::new(run, given.reach, None)?);
             guest::arrive(&stage).await?;
             let results = perform(stage.clone(), readers, given.start_at, &cores, options).await?;
             if results.report.passed() && !given.keep_tenants {
@@ -156,6 +159,7 @@ fn launch_options(
     let cluster = &plan.workload.cluster;
     let mut launch = tidewell_local::Options::new(&own.executable, data, cluster.servers as u32);
     launch.store = Store::Emulator { dir: Some(store.into()) };
+    launch.secure = own.secure;
     launch.memory_mb = Some(cluster.memory_mb as u64);
     launch.disk_mb = Some(cluster.disk_mb as u64);
     launch.emulator.args = vec!["--seed".into(), plan.seed.named("store").0.to_string()];
@@ -245,15 +249,10 @@ fn present(
 
 /// A process that is down or frozen leaves no metrics.
 async fn keep_metrics(cluster: &Cluster, dir: &Path) -> Result<(), Error> {
-    let http = reqwest::Client::builder()
-        .no_proxy()
-        .tls_certs_only([])
-        .timeout(Duration::from_secs(2))
-        .build();
-    let http = http.map_err(|why| Error::System(std::io::Error::other(why)))?;
     for node in cluster.nodes().collect::<Vec<Node>>() {
-        let url = format!("{}/metrics", cluster.url_of(node));
-        if let Ok(metrics) = async { http.get(url).send().await?.text().await }.await {
+        if let Ok(Ok(metrics)) =
+            timeout(Duration::from_secs(2), cluster.get(node, "/metrics")).await
+        {
             let path = dir.join(format!("{node}.metrics"));
             fs::write(&path, metrics).map_err(Error::file(&path))?;
         }

@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::SystemTime;
 
 use crate::Error;
+use crate::reach::Reach;
 use crate::workload::{Action, Store, Workload};
 
 /// The cluster of a run.
@@ -25,13 +26,15 @@ pub struct Own {
     pub data_dir: Option<PathBuf>,
     /// Where the store's directory is made. `None`: in memory if it fits, or else with the servers'.
     pub store_dir: Option<PathBuf>,
+    /// Whether it demands tokens and speaks TLS, with keys that are thrown away afterwards.
+    pub secure: bool,
 }
 
 /// How a run shares a cluster that it did not start.
 #[derive(Clone, Debug)]
 pub struct Given {
-    /// Where its controllers are, as a client takes it.
-    pub url: String,
+    /// Where it is, and what lets a client in.
+    pub reach: Reach,
     /// Sets this run's tenants, and their data, apart from every other run's.
     pub prefix: Prefix,
     /// When the first phase starts. `None`: as soon as setup ends.

@@ -9,7 +9,7 @@ use tidewell_protocol::http::{Compaction, CreateTenant, Migrate, Route, ServerIn
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 
-use crate::http::{Call, Http, parse_url};
+use crate::http::{Call, Http, network_for, parse_url};
 use crate::options::ClientOptions;
 use crate::pool::Pools;
 use crate::routes::Router;
@@ -40,10 +40,11 @@ pub struct Client {
 impl Client {
     /// A client of the cluster whose controllers have these base URLs, with commas between them.
     /// Nothing is sent yet.
-    pub fn new(controller_urls: &str, options: ClientOptions) -> Result<Self, Error> {
+    pub fn new(controller_urls: &str, mut options: ClientOptions) -> Result<Self, Error> {
         let controllers: Peers = controller_urls.parse()?;
         let urls = controllers.urls().iter().map(|url| parse_url(url));
-        let http = Http::new(&options.network, &urls.collect::<Result<Vec<_>, _>>()?)?;
+        options.network = network_for(options.network, &urls.collect::<Result<Vec<_>, _>>()?)?;
+        let http = Http::new(&options.network, options.credentials.clone())?;
         let router = Router::new(controllers, http, Pools::new(&options));
         Ok(Client { context: Context::new(router, &options) })
     }

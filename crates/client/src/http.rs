@@ -8,9 +8,10 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Method, StatusCode, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tidewell_access::Credentials;
 use tidewell_net::{HttpOptions, Network};
 use tidewell_protocol::http::ErrorBody;
-use tidewell_types::Error;
+use tidewell_types::{Error, TenantName};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REDIRECTS: usize = 4;
@@ -22,11 +23,17 @@ pub(crate) struct Call {
     /// The path, and the query if there is one.
     pub path: String,
     body: Option<Bytes>,
+    /// Whose token it takes, if there is one for that tenant.
+    tenant: Option<TenantName>,
 }
 
 impl Call {
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Call { method, path: path.into(), body: None }
+        Call { method, path: path.into(), body: None, tenant: None }
+    }
+
+    pub fn about(self, tenant: &TenantName) -> Self {
+        Call { tenant: Some(tenant.clone()), ..self }
     }
 
     pub fn with_body(self, body: &impl Serialize) -> Self {
@@ -44,20 +51,30 @@ pub(crate) fn parse_url(text: &str) -> Result<Url, Error> {
     url.ok_or_else(|| Error::invalid(format!("{text:?} is not a URL like http://HOST:PORT")))
 }
 
+/// A cluster speaks TLS on all of its ports or on none, and its controllers' URLs say which.
+pub(crate) fn network_for(network: Network, controllers: &[Url]) -> Result<Network, Error> {
+    let is_secure = network.has_tls() || controllers.iter().any(|url| url.scheme() == "https");
+    if let Some(plain) = controllers.iter().find(|url| is_secure && url.scheme() != "https") {
+        return Err(Error::invalid(format!("with TLS, {plain} must start with https://")));
+    }
+    // The machine may lack CA certificates, so they are loaded only if they are needed.
+    match is_secure && !network.has_tls() {
+        true => network.with_tls(None).map_err(|why| Error::invalid(format!("no TLS: {why}"))),
+        false => Ok(network),
+    }
+}
+
 #[derive(Clone, Debug)]
-pub(crate) struct Http(tidewell_net::Http);
+pub(crate) struct Http {
+    client: tidewell_net::Http,
+    pub credentials: Credentials,
+}
 
 impl Http {
-    /// Loads the machine's CA certificates, which it may lack, only if a controller needs them.
-    pub fn new(network: &Network, controllers: &[Url]) -> Result<Self, Error> {
-        let needs_certificates = controllers.iter().any(|url| url.scheme() != "http");
-        let options = HttpOptions {
-            connect_limit: CONNECT_TIMEOUT,
-            needs_certificates,
-            ..Default::default()
-        };
-        let http = network.http(&options);
-        http.map(Http).map_err(|why| Error::invalid(format!("HTTP cannot start: {why}")))
+    pub fn new(network: &Network, credentials: Credentials) -> Result<Self, Error> {
+        let options = HttpOptions { connect_limit: CONNECT_TIMEOUT, ..Default::default() };
+        let cannot_start = |why| Error::invalid(format!("HTTP cannot start: {why}"));
+        Ok(Http { client: network.http(&options).map_err(cannot_start)?, credentials })
     }
 
     /// Sends the call to `url` alone: a redirect is returned as `moved`.
@@ -87,11 +104,12 @@ impl Http {
     }
 
     async fn request(&self, call: &Call, url: Url) -> Result<reqwest::Response, Error> {
-        let mut request = self.0.request(call.method.clone(), url.clone());
+        let mut request = self.client.request(call.method.clone(), url.clone());
+        request = self.credentials.authorize(request, call.tenant.as_ref());
         if let Some(body) = &call.body {
             request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
         }
-        self.0.send(request).await.map_err(|why| unanswered(&url, &why))
+        self.client.send(request).await.map_err(|why| unanswered(&url, &why))
     }
 }
 

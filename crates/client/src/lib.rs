@@ -50,4 +50,5 @@ pub use connection::{Connection, ConnectionError};
 pub use options::{ClientOptions, ReadConnections};
 pub use read::{Batch, PageRead, Position, ReadError};
 pub use tenant::Tenant;
+pub use tidewell_access::{Credentials, Token, trusting};
 pub use writer::{LogBudget, LogWriter, OnProgress, Progress, WriterOptions};

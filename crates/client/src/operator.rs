@@ -81,7 +81,7 @@ impl Tenant {
     }
 
     fn call(&self, method: Method, suffix: &str) -> Call {
-        Call::new(method, format!("/v1/tenants/{}{suffix}", self.name()))
+        Call::new(method, format!("/v1/tenants/{}{suffix}", self.name())).about(self.name())
     }
 
     async fn ask_for_state(&self, call: Call) -> Result<TenantState, Error> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewell_access::Credentials;
 use tidewell_net::Network;
 
 /// How a [`Client`](crate::Client) behaves.
@@ -17,8 +18,11 @@ pub struct ClientOptions {
     pub log_connections: usize,
     /// Seeds the jitter of retries. Give each client its own, so that they do not retry in step.
     pub seed: u64,
-    /// How it reaches the cluster. The default is plain TCP.
+    /// How it reaches the cluster. The default is TCP, with TLS and the machine's authorities if
+    /// the controllers' URLs are `https://`. [`trusting`](crate::trusting) names other authorities.
     pub network: Network,
+    /// Its tokens, which may be added and renewed while it runs. The default is none.
+    pub credentials: Credentials,
 }
 
 impl Default for ClientOptions {
@@ -30,6 +34,7 @@ impl Default for ClientOptions {
             log_connections: 1,
             seed: 0,
             network: Network::default(),
+            credentials: Credentials::default(),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Where each tenant is, and the highest generation that this client has seen of it.
 //!
 //! That generation never falls. A cached route is dropped only on the controller's word, so reads
-//! and log go on while the controller is down. One lookup is in flight at a time, and carries
-//! every tenant that was asked about meanwhile.
+//! and log go on while the controller is down. One round of lookups is in flight at a time,
+//! and carries every tenant that was asked about meanwhile: in one request for each token.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -11,10 +11,12 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use reqwest::Method;
 use tidewell_protocol::http::{Located, Route, RouteAnswer};
 use tidewell_protocol::peers::Peers;
+use tidewell_protocol::token::Token;
 use tidewell_types::{Error, Generation, TenantName};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
@@ -29,6 +31,7 @@ use crate::window::Window;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(5);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const LOOKUP_TENANTS: usize = 4096;
+const LOOKUPS_AT_ONCE: usize = 16;
 /// How often failures may have one tenant looked up.
 const DOUBT_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -168,7 +171,7 @@ pub(crate) struct Router {
 
 #[derive(Debug, Default)]
 struct Lookups {
-    next: Option<Lookup>,
+    next: BTreeMap<Option<Token>, Lookup>,
     task: Option<JoinHandle<()>>,
 }
 
@@ -245,24 +248,29 @@ impl Router {
         if lookups.task.as_ref().is_none_or(JoinHandle::is_finished) {
             lookups.task = Some(tokio::spawn(self.clone().run_lookups()));
         }
-        let next = lookups.next.get_or_insert_default();
+        let next = lookups.next.entry(self.http.credentials.token(Some(&tenant.name))).or_default();
         next.tenants.insert(tenant.name.clone(), tenant.clone());
         next.outcome.subscribe()
     }
 
     async fn run_lookups(self: Arc<Self>) {
-        while let Some(Lookup { tenants, outcome }) = self.next_lookup() {
-            outcome.send_replace(Some(self.ask_controller(tenants).await));
+        while let Some(round) = self.next_round() {
+            let router = &*self;
+            let look_up = |Lookup { tenants, outcome }| async move {
+                outcome.send_replace(Some(router.ask_controller(tenants).await));
+            };
+            stream::iter(round).for_each_concurrent(LOOKUPS_AT_ONCE, look_up).await;
             sleep(LOOKUP_INTERVAL).await;
         }
     }
 
-    fn next_lookup(&self) -> Option<Lookup> {
+    fn next_round(&self) -> Option<Vec<Lookup>> {
         let mut lookups = self.lookups.lock();
-        if lookups.next.is_none() {
+        if lookups.next.is_empty() {
             lookups.task = None;
+            return None;
         }
-        lookups.next.take()
+        Some(std::mem::take(&mut lookups.next).into_values().collect())
     }
 
     async fn ask_controller(
@@ -271,7 +279,7 @@ impl Router {
     ) -> Result<(), Error> {
         let names: Vec<_> = tenants.keys().cloned().collect();
         for names in names.chunks(LOOKUP_TENANTS) {
-            let call = Call::new(Method::POST, "/v1/routes").with_body(&names);
+            let call = Call::new(Method::POST, "/v1/routes").with_body(&names).about(&names[0]);
             let answer = timeout(LOOKUP_TIMEOUT, self.controllers.ask(&call)).await;
             let routes: Vec<Located> = answer.map_err(|_| {
                 Error::unavailable(format!("the controller at {} is silent", self.controllers.name))

@@ -176,7 +176,14 @@ impl Tenant {
         let wait_ms = u32::try_from(wait.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
         let is_append = matches!(operation, Operation::Append { .. });
         let request = Request::Tenant { target, wait_ms, operation };
-        let response = owner.pool(lane).connection()?.call(&request, deadline).await?;
+        let connection = owner.pool(lane).connection()?;
+        let mut response = connection.call(&request, deadline).await?;
+        if let Response::Refused { error, .. } = &response
+            && error.code == ErrorCode::Unauthorized
+            && let Some(token) = self.context.router.http.credentials.token(Some(self.name()))
+        {
+            response = Box::pin(connection.call_with(token, &request, deadline)).await?;
+        }
         match response {
             Response::Pages(ref pages) => self.accept(owner, pages.generation)?,
             Response::Marks(marks) => {

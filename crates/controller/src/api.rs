@@ -9,10 +9,12 @@ use axum::http::header::LOCATION;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post, put};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use tidewell_access::Scope;
+use tidewell_access::serving::forbidden;
 use tidewell_protocol::control::{
     Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
 };
@@ -124,16 +126,23 @@ async fn tenants(api: Shared) -> Answer<Vec<Route>> {
 }
 
 /// It holds up no name for the sake of another.
-async fn routes(api: Shared, body: Body) -> Answer<Vec<Located>> {
+async fn routes(
+    api: Shared,
+    Extension(scope): Extension<Scope>,
+    body: Body,
+) -> Result<Response, Refusal> {
     let names: Vec<TenantName> = parse(body).await?;
+    if let Err(error) = names.iter().try_for_each(|name| scope.allows(&Scope::Read(name.clone()))) {
+        return Ok(forbidden(error));
+    }
     let located = api.lifecycle.ledger.with(|placement| {
         let locate = |name| match placement.knows(&name) {
             true => placement.answer(&name).map(Located::At),
             false => Some(Located::Undecided { undecided: name }),
         };
-        names.into_iter().filter_map(locate).collect()
+        names.into_iter().filter_map(locate).collect::<Vec<_>>()
     });
-    Ok(Json(located.await?))
+    Ok(Json(located.await?).into_response())
 }
 
 async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {

@@ -5,6 +5,7 @@ use std::num::ParseIntError;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use tidewell_access::serving::AccessConfig;
 use tidewell_protocol::peers::Peers;
 
 /// The controller's settings.
@@ -31,6 +32,9 @@ pub struct Config {
     /// How long it waits for things.
     #[command(flatten)]
     pub timing: Timing,
+    /// Its keys.
+    #[command(flatten)]
+    pub access: AccessConfig,
 }
 
 /// How long the controller waits for things. Safety depends on none of them.

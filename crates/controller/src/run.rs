@@ -5,10 +5,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
+use tidewell_access::serving::{AccessError, Budget, Gate, Guard, Lobby};
 use tidewell_net::{HttpError, Listener, Network};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::candidate::Candidate;
 use crate::config::{Config, Timing};
@@ -20,10 +23,16 @@ use crate::storage::{Storage, StorageError};
 
 /// How long a stopping controller waits for its last answers to be taken.
 const FAREWELL: Duration = Duration::from_secs(1);
+const MOST_CONNECTIONS: u64 = 16 << 10;
+/// Memory for bodies. Half of it passes the largest append, which is read before it is redirected.
+const ARRIVING_BYTES: u64 = 256 << 20;
 
 /// Why the controller could not start, or had to stop.
 #[derive(Debug, thiserror::Error)]
 pub enum RunError {
+    /// Its keys are wrong, or too few.
+    #[error(transparent)]
+    Access(#[from] AccessError),
     /// Its records cannot be kept.
     #[error(transparent)]
     Storage(#[from] StorageError),
@@ -44,10 +53,13 @@ pub async fn run(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
-    let network = Network::default();
+    let (guard, network) = Guard::open(&config.access, &[config.listen])?;
+    guard.check_urls(&config.advertise_url)?;
     let storage: Box<dyn Storage> = match (config.etcd, &config.dir) {
         (Some(members), None) => {
-            let etcd = Etcd::new(&network, members, &config.etcd_prefix, config.lease_seconds);
+            // Its certificates, if it has any, are not the cluster's.
+            let etcd =
+                Etcd::new(&Network::default(), members, &config.etcd_prefix, config.lease_seconds);
             Box::new(etcd.map_err(RunError::Http)?)
         }
         (None, Some(dir)) => Box::new(Embedded::open(dir)?),
@@ -55,15 +67,16 @@ pub async fn run(
     };
     let listener =
         network.listen(config.listen).map_err(|why| RunError::Listen(config.listen, why))?;
-    let url = config.advertise_url.unwrap_or_else(|| format!("http://{}", listener.address()));
+    let url = config.advertise_url.unwrap_or_else(|| guard.url_of(listener.address()));
     on_ready(&url);
-    serve(storage, network, listener, url, config.timing, shutdown).await
+    serve(storage, network, guard, listener, url, config.timing, shutdown).await
 }
 
 /// Runs a controller, which others reach at `url`, until `shutdown` or until the storage fails.
 pub async fn serve(
     mut storage: Box<dyn Storage>,
     network: Network,
+    guard: Guard,
     listener: Listener,
     url: String,
     timing: Timing,
@@ -72,13 +85,17 @@ pub async fn serve(
     let (role, metrics) =
         (watch::Sender::new(Role::Undecided("it is starting".into())), Arc::default());
     let front = Front { role: role.subscribe(), metrics: Arc::clone(&metrics) };
-    let (servers, stopped) =
-        (Servers::new(&network).map_err(RunError::Http)?, shutdown.child_token());
+    let servers = Servers::new(&network, guard.credentials.clone()).map_err(RunError::Http)?;
+    let stopped = shutdown.child_token();
     let url = url.trim_end_matches('/').to_owned();
     let candidate = Candidate { url, timing, servers, metrics, role, stopped: stopped.clone() };
 
-    let http = axum::serve(listener, router(front))
-        .with_graceful_shutdown(stopped.clone().cancelled_owned());
+    // The other half is for its calls to servers, and for its records.
+    let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let lobby = Lobby::new(MOST_CONNECTIONS.min(open_files / 2) as usize);
+    let _renewing = AbortOnDropHandle::new(tokio::spawn(guard.clone().keep_renewing()));
+    let gate = Gate { router: router(front), guard, lobby, arriving: Budget::new(ARRIVING_BYTES) };
+    let http = gate.serve(listener, stopped.clone());
     let answering = async {
         tokio::select! {
             _ = http => {}

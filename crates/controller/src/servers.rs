@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
+use tidewell_access::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
     ATTACH_PATH, Attach, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete, Detach,
@@ -25,13 +26,15 @@ pub(crate) struct Servers {
     /// Keeps one connection to each server. A machine that loses power closes none of the many that
     /// `http` keeps, and each would fail a probe of the server that has come back.
     prober: Http,
+    credentials: Credentials,
 }
 
 impl Servers {
-    pub(crate) fn new(network: &Network) -> Result<Servers, HttpError> {
+    pub(crate) fn new(network: &Network, credentials: Credentials) -> Result<Servers, HttpError> {
         Ok(Servers {
             http: network.http(&HttpOptions::default())?,
             prober: network.http(&HttpOptions { idle_connections: 1, ..Default::default() })?,
+            credentials,
         })
     }
 
@@ -71,6 +74,8 @@ impl Servers {
 
     pub(crate) async fn probe(&self, run: &Run, patience: Duration) -> Probed {
         let request = self.prober.get(format!("{}/healthz", run.url)).timeout(patience);
+        // It needs no token, but with one its connection is safe from a flood of strangers.
+        let request = self.credentials.authorize(request, None);
         // The body is read so that the connection is kept.
         let answer =
             async { Ok(self.prober.send(request).await?.error_for_status()?.bytes().await?) };
@@ -111,7 +116,7 @@ impl Servers {
         request: RequestBuilder,
     ) -> Result<T, Error> {
         let answer = async {
-            let response = self.http.send(request).await?;
+            let response = self.http.send(self.credentials.authorize(request, None)).await?;
             Ok::<_, HttpError>(match response.status().is_success() {
                 true => Ok(response.json().await?),
                 false => Err(response.json::<ErrorBody>().await?.into()),
@@ -168,8 +173,8 @@ mod tests {
             take_request(&mut stream).await;
             answer(&mut stream).await;
         });
-        let (servers, run) =
-            (Servers::new(&Network::default()).unwrap(), Run { server: ServerId(0), boot: 1, url });
+        let servers = Servers::new(&Network::default(), Credentials::default()).unwrap();
+        let run = Run { server: ServerId(0), boot: 1, url };
         let calls = join_all((0..CALLS).map(|_| servers.census(&run)));
         assert_eq!(tokio::join!(calls, servers.probe(&run, PATIENCE)).1, Probed::Answered);
 

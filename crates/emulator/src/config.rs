@@ -24,6 +24,9 @@ pub struct Config {
     /// The address to listen on. Whoever can reach it can read and change everything.
     #[arg(long, default_value_t = ANY_LOOPBACK_PORT)]
     pub listen: SocketAddr,
+    /// Allow an address beyond loopback, although it has no keys to protect it.
+    #[arg(long)]
+    pub insecure: bool,
     /// The name of the one bucket.
     #[arg(long, default_value = DEFAULT_BUCKET)]
     pub bucket: String,
@@ -41,6 +44,7 @@ impl Config {
         Self {
             dir: dir.into(),
             listen: ANY_LOOPBACK_PORT,
+            insecure: false,
             bucket: DEFAULT_BUCKET.to_owned(),
             seed: DEFAULT_SEED,
             faults: Faults::default(),

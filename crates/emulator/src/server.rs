@@ -51,6 +51,9 @@ pub enum StartError {
     /// The directory, or a file in it, cannot be used.
     #[error(transparent)]
     File(#[from] FileError),
+    /// It would be open to the network.
+    #[error("{0} is beyond loopback, and nothing protects an emulator; that takes --insecure")]
+    Exposed(SocketAddr),
     /// The address cannot be used.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
@@ -71,7 +74,10 @@ impl Emulator {
     /// Takes the directory and the address. Also raises the process's limit on open files as far
     /// as it may, since every open request needs one or two.
     pub async fn bind(config: Config) -> Result<Self, StartError> {
-        let Config { dir, listen, bucket, seed, faults } = config;
+        let Config { dir, listen, insecure, bucket, seed, faults } = config;
+        if !insecure && !listen.ip().to_canonical().is_loopback() {
+            return Err(StartError::Exposed(listen));
+        }
         faults.validate()?;
         if !s3s::path::check_bucket_name(&bucket) {
             return Err(StartError::BucketName(bucket));

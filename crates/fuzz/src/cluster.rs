@@ -57,12 +57,20 @@ impl Cluster {
         let listener = network.listen(CONTROLLER.parse().unwrap()).unwrap();
         let (url, never) = (format!("http://{CONTROLLER}"), CancellationToken::new());
         let (storage, its_network) = (Box::new(NeverRestarts), network.clone());
-        let controller =
-            tidewell_controller::serve(storage, its_network, listener, url, *TIMING, never.clone());
+        let controller = tidewell_controller::serve(
+            storage,
+            its_network,
+            Default::default(),
+            listener,
+            url,
+            *TIMING,
+            never.clone(),
+        );
         tokio::spawn(async { panic!("the controller stopped: {:?}", controller.await) });
 
         let config = Config { dir: cluster.disk.path().into(), ..CONFIG.clone() };
         let surroundings = Surroundings {
+            guard: Default::default(),
             boot: BOOT,
             threads: Threads::only(Handle::current()),
             network,

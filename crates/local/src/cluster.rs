@@ -14,12 +14,15 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rustix::process::Signal;
+use tidewell_access::{Credentials, read_token, trusting};
 use tidewell_emulator::{DEFAULT_BUCKET, aws_variables};
+use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::child::{OPEN_FILES_VARIABLE, PARENT_VARIABLE};
 use crate::error::LaunchError;
+use crate::keys::Keys;
 use crate::options::{Launch, Logs, Node, Options, Store};
 use crate::port::Port;
 use crate::process::Process;
@@ -32,7 +35,12 @@ const READY_POLL: Duration = Duration::from_millis(10);
 pub struct Cluster {
     options: Options,
     slots: BTreeMap<Node, Slot>,
-    http: reqwest::Client,
+    keys: Option<Keys>,
+    network: Network,
+    credentials: Credentials,
+    http: Http,
+    /// For the emulator, which never has TLS.
+    plain_http: Http,
 }
 
 struct Slot {
@@ -66,12 +74,18 @@ impl Cluster {
             let process = Mutex::new(None);
             slots.insert(node, Slot { process, launch: launch.clone(), http, wire });
         }
-        let http = reqwest::Client::builder()
-            .no_proxy()
-            .tls_certs_only([])
-            .build()
-            .map_err(LaunchError::Http)?;
-        let cluster = Cluster { options, slots, http };
+        let keys = options.secure.then(|| Keys::prepare(&options.dir.join("keys"))).transpose()?;
+        let (network, credentials) = match &keys {
+            Some(Keys { keyring, admin_token }) => {
+                let credentials = Credentials::of(read_token(admin_token)?);
+                (trusting(&keyring.authority())?, credentials.expect("it has just been made"))
+            }
+            None => Default::default(),
+        };
+        let client =
+            |network: &Network| network.http(&HttpOptions::default()).map_err(LaunchError::Http);
+        let (http, plain_http) = (client(&network)?, client(&Network::default())?);
+        let cluster = Cluster { options, slots, keys, network, credentials, http, plain_http };
 
         let (servers, others) = cluster.servers_and_others();
         for nodes in [others, servers] {
@@ -111,9 +125,8 @@ impl Cluster {
     /// Waits until a node's `/readyz` says yes.
     pub async fn wait_ready(&self, node: Node) -> Result<(), LaunchError> {
         let process = self.process(node).ok_or(LaunchError::NotRunning(node))?;
-        let url = format!("{}/readyz", self.url_of(node));
         let ready = async {
-            while !self.http.get(&url).send().await.is_ok_and(|reply| reply.status().is_success()) {
+            while self.get(node, "/readyz").await.is_err() {
                 sleep(READY_POLL).await;
             }
         };
@@ -122,6 +135,16 @@ impl Cluster {
             ready = timeout(waited, ready) => ready.or(Err(LaunchError::NotReady { node, waited })),
             how = process.ended() => Err(self.ended_early(node, how)),
         }
+    }
+
+    /// What a node answers an administrator's GET of `path` with. It waits for as long as it takes.
+    pub async fn get(&self, node: Node, path: &str) -> Result<String, HttpError> {
+        let url = format!("{}{path}", self.url_of(node));
+        let answer = match node {
+            Node::Emulator => self.plain_http.send(self.plain_http.get(url)).await?,
+            _ => self.http.send(self.credentials.authorize(self.http.get(url), None)).await?,
+        };
+        Ok(answer.error_for_status()?.text().await?)
     }
 
     /// Sends `SIGKILL`, and returns once the node is gone. Harmless if it is not running.
@@ -182,15 +205,31 @@ impl Cluster {
         self.running(node).ok().map(|process| process.pid())
     }
 
-    /// The controllers' base URLs with commas between them, which is all that a client needs.
+    /// The controllers' base URLs with commas between them, as a client takes them.
     pub fn url(&self) -> String {
         let controllers = self.nodes().filter(|node| node.is_controller());
         controllers.map(|node| self.url_of(node)).collect::<Vec<_>>().join(",")
     }
 
+    /// The keys of a cluster that is [secure](Options::secure).
+    pub fn keys(&self) -> Option<&Keys> {
+        self.keys.as_ref()
+    }
+
+    /// How a client reaches it.
+    pub fn network(&self) -> Network {
+        self.network.clone()
+    }
+
+    /// The tokens of a client that may do everything.
+    pub fn credentials(&self) -> Credentials {
+        self.credentials.clone()
+    }
+
     /// A node's base URL.
     pub fn url_of(&self, node: Node) -> String {
-        format!("http://{}", self.slot(node).http.front)
+        let scheme = if self.keys.is_some() && node != Node::Emulator { "https" } else { "http" };
+        format!("{scheme}://{}", self.slot(node).http.front)
     }
 
     /// A server's `host:port` for the binary protocol. Other nodes have none.
@@ -248,6 +287,13 @@ impl Cluster {
             command.args(["--advertise-url", &self.url_of(node)]);
             command.args(self.address_of(node).iter().flat_map(|front| ["--advertise", front]));
         }
+        for (flag, path) in
+            self.keys.iter().filter(|_| node != Node::Emulator).flat_map(Keys::flags)
+        {
+            command.arg(flag).arg(path);
+        }
+        // What the user's own commands take from the environment is not meant for these.
+        command.env_remove("TIDEWELL_TOKEN_FILE").env_remove("TIDEWELL_TLS_CA");
         command.args(&slot.launch.args);
         command.env(PARENT_VARIABLE, std::process::id().to_string());
         command.envs(slot.launch.open_files.map(|limit| (OPEN_FILES_VARIABLE, limit.to_string())));

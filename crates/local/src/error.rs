@@ -17,7 +17,10 @@ pub enum LaunchError {
     #[error("cannot start {node}: {why}")]
     Spawn { node: Node, why: io::Error },
     #[error("cannot make an HTTP client: {0}")]
-    Http(reqwest::Error),
+    Http(tidewell_net::HttpError),
+    /// The keys of a secure cluster cannot be made or read.
+    #[error(transparent)]
+    Keys(#[from] tidewell_access::KeyError),
     #[error("{node} ended before it was ready: {last_words}")]
     Ended { node: Node, last_words: String },
     #[error("{node} was not ready after {waited:?}")]

@@ -108,6 +108,8 @@ pub struct Options {
     pub controllers: u32,
     /// What all connections pass through. `None`: they are direct.
     pub detour: Option<Arc<dyn Detour>>,
+    /// Whether servers and controllers demand tokens and speak TLS, with keys in `keys/`.
+    pub secure: bool,
     /// Where logs go.
     pub logs: Logs,
     /// Each server's memory budget. `None` leaves it to the server.
@@ -135,6 +137,7 @@ impl Options {
             etcd: None,
             controllers: 1,
             detour: None,
+            secure: false,
             logs: Logs::Files,
             memory_mb: None,
             disk_mb: None,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use reqwest::header::LOCATION;
 use reqwest::redirect::Policy;
 use reqwest::{IntoUrl, Method, RequestBuilder, Response, Url};
+use rustls::ClientConfig;
 
 use crate::simulated::Exchange;
 
@@ -64,6 +65,7 @@ pub struct Http {
 impl Http {
     pub(crate) fn new(
         options: &HttpOptions,
+        tls: Option<&ClientConfig>,
         simulated: Option<Arc<dyn Exchange>>,
     ) -> Result<Http, HttpError> {
         let builder = reqwest::Client::builder()
@@ -71,7 +73,12 @@ impl Http {
             .redirect(Policy::none())
             .connect_timeout(options.connect_limit)
             .pool_max_idle_per_host(options.idle_connections);
-        let builder = if options.needs_certificates { builder } else { builder.tls_certs_only([]) };
+        let builder = match tls {
+            // No redirect or route can then lead a token into the clear.
+            Some(config) => builder.tls_backend_preconfigured(config.clone()).https_only(true),
+            None if options.needs_certificates => builder,
+            None => builder.tls_certs_only([]),
+        };
         Ok(Http { client: builder.build()?, simulated })
     }
 

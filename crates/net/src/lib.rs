@@ -8,8 +8,10 @@ mod listener;
 mod network;
 pub mod simulated;
 mod stream;
+mod tls;
 
 pub use http::{Http, HttpError, HttpOptions};
 pub use listener::Listener;
 pub use network::Network;
 pub use stream::{Detached, Stream};
+pub use tls::Session;

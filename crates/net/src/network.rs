@@ -4,12 +4,14 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use rustls::{ClientConfig, RootCertStore};
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::http::{Http, HttpError, HttpOptions};
 use crate::listener::{Listener, Source};
 use crate::simulated::Interface;
 use crate::stream::Stream;
+use crate::tls::{Session, client_config};
 
 /// After a fault every client connects at once.
 const BACKLOG: u32 = 4096;
@@ -18,12 +20,24 @@ const BACKLOG: u32 = 4096;
 #[derive(Clone, Debug, Default)]
 pub struct Network {
     simulated: Option<Arc<dyn Interface>>,
+    tls: Option<Arc<ClientConfig>>,
 }
 
 impl Network {
     /// A network that exists only in a simulation.
     pub fn simulated(interface: Arc<dyn Interface>) -> Network {
-        Network { simulated: Some(interface) }
+        Network { simulated: Some(interface), tls: None }
+    }
+
+    /// The same network, on which every connection and every HTTP call that is made uses TLS. It
+    /// trusts these authorities, or without them the machine's.
+    pub fn with_tls(self, roots: Option<RootCertStore>) -> Result<Network, rustls::Error> {
+        Ok(Network { tls: Some(Arc::new(client_config(roots)?)), ..self })
+    }
+
+    /// Whether it has come from [`Network::with_tls`].
+    pub fn has_tls(&self) -> bool {
+        self.tls.is_some()
     }
 
     /// Listens on `address`, with the current runtime.
@@ -41,14 +55,18 @@ impl Network {
 
     /// Connects to `HOST:PORT`.
     pub async fn connect(&self, address: &str) -> io::Result<Stream> {
-        match &self.simulated {
-            None => Stream::tcp(TcpStream::connect(address).await?),
-            Some(interface) => interface.connect(address).await.map(Stream::Simulated),
+        if let Some(interface) = &self.simulated {
+            return interface.connect(address).await.map(Stream::Simulated);
         }
+        let socket = TcpStream::connect(address).await?;
+        let Some(config) = self.tls.clone() else { return Stream::tcp(socket) };
+        socket.set_nodelay(true)?;
+        Box::pin(Session::connect(socket, address, config)).await.map(Stream::Tls)
     }
 
     /// An HTTP client with connections of its own.
     pub fn http(&self, options: &HttpOptions) -> Result<Http, HttpError> {
-        Http::new(options, self.simulated.as_ref().map(|interface| interface.http(options)))
+        let simulated = self.simulated.as_ref().map(|interface| interface.http(options));
+        Http::new(options, self.tls.as_deref(), simulated)
     }
 }

@@ -4,18 +4,23 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::simulated::Socket;
+use crate::tls::Session;
 
 /// One end of a connection.
 #[derive(Debug)]
 pub enum Stream {
     /// Over TCP.
     Tcp(TcpStream),
+    /// Over TLS. What is written may stay in a buffer until it is flushed.
+    Tls(Box<Session>),
     /// In a simulation.
     Simulated(Box<dyn Socket>),
 }
@@ -25,6 +30,8 @@ pub enum Stream {
 pub enum Detached {
     /// Over TCP.
     Tcp(std::net::TcpStream),
+    /// Over TLS.
+    Tls(std::net::TcpStream, Box<Session>),
     /// In a simulation.
     Simulated(Box<dyn Socket>),
 }
@@ -35,10 +42,19 @@ impl Stream {
         Ok(Stream::Tcp(stream))
     }
 
+    /// Shakes hands as the server, on a TCP connection that has just been accepted.
+    pub async fn accept_tls(self, config: Arc<ServerConfig>) -> io::Result<Stream> {
+        match self {
+            Stream::Tcp(stream) => Session::accept(stream, config).await.map(Stream::Tls),
+            Stream::Tls(_) | Stream::Simulated(_) => Err(io::ErrorKind::Unsupported.into()),
+        }
+    }
+
     /// Pending only while a read would find nothing, which spares the caller making room for it.
     pub fn poll_read_ready(&self, context: &mut Context) -> Poll<io::Result<()>> {
         match self {
             Stream::Tcp(stream) => stream.poll_read_ready(context),
+            Stream::Tls(session) => session.poll_read_ready(context),
             Stream::Simulated(_) => Poll::Ready(Ok(())),
         }
     }
@@ -47,6 +63,9 @@ impl Stream {
     pub fn detach(self) -> io::Result<Detached> {
         match self {
             Stream::Tcp(stream) => stream.into_std().map(Detached::Tcp),
+            Stream::Tls(mut session) => {
+                Ok(Detached::Tls(session.take_socket()?.into_std()?, session))
+            }
             Stream::Simulated(socket) => Ok(Detached::Simulated(socket)),
         }
     }
@@ -57,6 +76,10 @@ impl Detached {
     pub fn attach(self) -> io::Result<Stream> {
         match self {
             Detached::Tcp(stream) => TcpStream::from_std(stream).map(Stream::Tcp),
+            Detached::Tls(stream, mut session) => {
+                session.put_socket(TcpStream::from_std(stream)?);
+                Ok(Stream::Tls(session))
+            }
             Detached::Simulated(socket) => Ok(Stream::Simulated(socket)),
         }
     }
@@ -67,6 +90,7 @@ macro_rules! forward {
     ($stream:ident.$method:ident($($argument:expr),*)) => {
         match $stream.get_mut() {
             Stream::Tcp(stream) => Pin::new(stream).$method($($argument),*),
+            Stream::Tls(session) => Pin::new(&mut session.0).$method($($argument),*),
             Stream::Simulated(socket) => Pin::new(socket).$method($($argument),*),
         }
     };

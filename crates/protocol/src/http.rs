@@ -11,6 +11,8 @@ use tidewell_types::{
 
 /// How long a read waits for its position unless the request says otherwise.
 pub const DEFAULT_WAIT_MS: u32 = 5000;
+/// The largest body of an append. Base64 and JSON make log about half as large again.
+pub const MAX_LOG_BODY_BYTES: usize = crate::wire::MAX_APPEND_BYTES / 2 * 3;
 
 /// The body of every error.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -5,4 +5,5 @@ pub mod http;
 pub mod peers;
 #[cfg(feature = "serving")]
 pub mod serving;
+pub mod token;
 pub mod wire;

@@ -46,10 +46,16 @@ impl<S: Send + Sync> FromRequestParts<S> for Named {
     }
 }
 
+/// A body that is metered fails with a refusal of its own, which may be one to retry.
+fn unreadable(why: &(dyn std::error::Error + 'static)) -> Error {
+    let mut causes = std::iter::successors(Some(why), |cause| cause.source());
+    let refusal = causes.find_map(|cause| cause.downcast_ref::<Error>().cloned());
+    refusal.unwrap_or_else(|| Error::invalid(format!("the body cannot be read: {why}")))
+}
+
 /// Reads a JSON body, whatever its content type, since `curl -d` names another. None counts as `{}`.
 pub async fn parse_body<T: DeserializeOwned>(body: Body, most_bytes: usize) -> Result<T, Error> {
-    let bytes = to_bytes(body, most_bytes).await;
-    let bytes = bytes.map_err(|why| Error::invalid(format!("the body cannot be read: {why}")))?;
+    let bytes = to_bytes(body, most_bytes).await.map_err(|why| unreadable(&why))?;
     let json = if bytes.trim_ascii().is_empty() { b"{}" } else { &bytes[..] };
     serde_json::from_slice(json).map_err(|why| Error::invalid(format!("the body is wrong: {why}")))
 }

@@ -10,6 +10,8 @@ use tidewell_types::{
     PageNo, TenantName,
 };
 
+use crate::token::Token;
+
 /// Opens a connection in each direction: a magic word and the protocol's version.
 pub const GREETING: [u8; 12] = *b"TIDEWELL\x01\0\0\0";
 /// The most encoded log that one append may carry, and so the size of the largest entry.
@@ -29,6 +31,7 @@ mod kind {
     pub const APPEND: u8 = 3;
     pub const FLUSH: u8 = 4;
     pub const WATCH: u8 = 5;
+    pub const TOKEN: u8 = 6;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
@@ -48,6 +51,13 @@ impl Frame {
     /// Whether it asks for pages.
     pub fn is_read(&self) -> bool {
         self.kind == kind::READ
+    }
+
+    /// The id and the whole size of the frame that `buffer` starts with, once its header is there.
+    pub fn announced(buffer: &[u8]) -> Option<(u64, usize)> {
+        let mut fields = Cursor::new(buffer);
+        let (length, _kind, id) = (fields.u32().ok()?, fields.u8().ok()?, fields.u64().ok()?);
+        Some((id, 4 + length as usize))
     }
 
     /// Takes the first frame out of `buffer` if all of it has arrived.
@@ -85,6 +95,8 @@ pub struct Target {
 pub enum Request {
     /// Asks whether the server is alive.
     Ping,
+    /// Adds what a token allows to the rights of this connection, before any later request.
+    Token(Token),
     /// Asks something of one tenant.
     Tenant {
         /// Which tenant.
@@ -179,7 +191,7 @@ impl Pages {
 /// A server's response.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
-    /// Answers [`Request::Ping`].
+    /// Answers [`Request::Ping`] and [`Request::Token`].
     Pong,
     /// Answers [`Operation::Read`].
     Pages(Pages),
@@ -197,8 +209,13 @@ pub enum Response {
 impl Request {
     /// Appends the request's frame to `out`.
     pub fn encode(&self, id: u64, out: &mut BytesMut) {
-        let Request::Tenant { target, wait_ms, operation } = self else {
-            return put_frame(out, kind::PING, id, 0, |_| {});
+        let (target, wait_ms, operation) = match self {
+            Request::Tenant { target, wait_ms, operation } => (target, wait_ms, operation),
+            Request::Ping => return put_frame(out, kind::PING, id, 0, |_| {}),
+            Request::Token(token) => {
+                let text = token.expose().as_bytes();
+                return put_frame(out, kind::TOKEN, id, 0, |out| out.put_slice(text));
+            }
         };
         let kind = match operation {
             Operation::Read { .. } => kind::READ,
@@ -232,6 +249,10 @@ impl Request {
         let mut fields = Cursor::new(&frame.body);
         if frame.kind == kind::PING {
             return fields.finish().map(|()| Request::Ping);
+        }
+        if frame.kind == kind::TOKEN {
+            let token = str::from_utf8(&frame.body).ok().and_then(|text| text.parse().ok());
+            return token.map(Request::Token).ok_or(Malformed("its body is not a token"));
         }
         let target = take_target(&mut fields)?;
         let wait_ms = fields.u32()?;

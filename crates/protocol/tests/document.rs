@@ -78,6 +78,7 @@ fn the_requests_are_as_shown() {
     let entries = hex("first-entry").into();
     for (name, id, request) in [
         ("ping", 1, Request::Ping),
+        ("token", 6, Request::Token("ey.J9.x".parse().unwrap())),
         ("append", 2, ask(2000, Operation::Append { previous: Mark::default(), entries })),
         ("read", 3, ask(5000, Operation::Read { lsn: Lsn(20), pages: vec![PageNo(7), PageNo(9)] })),
         ("flush", 4, ask(10_000, Operation::Flush { through: ends().1 })),

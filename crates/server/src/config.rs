@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_access::serving::AccessConfig;
+use tidewell_protocol::http::MAX_LOG_BODY_BYTES;
 use tidewell_protocol::peers::Peers;
 use tidewell_residency::FileSystem;
 use tidewell_types::ServerId;
@@ -59,6 +61,9 @@ pub struct Config {
     /// How long a small request to the store may take before it is sent again, in milliseconds
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     pub store_timeout_ms: u32,
+    /// Its keys.
+    #[command(flatten)]
+    pub access: AccessConfig,
 }
 
 impl Config {
@@ -73,6 +78,11 @@ impl Config {
     /// Memory for requests that wait, and for their answers.
     pub(crate) fn waiting_bytes(&self) -> u64 {
         (self.memory_bytes() / 16).max(64 * MB)
+    }
+
+    /// Memory for requests that are still arriving. The largest must fit in one caller's half.
+    pub(crate) fn arriving_bytes(&self) -> u64 {
+        self.waiting_bytes().max(2 * MAX_LOG_BODY_BYTES as u64)
     }
 
     pub(crate) fn link_bytes_per_second(&self) -> u64 {

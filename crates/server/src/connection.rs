@@ -14,32 +14,34 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::BytesMut;
 use futures::FutureExt;
+use tidewell_access::serving::Lobby;
 use tidewell_net::{Listener, Stream};
 use tidewell_protocol::wire::{
     CONNECTION_ID, Frame, GREETING, Operation, Pages, Request, Response,
 };
-use tidewell_residency::{Charge, Meter};
+use tidewell_residency::Charge;
 use tidewell_types::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::answer::{answer, refusal, too_many_waiting};
+use crate::caller::Caller;
+use crate::inbox::{Arrival, Inbox};
 use crate::outbox::Outbox;
 use crate::server::Server;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
-/// A client that takes no answer, or has closed its side, keeps its share of memory this long.
+/// A client that takes no answer, stops within a large frame or has closed its side keeps its
+/// share of memory this long.
 const STALL_LIMIT: Duration = Duration::from_secs(10);
 const FAREWELL_LIMIT: Duration = Duration::from_secs(2);
 /// Answers are sent when this much is ready, and no request is read while more is unsent.
 const UNSENT_BYTES: usize = 128 << 10;
-const RECEIVE_BYTES: usize = 16 << 10;
 /// A larger append would keep the connection's other tenants waiting for too long.
 const INLINE_APPEND_BYTES: usize = 256 << 10;
 /// The same on a thread that answers reads.
@@ -47,26 +49,30 @@ const INLINE_APPEND_BYTES_AMONG_READS: usize = 8 << 10;
 /// What a waiting request takes beside its pages or entries.
 const TASK_BYTES: usize = 2 << 10;
 
-/// Connections beyond `limit` wait to be accepted, so the disk and the store keep their descriptors.
+/// At most `limit` connections are served, so that the disk and the store keep their descriptors.
 pub async fn accept_connections(server: Arc<Server>, mut listener: Listener, limit: usize) {
-    let places = Arc::new(Semaphore::new(limit));
-    while let Ok(place) = places.clone().acquire_owned().await {
+    let lobby = Lobby::new(limit);
+    loop {
         let (stream, _) = listener.accept().await;
-        tokio::spawn(serve(server.clone(), stream).map(move |_| drop(place)));
+        let seat = lobby.seat().await;
+        let (eviction, caller) = (seat.eviction(), Caller::new(&server.admission, seat));
+        tokio::spawn(eviction.run_until_cancelled_owned(serve(server.clone(), stream, caller)));
     }
 }
 
-async fn serve(server: Arc<Server>, mut stream: Stream) -> io::Result<()> {
+async fn serve(server: Arc<Server>, stream: Stream, caller: Caller) -> io::Result<()> {
+    let mut stream = server.admission.guard.secure(stream).await?;
     stream.write_all(&GREETING).await?;
+    stream.flush().await?;
     let mut greeting = [0; GREETING.len()];
     timeout(GREETING_LIMIT, stream.read_exact(&mut greeting)).await??;
     let mut connection = Connection {
         server,
         stream,
-        received: BytesMut::new(),
+        inbox: Inbox::default(),
         outbox: Outbox::default(),
         tasks: JoinSet::new(),
-        waiting: Default::default(),
+        caller,
         inline_append_bytes: INLINE_APPEND_BYTES,
     };
     if greeting != GREETING {
@@ -74,25 +80,18 @@ async fn serve(server: Arc<Server>, mut stream: Stream) -> io::Result<()> {
         return connection.refuse(error).await;
     }
     if let Some(first_read) = connection.converse(Frame::is_read).await? {
-        let Connection { server, stream, received, outbox, tasks, waiting, .. } = connection;
+        let Connection { server, stream, inbox, outbox, tasks, caller, .. } = connection;
         let (stream, threads) = (stream.detach()?, server.threads.clone());
         let (reader, _counted) = threads.idlest_reader();
         let moved = reader.spawn(async move {
             let stream = stream.attach()?;
             let inline_append_bytes = INLINE_APPEND_BYTES_AMONG_READS;
-            let mut connection = Connection {
-                server,
-                stream,
-                received,
-                outbox,
-                tasks,
-                waiting,
-                inline_append_bytes,
-            };
+            let mut connection =
+                Connection { server, stream, inbox, outbox, tasks, caller, inline_append_bytes };
             connection.begin(&first_read);
             connection.converse(|_| false).await
         });
-        moved.await??;
+        AbortOnDropHandle::new(moved).await??;
     }
     Ok(())
 }
@@ -100,12 +99,11 @@ async fn serve(server: Arc<Server>, mut stream: Stream) -> io::Result<()> {
 struct Connection {
     server: Arc<Server>,
     stream: Stream,
-    received: BytesMut,
+    inbox: Inbox,
     outbox: Outbox,
     /// An answer stays charged until it is in the outbox.
     tasks: JoinSet<(u64, Response, [Charge; 2])>,
-    /// This connection's share of [`Server::waiting_reads`], and of [`Server::waiting_log`].
-    waiting: [Meter; 2],
+    caller: Caller,
     inline_append_bytes: usize,
 }
 
@@ -120,21 +118,22 @@ impl Connection {
                     self.outbox.push(id, response);
                     continue;
                 }
-                match Frame::split_from(&mut self.received) {
-                    Ok(Some(frame)) if elsewhere(&frame) => return Ok(Some(frame)),
-                    Ok(Some(frame)) => self.begin(&frame),
-                    Ok(None) => break,
+                match self.inbox.next(|bytes| self.caller.lease(&self.server.admission, bytes)) {
+                    Ok(Arrival::Frame(frame)) if elsewhere(&frame) => return Ok(Some(frame)),
+                    Ok(Arrival::Frame(frame)) => self.begin(&frame),
+                    Ok(Arrival::Refused(id, error)) => self.outbox.push(id, refusal(error)),
+                    Ok(Arrival::Nothing) => break,
                     Err(why) => return self.refuse(Error::invalid(why)).await.map(|()| None),
                 }
             }
             if self.outbox.bytes() >= UNSENT_BYTES {
+                let meters = [&self.server.waiting_reads, &self.caller.waiting[0]];
+                let _unsent = meters.map(|meter| meter.charge(self.outbox.bytes() as u64));
                 timeout(STALL_LIMIT, poll_fn(|context| self.poll_some_sent(context))).await??;
                 continue;
             }
 
-            // Part of a frame means that the rest is coming, and it may be a large append.
-            self.received.reserve(self.received.len().max(RECEIVE_BYTES / 2));
-            let may_be_gone = client_finished && !self.tasks.is_empty();
+            let may_be_gone = self.inbox.is_midway() || (client_finished && !self.tasks.is_empty());
             let news = poll_fn(|context| self.poll_news(context, &mut client_finished));
             let goes_on = match may_be_gone {
                 true => Box::pin(timeout(STALL_LIMIT, news)).await.unwrap_or(Ok(false))?,
@@ -165,7 +164,7 @@ impl Connection {
             return Poll::Ready(Ok(true));
         }
         if !*client_finished {
-            let read = poll_read_buf(Pin::new(&mut self.stream), context, &mut self.received)?;
+            let read = poll_read_buf(Pin::new(&mut self.stream), context, self.inbox.room())?;
             return read.map(|bytes| *client_finished = bytes == 0).map(|()| Ok(true));
         }
         if all_sent && self.tasks.is_empty() { Poll::Ready(Ok(false)) } else { Poll::Pending }
@@ -176,6 +175,10 @@ impl Connection {
         let (target, wait_ms, operation) = match Request::decode(frame) {
             Ok(Request::Tenant { target, wait_ms, operation }) => (target, wait_ms, operation),
             Ok(Request::Ping) => return self.outbox.push(id, Response::Pong),
+            Ok(Request::Token(token)) => {
+                let presented = self.caller.present(&self.server.admission, &token);
+                return self.outbox.push(id, presented.map_or_else(refusal, |()| Response::Pong));
+            }
             Err(why) => {
                 let error = Error::invalid(format!("the request is malformed: {why}"));
                 return self.outbox.push(id, refusal(error));
@@ -189,13 +192,21 @@ impl Connection {
             Operation::Flush { .. } | Operation::Watch { .. } => (0, false),
         };
         let wait = Duration::from_millis(wait_ms.into());
-        // A connection may hold as much as is still free, so floods always leave room for others.
+        let wait = match self.caller.check(&target.tenant, &operation, wait) {
+            Ok(wait) => wait,
+            Err(error) => return self.outbox.push(id, refusal(error)),
+        };
+        // A caller may hold as much as is still free, so floods always leave room for others.
         let Server { config, waiting_reads, waiting_log, .. } = &*self.server;
         let (all, own) = match frame.is_read() {
-            true => (waiting_reads, &self.waiting[0]),
-            false => (waiting_log, &self.waiting[1]),
+            true => (waiting_reads, &self.caller.waiting[0]),
+            false => (waiting_log, &self.caller.waiting[1]),
         };
         let may_wait = own.bytes() <= config.waiting_bytes().saturating_sub(all.bytes());
+        // A caller that holds nothing always gets in, but a crowd of them must not hold megabytes each.
+        if bytes > UNSENT_BYTES && (!may_wait || all.bytes() > 2 * config.waiting_bytes()) {
+            return self.outbox.push(id, too_many_waiting());
+        }
         let mut answer = Box::pin(answer(self.server.clone(), target, wait, may_wait, operation));
         if !is_heavy && let Some(response) = answer.as_mut().now_or_never() {
             return self.outbox.push(id, response);

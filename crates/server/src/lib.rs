@@ -1,9 +1,11 @@
 //! The page server: the binary protocol and HTTP in front of a host of tenants.
 
 mod answer;
+mod caller;
 mod config;
 mod connection;
 mod http;
+mod inbox;
 mod membership;
 mod metrics;
 mod outbox;

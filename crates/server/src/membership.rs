@@ -157,7 +157,10 @@ impl Membership {
         let controller = controllers.current();
         // One that does not lead redirects to the one that does.
         let (url, deadline) = (format!("{controller}{path}"), Instant::now() + limit);
-        let request = |url: &str| self.http.post(url).json(body).timeout(deadline - Instant::now());
+        let request = |url: &str| {
+            let request = self.http.post(url).json(body).timeout(deadline - Instant::now());
+            self.server.admission.guard.credentials.authorize(request, None)
+        };
         let reply =
             async { Ok(self.http.follow(&url, request).await?.error_for_status()?.json().await?) };
         reply.await.inspect_err(|_| controllers.pass_over(controller))

@@ -7,11 +7,12 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
+use tidewell_access::serving::Budget;
 use tidewell_residency::Meter;
 use tidewell_tenant::Host;
 
-/// The host, and the memory of requests that wait.
-pub struct Gauges(pub Arc<Host>, pub [Meter; 2]);
+/// The host, the memory of requests that wait, and that of those still arriving.
+pub struct Gauges(pub Arc<Host>, pub [Meter; 2], pub Budget);
 
 impl fmt::Debug for Gauges {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -29,6 +30,7 @@ impl Collector for Gauges {
             ("cache_memory_bytes", "Memory that caches layers.", usage.cache_memory_bytes),
             ("disk_bytes", "Disk that is used or reserved.", usage.disk_bytes),
             ("waiting_bytes", "Memory for requests that wait, and their answers.", waiting_bytes),
+            ("arriving_bytes", "Memory for large requests that are arriving.", self.2.used()),
         ] {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit};
+use tidewell_access::serving::{AccessError, Gate, Guard, Lobby};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network};
 use tidewell_protocol::control::Register;
 use tidewell_remote::{OpenError, ProbeError, Store, StoreOptions};
@@ -21,6 +22,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
+use crate::caller::Admission;
 use crate::config::Config;
 use crate::connection::accept_connections;
 use crate::http::router;
@@ -32,10 +34,15 @@ use crate::threads::Threads;
 
 /// A stopping server tries for this long to save its log, which spares the writers a resend.
 const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
+/// Each carries one request at a time, so this also bounds the HTTP requests that wait.
+const MOST_HTTP_CONNECTIONS: u64 = 4096;
 
 /// Why a server could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
+    /// Its keys are wrong, or too few.
+    #[error(transparent)]
+    Access(#[from] AccessError),
     /// Its directory is taken.
     #[error("another process is using {0}; stop it, or give this server another --dir")]
     DirectoryInUse(PathBuf),
@@ -67,6 +74,8 @@ pub struct Surroundings {
     pub threads: Threads,
     /// How it is reached, and reaches the controller.
     pub network: Network,
+    /// Its keys.
+    pub guard: Guard,
     /// What its directory is on.
     pub files: Arc<dyn FileSystem>,
     /// The bucket, and with it the wall clock.
@@ -104,6 +113,8 @@ fn this_machine(
     threads: Threads,
     open_files: u64,
 ) -> Result<Surroundings, StartError> {
+    let (guard, network) = Guard::open(&config.access, &[config.listen, config.http_listen])?;
+    guard.check_urls(config.controller.urls().iter().chain(&config.advertise_url))?;
     let boot = RandomState::new().hash_one(std::process::id());
     // A connection to the store can keep 400 KB of buffer, so little memory means few of them.
     let affordable = open_files.min(u64::from(config.memory_mb).max(512));
@@ -113,7 +124,8 @@ fn this_machine(
     let layers = config.layers_directory();
     Ok(Surroundings {
         boot,
-        network: Network::default(),
+        network,
+        guard,
         files: LocalFiles::under(&layers).map_err(|why| StartError::Directory(layers, why))?,
         store: Store::open(&config.store, options)?,
         tenants: config.tenants(threads.background.metrics().num_workers(), boot),
@@ -130,7 +142,7 @@ pub async fn serve(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
-    let Surroundings { boot, threads, network, store, open_files, resident_bytes, .. } =
+    let Surroundings { boot, threads, network, guard, store, open_files, resident_bytes, .. } =
         &surroundings;
     let Threads { ingest, background, .. } = threads;
     let binary = listen(network, config.listen, ingest)?;
@@ -139,7 +151,7 @@ pub async fn serve(
         server: config.id,
         boot: *boot,
         address: config.advertise.clone().unwrap_or_else(|| binary.address().to_string()),
-        url: config.advertise_url.clone().unwrap_or_else(|| format!("http://{}", http.address())),
+        url: config.advertise_url.clone().unwrap_or_else(|| guard.url_of(http.address())),
         holding: Vec::new(),
     };
     // The store is tried out while the directory is listed.
@@ -152,10 +164,17 @@ pub async fn serve(
         assemble(config, &surroundings)?
     };
 
-    // The cache and the store have a quarter each, which leaves an eighth for HTTP and the rest.
+    // The cache and the store have a quarter each, which leaves an eighth for HTTP.
     let connections = (open_files / 8 * 3) as usize;
     ingest.spawn(accept_connections(server.clone(), binary, connections));
-    background.spawn(axum::serve(http, router(server.clone())).into_future());
+    let gate = Gate {
+        router: router(server.clone()),
+        guard: guard.clone(),
+        lobby: Lobby::new(MOST_HTTP_CONNECTIONS.min(open_files / 8) as usize),
+        arriving: server.admission.arriving.clone(),
+    };
+    background.spawn(gate.serve(http, CancellationToken::new()));
+    background.spawn(guard.clone().keep_renewing());
     background.spawn(watch_memory(
         server.host.clone(),
         server.config.memory_bytes(),
@@ -192,9 +211,11 @@ fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, 
     host.keep_publishing_heat();
     host.register_metrics(&mut metrics);
     let (waiting_reads, waiting_log) = (Meter::default(), Meter::default());
+    let admission = Admission::new(surroundings.guard.clone(), config.arriving_bytes());
     metrics.register_collector(Box::new(Gauges(
         host.clone(),
         [waiting_reads.clone(), waiting_log.clone()],
+        admission.arriving.clone(),
     )));
     let registered = SetOnce::new();
     Ok(Arc::new(Server {
@@ -205,6 +226,7 @@ fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, 
         store: store.clone(),
         threads: threads.clone(),
         metrics,
+        admission,
         waiting_reads,
         waiting_log,
         registered,

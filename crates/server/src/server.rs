@@ -12,6 +12,7 @@ use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout};
 
+use crate::caller::Admission;
 use crate::config::Config;
 use crate::threads::Threads;
 
@@ -24,6 +25,7 @@ pub struct Server {
     pub store: Store,
     pub threads: Threads,
     pub metrics: Registry,
+    pub admission: Admission,
     /// Memory held by reads that wait.
     pub waiting_reads: Meter,
     /// The same for the rest. Reads may be waiting for log, so they must not crowd it out.

@@ -39,7 +39,7 @@ fn advice(error: &anyhow::Error) -> Option<&'static str> {
             "look at `tidewell tenant show` or `tidewell node list`, then try again"
         }
         ErrorCode::Invalid => "nothing was changed, see --help",
-        ErrorCode::Unauthorized => "check your credentials",
+        ErrorCode::Unauthorized => "give --token-file a token from `tidewell token issue`",
         ErrorCode::Corrupt => "audit the bucket with `tidewell scrub --deep`",
     })
 }

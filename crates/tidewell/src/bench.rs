@@ -8,8 +8,9 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewell_bench::workload::Workload;
-use tidewell_bench::{Given, Limits, Options, Own, Prefix, Target};
+use tidewell_bench::{Given, Limits, Options, Own, Prefix, Reach, Target};
 
+use crate::credentials::Access;
 use crate::output;
 
 #[derive(clap::Args)]
@@ -47,6 +48,9 @@ pub struct Args {
     /// Make the cluster of this tidewell executable, and not of the one that is running
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
+    /// Make the cluster demand tokens and speak TLS, with keys that are thrown away afterwards
+    #[arg(long, conflicts_with = "url")]
+    secure: bool,
     /// Start no cluster, and drive the one whose controllers are here
     #[arg(long, value_name = "URL", conflicts_with_all = ["executable", "data_dir", "store_dir"])]
     url: Option<String>,
@@ -59,6 +63,8 @@ pub struct Args {
     /// Leave the tenants in the cluster even if the workload passes
     #[arg(long, requires = "url")]
     keep_tenants: bool,
+    #[command(flatten)]
+    access: Access,
 }
 
 #[derive(clap::Subcommand)]
@@ -101,7 +107,11 @@ pub fn run(args: Args) -> Result<()> {
     }
     let target = match args.url {
         Some(url) => Target::Given(Given {
-            url,
+            reach: Reach {
+                url,
+                network: args.access.network()?,
+                credentials: args.access.credentials()?,
+            },
             prefix: args.prefix,
             start_at: args.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into())),
             keep_tenants: args.keep_tenants,
@@ -110,6 +120,7 @@ pub fn run(args: Args) -> Result<()> {
             executable: args.executable.map_or_else(std::env::current_exe, Ok)?,
             data_dir: args.data_dir,
             store_dir: args.store_dir,
+            secure: args.secure,
         }),
     };
     let options = Options {

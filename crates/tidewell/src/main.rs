@@ -5,6 +5,7 @@
 mod advice;
 mod allocator;
 mod bench;
+mod credentials;
 mod demo;
 mod help;
 mod inspect;
@@ -15,6 +16,7 @@ mod roles;
 mod scrub;
 mod settings;
 mod signals;
+mod token;
 mod up;
 
 use std::process::ExitCode;
@@ -46,6 +48,8 @@ enum Command {
     Inspect(inspect::Args),
     /// Audits a bucket: missing or damaged objects, and orphans
     Scrub(scrub::Args),
+    /// Makes keys, certificates and tokens
+    Token(token::Args),
     /// Runs a page server
     Server(tidewell_server::Config),
     /// Runs a controller
@@ -84,6 +88,7 @@ fn run() -> Result<()> {
         Command::Bench(args) => bench::run(args),
         Command::Inspect(args) => block_on(inspect::run(args)),
         Command::Scrub(args) => block_on(scrub::run(args)),
+        Command::Token(args) => token::run(args),
         Command::Server(config) => roles::server(config),
         Command::Controller(config) => block_on(roles::controller(config)),
         Command::Emulator(config) => block_on(roles::emulator(config)),

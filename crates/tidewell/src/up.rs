@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use tidewell_client::{Client, ClientOptions};
-use tidewell_local::{Cluster, Node, Options, Store};
+use tidewell_local::{Cluster, Keys, Node, Options, Store};
 use tokio::time::sleep;
 
 use crate::output::announce_ready;
@@ -32,6 +32,9 @@ pub struct Args {
     /// Keep the controller's records in this etcd, and not in DIR
     #[arg(long, value_name = "URL")]
     etcd: Option<String>,
+    /// Demand tokens and speak TLS, with keys that are made in DIR/keys
+    #[arg(long)]
+    secure: bool,
     /// Each server's memory budget
     #[arg(long)]
     memory_mb: Option<u64>,
@@ -40,11 +43,12 @@ pub struct Args {
     disk_mb: Option<u64>,
 }
 
-pub async fn run(Args { dir, servers, port, store, etcd, memory_mb, disk_mb }: Args) -> Result<()> {
+pub async fn run(args: Args) -> Result<()> {
+    let Args { dir, servers, port, store, etcd, secure, memory_mb, disk_mb } = args;
     let shutdown = shutdown_token()?;
     let mut options = Options::new(std::env::current_exe()?, &dir, servers);
     (options.port, options.memory_mb, options.disk_mb) = (port, memory_mb, disk_mb);
-    options.etcd = etcd;
+    (options.etcd, options.secure) = (etcd, secure);
     if let Some(url) = store {
         options.store = Store::Bucket { url, env: Vec::new() };
     }
@@ -61,6 +65,14 @@ pub async fn run(Args { dir, servers, port, store, etcd, memory_mb, disk_mb }: A
     let variables: String = variables.map(|(name, value)| format!(" {name}={value}")).collect();
     if !variables.is_empty() {
         eprintln!("to reach the store, {}: export{variables}", cluster.store_url());
+    }
+    if let Some(Keys { keyring, admin_token }) = cluster.keys() {
+        eprintln!(
+            "to administer it: export TIDEWELL_URL={} TIDEWELL_TLS_CA={} TIDEWELL_TOKEN_FILE={}",
+            cluster.url(),
+            keyring.authority().display(),
+            admin_token.display(),
+        );
     }
     warn_of_stranded_tenants(&cluster, servers).await?;
     announce_ready(&cluster.url());
@@ -85,7 +97,9 @@ async fn keep_running(cluster: &Cluster, node: Node) {
 }
 
 async fn warn_of_stranded_tenants(cluster: &Cluster, running: u32) -> Result<()> {
-    let known = Client::new(&cluster.url(), ClientOptions::default())?.servers().await?;
+    let (network, credentials) = (cluster.network(), cluster.credentials());
+    let options = ClientOptions { network, credentials, ..ClientOptions::default() };
+    let known = Client::new(&cluster.url(), options)?.servers().await?;
     for absent in known.iter().filter(|info| info.server.0 >= running && info.tenants > 0) {
         let (server, tenants) = (absent.server, absent.tenants);
         eprintln!(

@@ -5,9 +5,10 @@
 
 use std::time::Duration;
 
+use tokio::time::timeout;
+
 use super::run::Run;
 use super::servers::{Servers, node};
-use crate::Error;
 use crate::record::{Buckets, Effort};
 
 /// Less than the time between two samples, so that a frozen server does not make the next late.
@@ -19,15 +20,13 @@ pub(super) async fn follow_effort(
     servers: &Servers,
     server: usize,
     times: &[f64],
-) -> Result<Vec<Effort>, Error> {
-    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(SCRAPE_LIMIT);
-    let http = http.build().map_err(|why| Error::System(std::io::Error::other(why)))?;
+) -> Vec<Effort> {
     let (mut efforts, mut last) = (Vec::new(), None);
     for &at_s in times {
         run.sleep_until(at_s).await;
         let pid = servers.cluster.pid(node(server));
-        let url = format!("{}/metrics", servers.cluster.url_of(node(server)));
-        let Ok(text) = async { http.get(url).send().await?.text().await }.await else {
+        let scrape = timeout(SCRAPE_LIMIT, servers.cluster.get(node(server), "/metrics"));
+        let Ok(Ok(text)) = scrape.await else {
             efforts.push(Effort::default());
             continue;
         };
@@ -41,7 +40,7 @@ pub(super) async fn follow_effort(
             },
         });
     }
-    Ok(efforts)
+    efforts
 }
 
 fn parse(metrics: &str) -> Effort {

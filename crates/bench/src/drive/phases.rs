@@ -34,7 +34,7 @@ pub async fn run_phases(
 ) -> Result<Phases, Error> {
     let (run, plan) = (&stage.run, &stage.run.plan);
     run.progress.stage("connecting", 1);
-    let readers = readers.connect(run, &stage.url).await?;
+    let readers = readers.connect(run, &stage.reach_for_reading()?).await?;
     let mut sampler = None;
     if let Some(own) = &stage.own {
         sampler = Some(Sampler::prepare(run, own).await?);

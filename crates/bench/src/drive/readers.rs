@@ -29,6 +29,7 @@ use crate::Error;
 use crate::machine::pin_thread;
 use crate::plan::Plan;
 use crate::plan::arrivals::{Arrivals, position};
+use crate::reach::Reach;
 use crate::record::{Query, Sheet, micros, now};
 use crate::workload::Position;
 
@@ -87,7 +88,7 @@ impl Readers {
         Readers((0..threads).into_par_iter().map(share).collect())
     }
 
-    pub(super) async fn connect(self, run: &Arc<Run>, url: &str) -> Result<Connected, Error> {
+    pub(super) async fn connect(self, run: &Arc<Run>, reach: &Reach) -> Result<Connected, Error> {
         let (go, ended) = (watch::Sender::new(false), Arc::<AtomicU64>::default());
         let (mut all_ready, mut all_done) = (Vec::new(), Vec::new());
         for (number, share) in self.0.into_iter().enumerate() {
@@ -99,7 +100,7 @@ impl Readers {
                 seed: run.plan.seed.named("readers").at(number as u64).0,
                 ..ClientOptions::default()
             };
-            let client = Client::new(url, options)?;
+            let client = reach.client(options)?;
             let line = Line { ready, go: go.subscribe(), ended: ended.clone(), done };
             let run = run.clone();
             let work = move || {

@@ -1,6 +1,7 @@
 //! Measures the servers and the store, each second and at the end of each phase.
 
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
 
 use super::effort::follow_effort;
 use super::run::{Run, blocking};
@@ -40,7 +41,7 @@ impl<'a> Sampler<'a> {
         let efforts = servers.map(|server| follow_effort(run, &own.servers, server, &times));
         let totals = follow_totals(run, own, &times);
         let (mut samples, held, efforts) =
-            tokio::try_join!(totals, try_join_all(held), try_join_all(efforts))?;
+            tokio::try_join!(totals, try_join_all(held), join_all(efforts).map(Ok))?;
         for of_server in efforts {
             samples.iter_mut().zip(of_server).for_each(|(sample, it)| sample.effort.add(&it));
         }

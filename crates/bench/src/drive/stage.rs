@@ -12,6 +12,7 @@ use super::servers::Servers;
 use super::store::StoreFaults;
 use crate::Error;
 use crate::observe::Indexes;
+use crate::reach::Reach;
 use crate::workload::{Event, Workload};
 
 /// How long anything that is not timed may take.
@@ -19,8 +20,7 @@ pub(super) const PATIENCE: Duration = Duration::from_secs(300);
 
 pub struct Stage {
     pub run: Arc<Run>,
-    /// Where the controllers are.
-    pub url: String,
+    pub reach: Reach,
     /// `None` on a cluster that the run did not start.
     pub own: Option<OwnCluster>,
     pub(super) client: Client,
@@ -48,7 +48,7 @@ impl OwnCluster {
 }
 
 impl Stage {
-    pub fn new(run: Arc<Run>, url: String, own: Option<OwnCluster>) -> Result<Stage, Error> {
+    pub fn new(run: Arc<Run>, reach: Reach, own: Option<OwnCluster>) -> Result<Stage, Error> {
         let plan = &run.plan;
         let cores = plan.workload.cluster.cores;
         let options = ClientOptions {
@@ -59,9 +59,16 @@ impl Stage {
             seed: plan.seed.named("client").0,
             ..ClientOptions::default()
         };
-        let client = Client::new(&url, options)?;
+        let client = reach.client(options)?;
         let handles = plan.tenants.iter().map(|tenant| client.tenant(&tenant.name)).collect();
-        Ok(Stage { run, url, own, client, handles })
+        Ok(Stage { run, reach, own, client, handles })
+    }
+
+    pub(super) fn reach_for_reading(&self) -> Result<Reach, Error> {
+        match &self.own {
+            Some(own) => Reach::for_reading(&own.servers.cluster, &self.run.plan),
+            None => Ok(self.reach.clone()),
+        }
     }
 
     /// For events, which are refused beforehand if they need what the run lacks.

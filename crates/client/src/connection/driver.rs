@@ -123,6 +123,8 @@ impl Driver {
                 self.sending = BytesMut::new();
             }
         }
+        // TLS may have kept some back.
+        let _ = Pin::new(socket).poll_flush(cx)?;
         Ok(())
     }
 

@@ -14,6 +14,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 
 use tidewell_net::Network;
+use tidewell_protocol::token::Token;
 use tidewell_protocol::wire::{Request, Response};
 use tokio::time::{Instant, timeout_at};
 
@@ -84,6 +85,20 @@ impl Connection {
             }
         };
         poll_fn(|context| ticket.poll(context)).await
+    }
+
+    /// Presents a token, which holds on this connection until it expires, and then makes the call.
+    /// If the token is refused, that is the response.
+    pub async fn call_with(
+        &self,
+        token: Token,
+        request: &Request,
+        deadline: Instant,
+    ) -> Result<Response, ConnectionError> {
+        match self.call(&Request::Token(token), deadline).await? {
+            Response::Pong => self.call(request, deadline).await,
+            refusal => Ok(refusal),
+        }
     }
 
     /// Whether the server has sent its greeting, and the connection has not failed since.

@@ -11,11 +11,10 @@ use axum::http::request::Parts;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{
-    AppendLog, DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, PageQuery, RaiseHorizon, TargetQuery,
-    TenantState,
+    AppendLog, DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, PageQuery,
+    RaiseHorizon, TargetQuery, TenantState,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
-use tidewell_protocol::wire::MAX_APPEND_BYTES;
 use tidewell_tenant::{Progress, Tenant};
 use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName};
 use tokio::time::timeout;
@@ -24,8 +23,6 @@ use crate::server::Server;
 
 /// How long anything but a read may wait for room or for the store, unless the request says.
 const DEFAULT_WRITE_WAIT_MS: u32 = 20_000;
-/// Base64 and JSON make log about half as large again.
-const LOG_BODY_BYTES: usize = MAX_APPEND_BYTES / 2 * 3;
 
 type Answer = Result<Json<TenantState>, Refusal>;
 
@@ -137,7 +134,7 @@ pub async fn read(
 }
 
 pub async fn append(asked: Asked, body: Body) -> Answer {
-    let AppendLog { prev_lsn, prev_digest, entries } = parse_body(body, LOG_BODY_BYTES).await?;
+    let AppendLog { prev_lsn, prev_digest, entries } = parse_body(body, MAX_LOG_BODY_BYTES).await?;
     let mut encoded = Vec::new();
     for entry in entries {
         Entry::try_from(entry)?.encode(&mut encoded)?;

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewell_client::{Client, ClientOptions};
+use tidewell_types::ErrorCode;
 
+use crate::credentials::Access;
 use crate::output::Format;
 
 const FOR_A_QUESTION: Duration = Duration::from_secs(5);
@@ -22,6 +24,8 @@ pub struct Connect {
     #[arg(long, global = true, value_name = "DURATION", value_parser = humantime::parse_duration)]
     timeout: Option<Duration>,
     #[command(flatten)]
+    access: Access,
+    #[command(flatten)]
     pub format: Format,
 }
 
@@ -32,11 +36,16 @@ impl Connect {
             deadline: self.timeout.unwrap_or(FOR_A_QUESTION).min(LONGEST),
             work_deadline: self.patience(),
             seed: std::process::id().into(),
+            network: self.access.network()?,
+            credentials: self.access.credentials()?,
             ..ClientOptions::default()
         };
         let client = Client::new(&self.url, options)?;
-        client.servers().await?;
-        Ok(client)
+        match client.servers().await {
+            // A tenant's token cannot list servers, but that refusal is an answer too.
+            Err(error) if error.code != ErrorCode::Unauthorized => Err(error.into()),
+            _ => Ok(client),
+        }
     }
 
     /// How long work may take.

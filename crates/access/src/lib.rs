@@ -1,0 +1,28 @@
+//! Who may do what, and how much. `docs/operations.md` tells how to set it up.
+//!
+//! A token is signed, expires, and has one [`Scope`]. A [`Keyring`] makes tokens and certificates,
+//! a client keeps its tokens in [`Credentials`], and a [`Verifier`] finds out whether to believe one.
+//!
+//! | Way in | Checked by | Bounded by |
+//! |---|---|---|
+//! | The binary protocol | [`Grants`], one for each connection | `serving::Lobby` for connections, `serving::Budget` for frames |
+//! | HTTP | `serving::Gate`, which stands before every route | the same, for connections and bodies |
+
+mod credentials;
+mod files;
+mod grants;
+mod keyring;
+mod scope;
+#[cfg(feature = "serving")]
+pub mod serving;
+mod signing;
+mod trust;
+
+pub use credentials::Credentials;
+pub use files::{KeyError, read_token};
+pub use grants::Grants;
+pub use keyring::Keyring;
+pub use scope::{Claims, Clock, Scope, system_clock};
+pub use signing::{Signer, Verifier};
+pub use tidewell_protocol::token::Token;
+pub use trust::trusting;

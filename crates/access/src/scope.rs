@@ -1,0 +1,99 @@
+//! What a token allows, and until when.
+
+use std::fmt;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tidewell_protocol::token::Token;
+use tidewell_types::{Error, TenantName};
+
+/// Tells the time since 1970.
+pub type Clock = fn() -> Duration;
+
+/// The machine's clock as of its last tick, which is cheap enough to read for every request.
+pub fn system_clock() -> Duration {
+    clock_gettime(ClockId::RealtimeCoarse).try_into().unwrap_or_default()
+}
+
+/// What a token allows, or what a request needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "scope", content = "tenant", rename_all = "snake_case")]
+pub enum Scope {
+    /// Finding one tenant, and reading its pages and its state.
+    Read(TenantName),
+    /// That, and appending to its log and flushing it. It cannot destroy history.
+    Write(TenantName),
+    /// Reading `/metrics`.
+    Metrics,
+    /// Everything. Servers and controllers have it.
+    Admin,
+}
+
+impl Scope {
+    /// The tenant that it is confined to.
+    pub fn tenant(&self) -> Option<&TenantName> {
+        match self {
+            Scope::Read(tenant) | Scope::Write(tenant) => Some(tenant),
+            Scope::Metrics | Scope::Admin => None,
+        }
+    }
+
+    /// Fails unless it includes `needed`.
+    pub fn allows(&self, needed: &Scope) -> Result<(), Error> {
+        match (self, needed) {
+            (Scope::Admin, _) => Ok(()),
+            (Scope::Write(own), Scope::Read(tenant)) if own == tenant => Ok(()),
+            _ if self == needed => Ok(()),
+            _ => Err(Error::unauthorized(format!("the token is for {self}, and not for {needed}"))),
+        }
+    }
+}
+
+impl fmt::Display for Scope {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Scope::Read(tenant) => write!(f, "reading {tenant}"),
+            Scope::Write(tenant) => write!(f, "writing {tenant}"),
+            Scope::Metrics => f.write_str("metrics"),
+            Scope::Admin => f.write_str("administration"),
+        }
+    }
+}
+
+/// What a token says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    /// What it allows.
+    #[serde(flatten)]
+    pub scope: Scope,
+    /// The first second at which it is no longer valid, counted from 1970.
+    #[serde(rename = "exp")]
+    pub expiry_unix_seconds: u64,
+}
+
+impl Claims {
+    /// Claims that last from now for `lifetime`, and for less than a second more.
+    pub fn lasting(scope: Scope, lifetime: Duration) -> Claims {
+        let end = system_clock().saturating_add(lifetime);
+        Claims { scope, expiry_unix_seconds: end.as_secs().saturating_add(1) }
+    }
+
+    /// What a token says of itself, which is no reason to believe it.
+    pub fn unverified(token: &Token) -> Result<Claims, Error> {
+        // The decoder's own complaint could quote the token.
+        jsonwebtoken::dangerous::insecure_decode_claims(token.expose())
+            .map_err(|_| Error::unauthorized("that is not a token of Tidewell's"))
+    }
+
+    /// How much longer they hold at `now`. Fails if they have expired.
+    pub fn time_left(&self, now: Duration) -> Result<Duration, Error> {
+        time_left(self.expiry_unix_seconds, now)
+            .ok_or_else(|| Error::unauthorized(format!("the token for {} has expired", self.scope)))
+    }
+}
+
+pub(crate) fn time_left(expiry_unix_seconds: u64, now: Duration) -> Option<Duration> {
+    let is_valid = now.as_secs() < expiry_unix_seconds;
+    is_valid.then(|| Duration::from_secs(expiry_unix_seconds) - now)
+}

@@ -1,0 +1,193 @@
+//! Serves HTTP. Every request passes here before any router sees it, so no route can be left open.
+//!
+//! A request without the token that it needs has none of its body kept. A request that is let in
+//! claims its connection's seat, is charged for its body, and ends when its token does.
+
+use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, HttpBody};
+use axum::extract::Request;
+use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use futures::{FutureExt, StreamExt, stream};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use tidewell_net::{Listener, Stream};
+use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES};
+use tidewell_types::Error;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+
+use super::budget::{Budget, Lease};
+use super::guard::Guard;
+use super::lobby::{Lobby, Seat};
+use super::rules::{Need, need};
+use crate::scope::Scope;
+
+/// Bounds a request's head, and with it what a connection holds that no budget counts.
+const BUFFER_BYTES: usize = 64 << 10;
+/// How long a body may pause.
+const STALL_LIMIT: Duration = Duration::from_secs(10);
+/// A client that is answered while it still sends may see a broken pipe, and not the answer.
+const DISCARD_LIMIT: Duration = Duration::from_secs(2);
+
+/// A router, and all that protects it.
+pub struct Gate {
+    /// Its handlers find the caller's [`Scope`] among the request's extensions.
+    pub router: Router,
+    /// The keys.
+    pub guard: Guard,
+    /// The bound on connections.
+    pub lobby: Lobby,
+    /// The bound on bodies.
+    pub arriving: Budget,
+}
+
+/// Refuses a caller whose token is sound, but for something else.
+pub fn forbidden(error: Error) -> Response {
+    (StatusCode::FORBIDDEN, Refusal::from(error)).into_response()
+}
+
+fn unauthenticated(error: Error) -> Response {
+    ([(WWW_AUTHENTICATE, "Bearer")], Refusal::from(error)).into_response()
+}
+
+impl Gate {
+    /// Serves until `stop`, and then until the requests that have begun are answered.
+    pub async fn serve(self, mut listener: Listener, stop: CancellationToken) {
+        let (gate, mut connections) = (Arc::new(self), JoinSet::new());
+        let accept = async {
+            loop {
+                let (stream, _) = listener.accept().await;
+                let seat = gate.lobby.seat().await;
+                let eviction = seat.eviction();
+                let conversation = gate.clone().converse(stream, seat, stop.clone());
+                connections.spawn(eviction.run_until_cancelled_owned(conversation));
+                while connections.try_join_next().is_some() {}
+            }
+        };
+        stop.run_until_cancelled(accept).await;
+        drop(listener);
+        while connections.join_next().await.is_some() {}
+    }
+
+    async fn converse(
+        self: Arc<Self>,
+        stream: Stream,
+        seat: Seat,
+        stop: CancellationToken,
+    ) -> io::Result<()> {
+        let (stream, seat) = (self.guard.secure(stream).await?, Mutex::new(seat));
+        let service = service_fn(|request: Request<_>| {
+            self.answer(request.map(Body::new), &seat).map(Ok::<_, Infallible>)
+        });
+        let mut http = http1::Builder::new();
+        let http = http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service);
+        let mut http = pin!(http);
+        if stop.run_until_cancelled(http.as_mut()).await.is_none() {
+            http.as_mut().graceful_shutdown();
+            _ = http.await;
+        }
+        Ok(())
+    }
+
+    async fn answer(&self, request: Request, seat: &Mutex<Seat>) -> Response {
+        let mut response = match self.admit(&request, seat) {
+            Ok(None) => self.route(request.map(|_| Body::empty())).await,
+            Ok(Some((scope, time_left))) => {
+                let response = self.route_for(scope, time_left, request).await;
+                seat.lock().release();
+                response
+            }
+            Err(refusal) => {
+                let body = request.into_body().into_data_stream().all(async |part| part.is_ok());
+                _ = timeout(DISCARD_LIMIT, body).await;
+                *refusal
+            }
+        };
+        if self.lobby.is_full() {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
+    }
+
+    /// Claims the seat, and tells the caller's scope and how long it lasts. `None` is a stranger
+    /// who asks for what anybody may have.
+    fn admit(
+        &self,
+        request: &Request,
+        seat: &Mutex<Seat>,
+    ) -> Result<Option<(Scope, Duration)>, Box<Response>> {
+        let need = need(request.method(), request.uri().path());
+        let (scope, time_left) = match (self.identify(request.headers(), &need), &need) {
+            (Ok(identity), _) => identity,
+            (Err(_), Need::Nothing) => return Ok(None),
+            (Err(error), _) => return Err(unauthenticated(error).into()),
+        };
+        if let Need::Token(needed) = &need {
+            scope.allows(needed).map_err(forbidden)?;
+        }
+        seat.lock().claim(scope.tenant()).map_err(|full| Refusal::from(full).into_response())?;
+        Ok(Some((scope, time_left)))
+    }
+
+    fn identify(&self, headers: &HeaderMap, need: &Need) -> Result<(Scope, Duration), Error> {
+        let Some(verifier) = &self.guard.verifier else { return Ok((Scope::Admin, Duration::MAX)) };
+        let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let bearer = header.and_then(|header| header.split_once(' '));
+        let Some((_, token)) = bearer.filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"))
+        else {
+            return Err(Error::unauthorized(match need {
+                Need::Token(needed) => format!("this takes a token for {needed}"),
+                Need::AnyToken | Need::Nothing => "this takes a token for its tenants".into(),
+            }));
+        };
+        let claims = verifier.verify(&token.trim().parse()?)?;
+        claims.time_left((verifier.clock)()).map(|time_left| (claims.scope, time_left))
+    }
+
+    async fn route_for(&self, scope: Scope, time_left: Duration, request: Request) -> Response {
+        // It outlasts the body, since the handler keeps what it has made of that.
+        let lease = Arc::new(Mutex::new(self.arriving.lease(scope.tenant())));
+        let mut request = request.map(|body| metered(body, lease.clone()));
+        request.extensions_mut().insert(scope);
+        let expired = |_| unauthenticated(Error::unauthorized("the token expired meanwhile"));
+        timeout(time_left, self.route(request)).await.unwrap_or_else(expired)
+    }
+
+    async fn route(&self, request: Request) -> Response {
+        let Ok(response) = self.router.clone().oneshot(request).await;
+        response
+    }
+}
+
+/// The same body, which fails with an [`Error`] if it stalls or if `lease` cannot grow to cover it.
+fn metered(body: Body, lease: Arc<Mutex<Lease>>) -> Body {
+    if body.is_end_stream() {
+        return body;
+    }
+    let start = (body.into_data_stream(), lease, 0);
+    Body::from_stream(stream::try_unfold(start, |(mut parts, lease, mut bytes)| async move {
+        let stalled = |_| Error::unavailable("the rest of the body has not come");
+        let Some(part) = timeout(STALL_LIMIT, parts.next()).await.map_err(stalled)? else {
+            return Ok::<_, Error>(None);
+        };
+        let part = part.map_err(Error::invalid)?;
+        bytes += part.len();
+        // A heartbeat must get through whatever the floods have left.
+        if bytes > SMALL_BODY_BYTES {
+            lease.lock().grow(part.len() as u64)?;
+        }
+        Ok(Some((part, (parts, lease, bytes))))
+    }))
+}

@@ -1,0 +1,132 @@
+//! A process's keys: those that it checks others by, and those that it proves itself with.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::default_provider;
+use tidewell_net::{Network, Stream};
+use tidewell_types::Error;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::certificate::Certificate;
+use super::config::{AccessConfig, AccessError};
+use crate::credentials::Credentials;
+use crate::files::{KeyError, read_token};
+use crate::grants::Grants;
+use crate::scope::{Claims, Scope, system_clock};
+use crate::signing::Verifier;
+use crate::trust::trusting;
+
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
+
+/// A process's keys. The default has none: it speaks in the clear, and lets anybody do anything.
+#[derive(Clone, Default)]
+pub struct Guard {
+    /// Its own token, for its calls to the others.
+    pub credentials: Credentials,
+    pub(crate) verifier: Option<Arc<Verifier>>,
+    token_file: Option<PathBuf>,
+    tls: Option<(Arc<Certificate>, Arc<ServerConfig>)>,
+}
+
+impl Guard {
+    /// Reads the keys of a process that is about to listen on `addresses`, unless they are too few.
+    /// Also returns the network on which it is to call the others.
+    pub fn open(
+        config: &AccessConfig,
+        addresses: &[SocketAddr],
+    ) -> Result<(Guard, Network), AccessError> {
+        config.check(addresses)?;
+        let mut guard = Guard { token_file: config.token_file.clone(), ..Guard::default() };
+        if let Some(path) = &config.token_keys {
+            guard.verifier = Some(Arc::new(Verifier::read(path, system_clock)?));
+        }
+        if let Some(path) = &config.token_file {
+            guard.take_token(path)?;
+        }
+        let Some(paths) = config.tls_cert.clone().zip(config.tls_key.clone()) else {
+            return Ok((guard, Network::default()));
+        };
+        let certificate = Arc::new(Certificate::read(paths.into())?);
+        let tls = ServerConfig::builder_with_provider(default_provider().into());
+        let tls = tls.with_safe_default_protocol_versions().map_err(KeyError::Tls)?;
+        let tls = tls.with_no_client_auth().with_cert_resolver(certificate.clone());
+        guard.tls = Some((certificate, Arc::new(tls)));
+        let network = match &config.tls_ca {
+            Some(path) => trusting(path)?,
+            None => Network::default().with_tls(None).map_err(KeyError::Tls)?,
+        };
+        Ok((guard, network))
+    }
+
+    /// The base URL of an HTTP port of this process.
+    pub fn url_of(&self, address: SocketAddr) -> String {
+        format!("{}{address}", self.scheme())
+    }
+
+    /// Fails unless every URL speaks TLS if this process does, and only then.
+    pub fn check_urls<'a>(
+        &self,
+        urls: impl IntoIterator<Item = &'a String>,
+    ) -> Result<(), AccessError> {
+        let misfit = urls.into_iter().find(|url| !url.starts_with(self.scheme()));
+        misfit.map_or(Ok(()), |url| Err(AccessError::Scheme(url.clone())))
+    }
+
+    fn scheme(&self) -> &'static str {
+        if self.tls.is_some() { "https://" } else { "http://" }
+    }
+
+    /// Shakes hands on a connection that has been accepted, if this process speaks TLS.
+    pub async fn secure(&self, stream: Stream) -> io::Result<Stream> {
+        let Some((_, tls)) = &self.tls else { return Ok(stream) };
+        Box::pin(timeout(HANDSHAKE_LIMIT, stream.accept_tls(tls.clone()))).await?
+    }
+
+    /// The rights of a new connection, or `None` if it needs none.
+    pub fn grants(&self) -> Option<Grants> {
+        self.verifier.clone().map(Grants::new)
+    }
+
+    /// Takes up a new token or certificate once its file has one. Ends if there are no such files.
+    pub async fn keep_renewing(self) {
+        let mut last_complaint = None;
+        while self.token_file.is_some() || self.tls.is_some() {
+            sleep(RENEWAL_PERIOD).await;
+            let guard = self.clone();
+            let renewed = spawn_blocking(move || guard.renew()).await;
+            let complaint = renewed.ok().and_then(Result::err).map(|why| why.to_string());
+            if let Some(why) = complaint.as_ref().filter(|_| complaint != last_complaint) {
+                tracing::warn!(why, "cannot renew this process's token or certificate");
+            }
+            last_complaint = complaint;
+        }
+    }
+
+    fn renew(&self) -> Result<(), AccessError> {
+        let certificate = self.tls.as_ref().map_or(Ok(()), |(it, _)| it.read_again());
+        self.token_file.as_ref().map_or(Ok(()), |path| self.take_token(path))?;
+        Ok(certificate?)
+    }
+
+    /// A token that the others would refuse does not replace one that may still be good.
+    fn take_token(&self, path: &Path) -> Result<(), AccessError> {
+        let token = read_token(path)?;
+        let take = || {
+            let claims = match &self.verifier {
+                Some(verifier) => verifier.verify(&token)?,
+                None => Claims::unverified(&token)?,
+            };
+            claims.scope.allows(&Scope::Admin)?;
+            claims.time_left(system_clock())?;
+            self.credentials.add(token)
+        };
+        take().map_err(|why: Error| AccessError::OwnToken(path.into(), why.message))
+    }
+}
