@@ -1,0 +1,140 @@
+//! Keys made and used from the command line, and the refusal to go without them.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Stdio;
+
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use tokio::time::timeout;
+
+use crate::rig::{PATIENCE, TIDEWELL, scratch};
+
+const TOKENS: &str = "--token-keys tidewell-keys/token.pub --token-file admin.token";
+const TLS: &str = "--tls-cert tidewell-keys/node.crt --tls-key tidewell-keys/node.key \
+                   --tls-ca tidewell-keys/ca.crt";
+
+fn command(dir: &Path, line: &str) -> Command {
+    let mut command = Command::new(TIDEWELL);
+    command.args(line.split_whitespace()).current_dir(dir).kill_on_drop(true);
+    command
+}
+
+/// What it printed, or else its complaint.
+async fn run(dir: &Path, line: &str) -> Result<String, String> {
+    let output = timeout(PATIENCE, command(dir, line).output()).await.unwrap().unwrap();
+    let text = |bytes: Vec<u8>| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+/// Starts something that goes on, and returns its URL once it is ready.
+async fn start(dir: &Path, line: &str) -> (Child, String) {
+    let mut child = command(dir, line).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    let ready = timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().expect(line);
+    (child, ready.strip_prefix("ready ").unwrap().into())
+}
+
+async fn make_keys(dir: &Path) {
+    run(dir, "token keys").await.unwrap();
+    run(dir, "token certificate node 127.0.0.1").await.unwrap();
+    fs::write(dir.join("admin.token"), run(dir, "token issue admin").await.unwrap()).unwrap();
+}
+
+#[tokio::test]
+async fn no_role_listens_beyond_loopback_without_tokens_and_tls_unless_told_to() {
+    let dir = scratch();
+    let dir = dir.path();
+    make_keys(dir).await;
+    let server = "server --id 0 --dir cache --store s3://bucket";
+    let mut exposed = vec!["emulator --dir store --listen 0.0.0.0:0".to_owned()];
+    for keys in ["", TOKENS, TLS] {
+        exposed.push(format!("controller --dir records --listen 0.0.0.0:0 {keys}"));
+        exposed.push(format!("{server} --listen 0.0.0.0:0 {keys}"));
+        exposed.push(format!("{server} --http-listen [::]:0 {keys}"));
+    }
+    for line in exposed {
+        let complaint = run(dir, &line).await.unwrap_err();
+        assert!(
+            complaint.contains("beyond loopback") && complaint.contains("--insecure"),
+            "{line}"
+        );
+    }
+    // This address is reserved for examples, so a role that goes on to listen there cannot.
+    for line in [
+        "emulator --dir store --insecure".to_owned(),
+        "controller --dir records --insecure".to_owned(),
+        format!("controller --dir records {TOKENS} {TLS}"),
+    ] {
+        let complaint = run(dir, &format!("{line} --listen 192.0.2.1:0")).await.unwrap_err();
+        assert!(complaint.contains("cannot listen on 192.0.2.1"), "{line}: {complaint}");
+    }
+}
+
+#[tokio::test]
+async fn a_role_whose_keys_do_not_fit_says_so_and_does_not_start() {
+    let dir = scratch();
+    let dir = dir.path();
+    make_keys(dir).await;
+    fs::write(dir.join("shop.token"), run(dir, "token issue write shop").await.unwrap()).unwrap();
+    for (flags, words) in [
+        ("--token-keys tidewell-keys/token.pub".into(), "needs --token-file"),
+        (TOKENS.replace("admin.token", "shop.token"), "not for administration"),
+        (TOKENS.replace("token.pub", "token.key"), "does not hold Ed25519 public keys"),
+        (TLS.replace("node.key", "ca.key"), "cannot set up TLS"),
+        (format!("{TLS} --advertise-url http://here"), "must start with https://"),
+    ] {
+        let line = format!("controller --dir records --listen 127.0.0.1:0 {flags}");
+        let complaint = run(dir, &line).await.unwrap_err();
+        assert!(complaint.contains(words), "{flags}: {complaint}");
+    }
+}
+
+#[tokio::test]
+async fn private_keys_are_private_and_never_replaced() {
+    let dir = scratch();
+    make_keys(dir.path()).await;
+    let keys = ["token", "ca", "node"].map(|it| dir.path().join(format!("tidewell-keys/{it}.key")));
+    let before = keys.each_ref().map(|key| fs::read(key).unwrap());
+    for line in ["token keys", "token certificate node here", "token certificate ca here"] {
+        assert!(run(dir.path(), line).await.unwrap_err().contains("exists"), "{line}");
+    }
+    assert!(keys.each_ref().map(|key| fs::read(key).unwrap()) == before);
+    assert!(keys.iter().all(|key| fs::metadata(key).unwrap().permissions().mode() & 0o77 == 0));
+}
+
+#[tokio::test]
+async fn commands_reach_a_secure_cluster_with_the_token_that_each_needs() {
+    let dir = scratch();
+    let dir = dir.path();
+    let (_up, url) = start(dir, "up --secure --dir . --port 0 --servers 1 --memory-mb 256").await;
+    let reach = format!("--url {url} --tls-ca keys/ca.crt --timeout 90s");
+    let with = async |token: &str, line: &str| run(dir, &format!("{line} {reach} {token}")).await;
+    let issue = async |scope| {
+        format!("--token {}", run(dir, &format!("token issue {scope} --dir keys")).await.unwrap())
+    };
+    let (reader, writer) = (issue("read shop").await, issue("write shop").await);
+
+    let admin = "--token-file keys/admin.token";
+    with(admin, "tenant create shop").await.unwrap();
+    with(admin, "status").await.unwrap();
+    with(&writer, "append shop --page 7 --patch hello").await.unwrap();
+    assert!(with(&reader, "get shop 7").await.unwrap().starts_with("hello"));
+    with(&reader, "tenant show shop").await.unwrap();
+    for (token, line) in [
+        ("", "get shop 7"),
+        (&reader, "append shop --page 7 --patch bye"),
+        (&writer, "tenant delete shop"),
+        (&writer, "status"),
+    ] {
+        let complaint = with(token, line).await.unwrap_err();
+        assert!(
+            complaint.contains("unauthorized") && complaint.contains("tidewell token"),
+            "{line}"
+        );
+    }
+
+    let help = command(dir, "get --help").env("TIDEWELL_TOKEN", "a.secret").output().await;
+    assert!(!String::from_utf8(help.unwrap().stdout).unwrap().contains("a.secret"));
+}

@@ -1,0 +1,128 @@
+//! Tokens that run out while they are in use, and their renewal.
+
+use std::fs;
+use std::time::Duration;
+
+use reqwest::Method;
+use tidewell_access::{Claims, Credentials, Scope, Token, system_clock};
+use tidewell_client::WriterOptions;
+use tidewell_local::Node;
+use tidewell_protocol::http::CreateTenant;
+use tidewell_types::{ErrorCode, Lsn, PageNo};
+use tokio::time::timeout;
+
+use crate::rig::{AN_HOUR, PATIENCE, Rig, SERVER, assert_holds, entry, eventually, name, save};
+use crate::wire::{Wire, code, encoded};
+
+/// Gives `start` a token that will soon expire. If the machine is so slow that `start` finds it
+/// expired already, it gets another that lasts longer.
+async fn start_briefly<T>(
+    rig: &Rig,
+    scope: Scope,
+    start: impl AsyncFn(Token) -> Option<T>,
+) -> (T, Claims) {
+    for seconds in [2, 8, 32] {
+        let claims = Claims::lasting(scope.clone(), Duration::from_secs(seconds));
+        if let Some(started) = start(rig.keyring().issue(&claims).unwrap()).await {
+            return (started, claims);
+        }
+    }
+    panic!("a token that is valid was refused");
+}
+
+async fn expired(claims: &Claims) {
+    eventually("it expired", async || claims.time_left(system_clock()).is_err()).await;
+}
+
+#[tokio::test]
+async fn a_token_expires_on_an_open_connection_and_ends_the_read_that_waits_under_it() {
+    let rig = Rig::start().await;
+    let (read, far_ahead) = (rig.read("shop", 1, 1).await, rig.read("shop", 2, 1).await);
+    let start = async |token| {
+        let mut wire = Wire::open(&rig).await;
+        wire.present(&token).await;
+        wire.send(&encoded(&far_ahead)).await;
+        code(&wire.ask(&read).await).is_none().then_some(wire)
+    };
+    let (mut wire, claims) = start_briefly(&rig, Scope::Read(name("shop")), start).await;
+    assert_eq!(code(&wire.next().await), Some(ErrorCode::NotYetIngested));
+    expired(&claims).await;
+    assert_eq!(code(&wire.ask(&read).await), Some(ErrorCode::Unauthorized));
+
+    wire.present(&rig.token(Scope::Read(name("shop")))).await;
+    assert_eq!(code(&wire.ask(&read).await), None);
+}
+
+#[tokio::test]
+async fn an_http_read_waits_no_longer_than_its_token_lasts() {
+    let rig = Rig::start().await;
+    let start = async |token| {
+        let request = (&Method::GET, "/v1/tenants/shop/pages/0?lsn=2&wait_ms=4000000000", "");
+        let answer = rig.ask(SERVER, request, Some(&token)).await;
+        assert_eq!(answer.status(), 401);
+        answer.text().await.unwrap().contains("expired meanwhile").then_some(())
+    };
+    start_briefly(&rig, Scope::Read(name("shop")), start).await;
+}
+
+#[tokio::test]
+async fn a_writer_and_a_reader_carry_on_with_a_renewed_token_and_stop_without() {
+    let rig = Rig::start().await;
+    let start = async |token: Token| {
+        let credentials = [token.clone(), token].map(|token| Credentials::of(token).unwrap());
+        let [renewed, lapsed] =
+            credentials.clone().map(|it| rig.client_with(it).tenant(&name("shop")));
+        let writer = renewed.open_writer(WriterOptions::default()).await.ok()?;
+        for tenant in [&renewed, &lapsed] {
+            tenant.read_page(Lsn(1), PageNo(0)).await.ok()?;
+        }
+        credentials[0].add(rig.token(Scope::Write(name("shop")))).unwrap();
+        Some((writer, renewed, lapsed))
+    };
+    let ((writer, renewed, lapsed), claims) =
+        start_briefly(&rig, Scope::Write(name("shop")), start).await;
+    expired(&claims).await;
+
+    writer.append(&entry(&renewed, 2)).await.unwrap();
+    timeout(PATIENCE, writer.flush()).await.unwrap().unwrap();
+    assert_holds(&renewed, 2).await;
+    let refused = lapsed.read_page(Lsn(1), PageNo(0)).await.unwrap_err().error;
+    assert!(refused.code == ErrorCode::Unauthorized && refused.message.contains("expired"));
+}
+
+#[tokio::test]
+async fn servers_and_controllers_take_up_a_new_token_from_their_file() {
+    let rig = Rig::start().await;
+    let file = &rig.cluster.keys().unwrap().admin_token;
+    let start = async |token: Token| {
+        fs::write(file, token.expose()).unwrap();
+        for node in [Node::Controller, SERVER] {
+            rig.cluster.kill(node).await;
+            rig.cluster.start(node).await.ok()?;
+        }
+        Some(())
+    };
+    let ((), claims) = start_briefly(&rig, Scope::Admin, start).await;
+    expired(&claims).await;
+    let log = || fs::read_to_string(rig.cluster.log_of(SERVER)).unwrap();
+    eventually("it complained", async || log().contains("administration has expired")).await;
+
+    fs::write(file, rig.token(Scope::Admin).expose()).unwrap();
+    // This takes the server's heartbeats, and the controller's calls.
+    let tenant = rig.client.create_tenant(&name("new"), &CreateTenant::default()).await.unwrap();
+    save(&tenant, 1).await;
+    eventually("it was alive", async || rig.client.servers().await.unwrap()[0].alive).await;
+}
+
+#[tokio::test]
+async fn a_process_takes_up_a_new_certificate_from_its_file() {
+    let rig = Rig::start().await;
+    let (network, keyring) = (rig.cluster.network(), rig.keyring());
+    let address = rig.cluster.address_of(SERVER).unwrap();
+    for (certificate, host, fits) in [("wrong", "elsewhere", false), ("right", "127.0.0.1", true)] {
+        keyring.certify(certificate, &[host.into()], AN_HOUR).unwrap();
+        fs::rename(keyring.certificate(certificate), keyring.certificate("local")).unwrap();
+        fs::rename(keyring.certificate_key(certificate), keyring.certificate_key("local")).unwrap();
+        eventually(certificate, async || network.connect(&address).await.is_ok() == fits).await;
+    }
+}

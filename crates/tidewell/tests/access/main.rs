@@ -1,0 +1,11 @@
+//! Real clusters with keys and certificates, and callers who have no right to what they ask for.
+
+mod commands;
+mod expiry;
+mod floods;
+mod frames;
+mod rig;
+mod routes;
+mod secrets;
+mod service;
+mod wire;
