@@ -1,0 +1,89 @@
+//! The example client in `examples/python`, against clusters of real processes.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tidewell_client::{Client, ClientOptions};
+use tidewell_local::{Cluster, Node, Options};
+use tidewell_protocol::http::Migrate;
+use tidewell_types::ServerId;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Command;
+
+const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/python");
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Entries of every length that the hash treats differently. A wrong digest would be a conflict.
+/// Halfway it prints a line, and waits until its input is closed.
+const THROUGH_A_CRASH: &str = r#"
+import sys
+from tidewell import *
+
+shop = Tenant(sys.argv[1], "shop", create=True)
+writer = Writer(shop)
+for size in [*range(300), 999, 1000, 1001, 2024, 8192]:
+    writer.append(patch(size, 0, bytes([size % 251]) * size))
+last = writer.append(image(1, b"i" * 8192), shift(1, 0, b"s"), add(9000, 8, 2))
+assert shop.marks().durable.lsn < last
+print("not saved yet", flush=True)
+sys.stdin.read()
+
+assert shop.marks().ingested.lsn < last
+assert writer.append(add(9000, 8, 3)) == last + 1
+writer.flush()
+first, sum = Tenant(sys.argv[1], "shop").read(last + 1, 1, 9000)
+assert first == b"s" + b"i" * 8191 and sum == bytes(8) + b"\5" + bytes(8183)
+assert shop.read(4, 3, 4) == [b"\3\3\3" + bytes(8189), bytes(8192)]
+
+Writer(Tenant(sys.argv[1], "shop")).append(add(9000, 8, 1))
+try:
+    writer.append(add(9000, 8, 100))
+    sys.exit("a second writer went unnoticed")
+except Refused as refusal:
+    assert refusal.code == "conflict"
+"#;
+
+async fn launch() -> (Cluster, TempDir) {
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let mut options = Options::new(env!("CARGO_BIN_EXE_tidewell"), dir.path(), 2);
+    (options.memory_mb, options.disk_mb) = (Some(256), Some(256));
+    for server in &mut options.servers {
+        server.args.push("--max-undurable-seconds=1000000".into());
+    }
+    (Cluster::launch(options).await.unwrap(), dir)
+}
+
+/// `-S` leaves out every package that is not the standard library's.
+fn python() -> Command {
+    let mut command = Command::new("python3");
+    command.args(["-B", "-S"]).current_dir(EXAMPLES).kill_on_drop(true);
+    command
+}
+
+#[tokio::test]
+async fn the_example_writes_a_page_and_reads_both_its_versions() {
+    let (cluster, _dir) = launch().await;
+    let output = python().args(["tidewell.py", &cluster.url(), "shop"]).output().await.unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+    assert_eq!(output.stdout, b"page 7 at 1: hello\npage 7 at 2: > hello\n");
+}
+
+#[tokio::test]
+async fn its_writer_resends_lost_log_to_a_new_owner_and_stops_for_a_rival() {
+    let (cluster, _dir) = launch().await;
+    let mut command = python();
+    command.args(["-c", THROUGH_A_CRASH, &cluster.url()]);
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    assert_eq!(lines.next_line().await.unwrap().as_deref(), Some("not saved yet"));
+
+    let client = Client::new(&cluster.url(), ClientOptions::default()).unwrap();
+    let (client, shop) = (client.with_deadline(PATIENCE), "shop".parse().unwrap());
+    let owner = client.tenant(&shop).route().await.unwrap().server;
+    cluster.wipe(Node::from(owner)).await.unwrap();
+    client.migrate(&shop, &Migrate { server: ServerId(1 - owner.0), force: true }).await.unwrap();
+
+    drop(child.stdin.take());
+    assert!(child.wait().await.unwrap().success());
+}

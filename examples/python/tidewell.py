@@ -1,0 +1,252 @@
+"""A client of Tidewell's binary protocol, in the standard library alone.
+
+It follows docs/protocol.md, and "rule N" is that document's list of what a client must do. To stay
+short it has one request in flight at a time, and its writer keeps no watch waiting (rule 9): it
+sends lost log again only when it is next called.
+
+    python3 tidewell.py http://127.0.0.1:7400 shop
+"""
+
+import http.client
+import json
+import random
+import socket
+import struct
+import sys
+import time
+import urllib.error
+import urllib.request
+from collections import namedtuple
+
+from xxh3 import xxh3_64
+
+PAGE_BYTES = 8192
+GREETING = b"TIDEWELL" + struct.pack("<I", 1)
+READ, APPEND, FLUSH, WATCH, REFUSED = 0x02, 0x03, 0x04, 0x05, 0xFF
+ABOVE_DURABLE = 0b10
+WAIT_MS = 2000
+RETRYABLE = ("not_yet_ingested", "unavailable", "overloaded", "moved")
+CODES = RETRYABLE + ("below_horizon", "no_such_tenant", "conflict", "invalid", "unauthorized", "corrupt")
+
+Mark = namedtuple("Mark", "lsn digest")
+Marks = namedtuple("Marks", "generation ingested durable horizon")
+
+
+class Refused(Exception):
+    """An error of the protocol. A `conflict` has the server's `marks`."""
+
+    def __init__(self, code, message, marks=None):
+        super().__init__(f"{code}: {message}")
+        self.code, self.marks = code, marks
+
+
+def image(page, data):
+    return _change(page, b"\x00" + data)
+
+
+def patch(page, offset, data):
+    return _change(page, struct.pack("<BH", 1, offset) + data)
+
+
+def add(page, offset, value):
+    return _change(page, struct.pack("<BHQ", 2, offset, value))
+
+
+def shift(page, offset, data):
+    return _change(page, struct.pack("<BH", 3, offset) + data)
+
+
+def _change(page, record):
+    return struct.pack("<QH", page, len(record)) + record
+
+
+def _marks(body):
+    generation, *marks, horizon = struct.unpack_from("<6Q", body)
+    return Marks(generation, Mark(*marks[:2]), Mark(*marks[2:]), horizon)
+
+
+class Tenant:
+    """One tenant, wherever it is served. Requests are retried for `patience` seconds."""
+
+    def __init__(self, controller, name, create=False, patience=60):
+        self.url, self.name, self.patience = f"{controller}/v1/tenants/{name}", name, patience
+        self.route = self.socket = None
+        self.answered_in = 0  # The highest generation in which a server has answered.
+        if create:
+            self._retry(lambda: self._http("PUT", self.url))
+        self._retry(self._look_up)
+
+    def marks(self):
+        return self._retry(lambda: _marks(self.call(WATCH, bytes(8), wait_ms=0)))
+
+    def read(self, lsn, *pages, generation=None):
+        """Up to 256 pages at `lsn`. Pass the `generation` that the position came with, if any."""
+        self.answered_in = max(self.answered_in, generation or 0)
+
+        def attempt():
+            body = self.call(READ, struct.pack(f"<{1 + len(pages)}Q", lsn, *pages))
+            starts = range(8, len(body), 1 + PAGE_BYTES)
+            if generation is None and any(body[at] & ABOVE_DURABLE for at in starts):  # Rule 2.
+                self._look_up()
+                if self.route.get("unconfirmed") or self.route["generation"] > self.answered_in:
+                    raise Refused("moved", "the server that answered may have been replaced")
+            return [body[at + 1 : at + 1 + PAGE_BYTES] for at in starts]
+
+        return self._retry(attempt)
+
+    def call(self, kind, rest, wait_ms=WAIT_MS):
+        """Makes one request, once, and returns the body of the response."""
+        generation = max(self.answered_in, self.route["generation"])  # Rule 1.
+        target = struct.pack("<QQI", self.route["incarnation"], generation, wait_ms)
+        kind, body = self._exchange(kind, bytes([len(self.name)]) + self.name.encode() + target + rest)
+        refusal = None
+        if kind == REFUSED:
+            code, has_marks, body = CODES[body[0] - 1], body[1], body[2:]
+            if not has_marks:
+                raise Refused(code, body.decode())
+            refusal = Refused(code, body[48:].decode(), _marks(body))
+        (answered_in,) = struct.unpack_from("<Q", body)
+        if answered_in < generation:
+            raise Refused("moved", "a replaced owner answered")
+        self.answered_in = answered_in
+        if refusal:
+            raise refusal
+        return body
+
+    def close(self):
+        if self.socket:
+            self.stream.close()
+            self.socket.close()
+            self.socket = None
+
+    def _exchange(self, kind, body):
+        if not self.socket:
+            host, port = self.route["address"].rsplit(":", 1)
+            # With one request at a time, a timeout does the work of rule 8's pings.
+            self.socket = socket.create_connection((host.strip("[]"), int(port)), WAIT_MS / 1000 + 3)
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            self.stream = self.socket.makefile("rb")
+            self.socket.sendall(GREETING)
+            if self._receive(len(GREETING)) != GREETING:
+                raise ConnectionError("the server's greeting differs")
+        self.socket.sendall(struct.pack("<IBQ", 9 + len(body), kind, 1) + body)
+        length, kind, _id = struct.unpack("<IBQ", self._receive(13))
+        return kind, self._receive(length - 9)
+
+    def _receive(self, count):
+        data = self.stream.read(count)
+        if len(data) < count:
+            raise ConnectionError("the server closed the connection")
+        return data
+
+    def _look_up(self):
+        route = self._http("GET", f"{self.url}/route")
+        if self.route and route["incarnation"] != self.route["incarnation"]:  # Rule 3.
+            if not route.get("unconfirmed"):
+                raise Refused("no_such_tenant", "the name is now another tenant's")
+            raise Refused("unavailable", "the controller has not checked its records yet")
+        if self.route and route["address"] != self.route["address"]:
+            self.close()
+        self.route = route
+
+    def _http(self, method, url):
+        try:
+            request = urllib.request.Request(url, method=method)
+            with urllib.request.urlopen(request, timeout=30) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as error:
+            if error.code == 307:  # urllib follows only a GET.
+                return self._http(method, error.headers["Location"])
+            body = json.load(error)
+            raise Refused(body["code"], body["message"]) from None
+
+    def _retry(self, attempt):
+        """Rule 7. If the controller is down too, the route that we have is tried again."""
+        deadline = time.monotonic() + self.patience
+        steps = [attempt]
+        while True:
+            for step in steps:
+                try:
+                    result = step()
+                    if step is attempt:
+                        return result
+                except (OSError, http.client.HTTPException, Refused) as error:
+                    final = isinstance(error, Refused) and error.code not in RETRYABLE
+                    if final or time.monotonic() > deadline:
+                        self.close()
+                        raise
+            self.close()  # An answer that comes late must not be taken for the next request's.
+            time.sleep(random.uniform(0.02, 0.1))
+            steps = [self._look_up, attempt] if self.route else [attempt]
+
+
+class Writer:
+    """The tenant's one writer. It keeps what is not durable, and resends what a server lost."""
+
+    def __init__(self, tenant):
+        self.tenant = tenant
+        self.unsaved = []  # Rule 4: each entry above `durable`, and the mark at its end.
+        self.durable = self.sent = tenant._retry(self._inherit)
+
+    def append(self, *changes):
+        """Adds an entry, and returns its position once it can be read. It is not saved yet."""
+        last = self._last()
+        entry = struct.pack("<QI", last.lsn + 1, len(changes)) + b"".join(changes)
+        self.unsaved.append((Mark(last.lsn + 1, xxh3_64(entry, last.digest)), entry))
+        self.tenant._retry(self._send)
+        return last.lsn + 1
+
+    def flush(self):
+        """Returns once every entry is durable."""
+
+        def attempt():
+            while self.unsaved:
+                self._send()
+                self._ask(FLUSH, struct.pack("<QQ", *self._last()))
+
+        self.tenant._retry(attempt)
+
+    def _last(self):
+        return self.unsaved[-1][0] if self.unsaved else self.durable
+
+    def _inherit(self):
+        """Rule 6."""
+        marks = _marks(self.tenant.call(WATCH, bytes(8), wait_ms=0))
+        if marks.ingested != marks.durable:
+            try:
+                self.tenant.call(FLUSH, struct.pack("<QQ", *marks.ingested))
+            except Refused as error:
+                if error.code == "conflict":
+                    raise Refused("unavailable", "the inherited log was lost meanwhile") from None
+                raise
+        return marks.ingested
+
+    def _send(self):
+        while self.sent != self._last():
+            entry = next(entry for mark, entry in self.unsaved if mark.lsn > self.sent.lsn)
+            self._ask(APPEND, struct.pack("<QQ", *self.sent) + entry)
+
+    def _ask(self, kind, rest):
+        """Makes a request, and believes the marks that come back only if they are ours (rule 5)."""
+        try:
+            marks = _marks(self.tenant.call(kind, rest))
+        except Refused as error:
+            if not error.marks:
+                raise
+            marks = error.marks
+        ours = [self.durable] + [mark for mark, _ in self.unsaved]
+        if marks.durable not in ours or marks.ingested not in ours:
+            raise Refused("conflict", "the tenant has a second writer", marks)
+        self.durable, self.sent = marks.durable, marks.ingested
+        self.unsaved = [(mark, entry) for mark, entry in self.unsaved if mark.lsn > marks.durable.lsn]
+
+
+if __name__ == "__main__":
+    shop = Tenant(*sys.argv[1:3], create=True)
+    writer = Writer(shop)
+    first = writer.append(patch(7, 0, b"hello"))
+    second = writer.append(shift(7, 0, b"> "))
+    writer.flush()
+    for position in (first, second):
+        (page,) = shop.read(position, 7)
+        print(f"page 7 at {position}:", page.rstrip(b"\0").decode())
