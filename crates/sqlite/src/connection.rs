@@ -21,6 +21,7 @@ use crate::address::Address;
 use crate::database::{Confirm, Database};
 use crate::draft::Draft;
 use crate::failure::Failure;
+use crate::snapshot::Fetched;
 
 /// What SQLite reads after each shared lock, to see whether its cache is still good.
 const VERSION_OFFSET: u64 = 24;
@@ -95,6 +96,10 @@ impl Connection {
     pub fn lsn(&mut self) -> Result<Lsn, Failure> {
         self.refresh_unless_locked()?;
         Ok(self.database.snapshot.lsn())
+    }
+
+    pub fn fetched(&self) -> Fetched {
+        self.database.snapshot.fetched
     }
 
     pub fn file_bytes(&mut self) -> Result<u64, Failure> {

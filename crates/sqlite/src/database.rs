@@ -9,8 +9,7 @@
 use std::mem;
 use std::time::Duration;
 
-use tidewell_client::{Client, ClientOptions, Position, Tenant};
-use tidewell_protocol::http::CreateTenant;
+use tidewell_client::{Position, Tenant};
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode, Lsn};
 use tokio::time::Instant;
@@ -19,6 +18,7 @@ use crate::address::{Address, Past};
 use crate::draft::Draft;
 use crate::failure::Failure;
 use crate::layout::{STAMP_PAGE, Stamp, last_commit};
+use crate::link::Link;
 use crate::pen::{Fate, Pen, now_unix_ms};
 use crate::snapshot::Snapshot;
 
@@ -35,7 +35,7 @@ pub enum Confirm {
 }
 
 pub struct Database {
-    tenant: Tenant,
+    link: Link,
     timeout: Duration,
     is_past: bool,
     pub snapshot: Snapshot,
@@ -47,23 +47,15 @@ pub struct Database {
 
 impl Database {
     pub async fn open(address: &Address, may_create: bool) -> Result<Database, Failure> {
-        let options = ClientOptions { seed: std::process::id().into(), ..ClientOptions::default() };
-        let client = Client::new(&address.url, options)?.with_deadline(address.timeout);
-        let mut tenant = client.tenant(&address.tenant);
-        let marks = match tenant.marks().await {
-            Err(error) if error.code == ErrorCode::NoSuchTenant && may_create => {
-                tenant = client.create_tenant(&address.tenant, &CreateTenant::default()).await?;
-                tenant.marks().await?
-            }
-            marks => marks?,
-        };
+        let link = Link::open(address, may_create).await?;
+        let marks = link.tenant.marks().await?;
         let at = match address.past {
             None => durable(marks),
-            Some(past) => find_past(&tenant, marks, past).await?,
+            Some(past) => find_past(&link.tenant, marks, past).await?,
         };
         Ok(Database {
-            snapshot: Snapshot::new(tenant.clone(), at, address.cache_pages),
-            tenant,
+            snapshot: Snapshot::new(link.tenant.clone(), at, address.cache_pages),
+            link,
             timeout: address.timeout,
             is_past: address.past.is_some(),
             pen: None,
@@ -77,14 +69,14 @@ impl Database {
         if self.is_past {
             return Ok(false);
         }
-        let mut marks = self.tenant.marks().await?;
+        let mut marks = self.link.fresh_marks().await?;
         if let Some(pen) = &self.pen {
             if self.in_doubt.is_none() && marks.ingested == pen.progress().appended {
                 self.snapshot.note_saved(pen.durable());
                 return Ok(false);
             }
             self.put_down_pen().await?;
-            marks = self.tenant.marks().await?;
+            marks = self.link.tenant.marks().await?;
         }
         let newest = match self.save_commits(marks).await {
             // One who may only read sees a commit when its writer or the server has saved it.
@@ -175,14 +167,14 @@ impl Database {
     }
 
     async fn pick_up_pen(&mut self) -> Result<Pen, Failure> {
-        let Marks { generation, ingested, .. } = self.tenant.marks().await?;
+        let Marks { generation, ingested, .. } = self.link.tenant.marks().await?;
         if last_commit(ingested.lsn) != last_commit(self.snapshot.lsn()) {
             return Err(Failure::Overtaken);
         }
         if ingested.lsn > Lsn(0) {
             let tip = Position { lsn: ingested.lsn, generation };
             let read =
-                self.tenant.read_until(tip, &[STAMP_PAGE], Instant::now() + STAMP_WAIT).await;
+                self.link.tenant.read_until(tip, &[STAMP_PAGE], Instant::now() + STAMP_WAIT).await;
             let page = match read.map_err(Error::from) {
                 Err(error) if error.code.is_retryable() => return Err(Failure::Overtaken),
                 read => read?.pages.pop(),
@@ -192,7 +184,7 @@ impl Database {
                 return Err(Failure::Locked);
             }
         }
-        match Pen::open(&self.tenant, self.timeout).await {
+        match Pen::open(&self.link.tenant, self.timeout).await {
             Ok(pen) if pen.progress().durable == ingested => Ok(pen),
             Err(error) if error.code != ErrorCode::Conflict => Err(error.into()),
             _ => Err(Failure::Overtaken),
@@ -201,10 +193,13 @@ impl Database {
 
     /// The failure to report for an entry that changed no page, or that the writer never took.
     async fn refused(&mut self, error: Error) -> Failure {
-        if error.code != ErrorCode::Conflict {
-            return error.into();
+        // Any other error has stopped the writer for good.
+        if !error.code.is_retryable()
+            && let Err(failure) = self.put_down_pen().await
+        {
+            return failure;
         }
-        self.put_down_pen().await.err().unwrap_or(Failure::Overtaken)
+        if error.code == ErrorCode::Conflict { Failure::Overtaken } else { error.into() }
     }
 
     /// Saves what the pen wrote, if it still can be, and tells the fate of the commit in doubt.
@@ -212,7 +207,7 @@ impl Database {
     async fn put_down_pen(&mut self) -> Result<Option<Fate>, Failure> {
         let Some(pen) = &self.pen else { return Ok(None) };
         match pen.save().await {
-            Err(error) if error.code != ErrorCode::Conflict => return Err(error.into()),
+            Err(error) if error.code.is_retryable() => return Err(error.into()),
             _ => {}
         }
         if let Some(lsn) = self.confirmed
@@ -232,8 +227,8 @@ impl Database {
         if pen.durable().lsn >= lsn {
             return Ok(Fate::Saved);
         }
-        let saved = self.save_all(self.tenant.marks().await?).await?;
-        pen.fate(lsn, &self.tenant, saved).await
+        let saved = self.save_all(self.link.tenant.marks().await?).await?;
+        pen.fate(lsn, &self.link.tenant, saved).await
     }
 
     /// A durable position that has every commit in `marks`. Locks alone are not worth a flush.
@@ -248,11 +243,11 @@ impl Database {
     async fn save_all(&self, mut marks: Marks) -> Result<Position, Error> {
         let deadline = Instant::now() + self.timeout;
         while marks.durable != marks.ingested {
-            match self.tenant.save(marks.ingested).await {
+            match self.link.tenant.save(marks.ingested).await {
                 Err(error) if error.code == ErrorCode::Conflict && Instant::now() < deadline => {}
                 saved => return saved.map(durable),
             }
-            let asked = mem::replace(&mut marks, self.tenant.marks().await?);
+            let asked = mem::replace(&mut marks, self.link.tenant.marks().await?);
             // A server forgets a mark soon after it has saved it.
             if marks.generation == asked.generation && marks.durable.lsn >= asked.ingested.lsn {
                 break;

@@ -20,6 +20,7 @@ mod draft;
 mod failure;
 mod ffi;
 mod layout;
+mod link;
 mod pen;
 mod read_ahead;
 mod snapshot;

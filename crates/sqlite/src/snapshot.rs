@@ -7,7 +7,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use quick_cache::unsync::Cache;
+use quick_cache::unsync::{Cache, DefaultLifecycle};
+use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
 use tidewell_client::{Position, Tenant};
 use tidewell_types::{Error, Lsn, Page, PageNo};
 
@@ -24,6 +25,14 @@ pub struct Snapshot {
     cache: Cache<PageNo, Arc<Page>>,
     file_bytes: Option<u64>,
     read_ahead: ReadAhead,
+    pub fetched: Fetched,
+}
+
+/// What has been asked of the cluster since the database was opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fetched {
+    pub pages: u64,
+    pub requests: u64,
 }
 
 impl Snapshot {
@@ -33,9 +42,10 @@ impl Snapshot {
             durable,
             lsn: durable.lsn,
             unsaved: HashMap::new(),
-            cache: Cache::new(cache_pages),
+            cache: new_cache(cache_pages),
             file_bytes: None,
             read_ahead: ReadAhead::new(cache_pages),
+            fetched: Fetched::default(),
         }
     }
 
@@ -91,6 +101,8 @@ impl Snapshot {
         let ahead = ahead.filter(|&other| other <= last && !self.is_in_memory(other));
         let wanted: Vec<_> = ahead.chain([number]).collect();
         let batch = self.tenant.read(self.durable, &wanted).await?;
+        self.fetched.pages += wanted.len() as u64;
+        self.fetched.requests += 1;
         let mut page = None;
         for (number, read) in wanted.into_iter().zip(batch.pages) {
             page = Arc::<[u8]>::from(&read.bytes[..]).try_into().ok();
@@ -111,4 +123,18 @@ impl Snapshot {
     fn is_in_memory(&self, number: PageNo) -> bool {
         self.unsaved.contains_key(&number) || self.cache.contains_key(&number)
     }
+}
+
+/// New pages wait in the part of the cache that is not hot, which is commonly 3% of it. Here it is
+/// half, or pages that were read ahead would push each other out before their turn.
+fn new_cache(pages: usize) -> Cache<PageNo, Arc<Page>> {
+    let mut options = OptionsBuilder::new();
+    options.estimated_items_capacity(pages).weight_capacity(pages as u64).hot_allocation(0.5);
+    let options = options.build().expect("both capacities are given");
+    Cache::with_options(
+        options,
+        UnitWeighter,
+        DefaultHashBuilder::default(),
+        DefaultLifecycle::default(),
+    )
 }

@@ -17,6 +17,10 @@ pub fn answer(
 ) -> Result<Option<String>, c_int> {
     Ok(match (name.to_ascii_lowercase().as_str(), value) {
         ("tidewell_lsn", _) => Some(guarded.call(SQLITE_IOERR, Connection::lsn)?.to_string()),
+        ("tidewell_fetched", _) => {
+            let fetched = guarded.call(SQLITE_IOERR, |connection| Ok(connection.fetched()))?;
+            Some(format!("{} pages in {} requests", fetched.pages, fetched.requests))
+        }
         ("tidewell_error", _) => {
             Some(guarded.last_failure.as_ref().map_or("none".into(), ToString::to_string))
         }

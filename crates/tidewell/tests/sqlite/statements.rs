@@ -111,3 +111,18 @@ async fn the_example_in_the_document_runs_in_the_systems_python() {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     assert_eq!(rig.open("shop").await.ok("SELECT * FROM stock;").await, "tea|3");
 }
+
+#[tokio::test]
+async fn a_scan_of_more_than_the_cache_reads_ahead_and_fetches_each_page_once() {
+    let rig = Rig::start(1).await;
+    let fill = "CREATE TABLE t AS SELECT zeroblob(7000) AS v FROM generate_series(1, 2000);";
+    let pages = rig.open("shop").await.number(&format!("{fill} PRAGMA page_count;")).await;
+    let mut shell = rig.open("shop?cache_mb=2").await;
+    assert_eq!(shell.ok("SELECT sum(length(hex(v))) FROM t;").await, "28000000");
+    let fetched = shell.ok("PRAGMA tidewell_fetched;").await;
+    let counts: Vec<u64> = fetched.split(' ').filter_map(|word| word.parse().ok()).collect();
+    assert!(
+        (pages..pages + pages / 20).contains(&counts[0]) && counts[1] < pages / 10,
+        "{fetched}"
+    );
+}

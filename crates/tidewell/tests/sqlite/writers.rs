@@ -1,8 +1,13 @@
 //! Several connections to one database, and each way that a commit can end.
 
+use std::time::Duration;
+
 use rustix::process::Signal;
 use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
+use tidewell_protocol::http::Migrate;
+use tidewell_types::ServerId;
+use tokio::time::sleep;
 
 use crate::rig::Rig;
 use crate::shell::{BUSY, Shell};
@@ -193,4 +198,27 @@ async fn a_reader_notices_commits_that_leave_the_change_counter_alone() {
         first.ok(&format!("UPDATE guests SET name = '{name}';")).await;
         assert_eq!(reader.ok(NAMES).await, name);
     }
+}
+
+#[tokio::test]
+async fn a_reader_leaves_a_server_that_does_not_know_it_was_replaced() {
+    let rig = Rig::start(2).await;
+    let mut first = rig.open("inn").await;
+    first.ok(&format!("CREATE TABLE guests(name); {}", admit("ann"))).await;
+    let route = rig.tenant("inn").route().await.unwrap();
+    let migrate = Migrate { server: ServerId(1 - route.server.0), force: true };
+    rig.client.migrate(&route.tenant, &migrate).await.unwrap();
+    rig.open("inn").await.ok(&admit("bo")).await;
+    // The bound that the document gives.
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(first.ok(NAMES).await, "ann bo");
+}
+
+#[tokio::test]
+async fn reads_and_commits_go_on_while_the_controller_is_frozen() {
+    let (rig, mut first) = start().await;
+    rig.cluster.pause(Node::Controller).await.unwrap();
+    // Now the route is due to be checked.
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(first.ok(&format!("{} {NAMES}", admit("bo"))).await, "ann bo");
 }

@@ -1,0 +1,51 @@
+//! The way to a tenant's present owner.
+//!
+//! A server that has been replaced may never hear of it, and its marks would then say for ever that
+//! nothing has changed. A writer finds out when it saves, but a reader has to ask the controller.
+
+use std::time::Duration;
+
+use tidewell_client::{Client, ClientOptions, Tenant};
+use tidewell_protocol::http::CreateTenant;
+use tidewell_protocol::wire::Marks;
+use tidewell_types::{Error, ErrorCode};
+use tokio::time::Instant;
+
+use crate::address::Address;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// Nothing depends on the controller, so one that does not answer is soon given up, and left alone.
+const CHECK_DEADLINE: Duration = Duration::from_secs(1);
+const INTERVAL_AFTER_SILENCE: Duration = Duration::from_secs(20);
+
+pub struct Link {
+    pub tenant: Tenant,
+    check_due: Instant,
+}
+
+impl Link {
+    pub async fn open(address: &Address, may_create: bool) -> Result<Link, Error> {
+        let check_due = Instant::now() + CHECK_INTERVAL;
+        let options = ClientOptions { seed: std::process::id().into(), ..ClientOptions::default() };
+        let client = Client::new(&address.url, options)?.with_deadline(address.timeout);
+        let tenant = client.tenant(&address.tenant);
+        let tenant = match tenant.route().await {
+            Err(error) if error.code == ErrorCode::NoSuchTenant && may_create => {
+                client.create_tenant(&address.tenant, &CreateTenant::default()).await?
+            }
+            route => route.map(|_| tenant)?,
+        };
+        Ok(Link { tenant, check_due })
+    }
+
+    /// The marks, by a route that the controller has given lately, if it can be reached.
+    pub async fn fresh_marks(&mut self) -> Result<Marks, Error> {
+        let now = Instant::now();
+        if now >= self.check_due {
+            let has_answered = self.tenant.with_deadline(CHECK_DEADLINE).route().await.is_ok();
+            self.check_due =
+                now + if has_answered { CHECK_INTERVAL } else { INTERVAL_AFTER_SILENCE };
+        }
+        self.tenant.marks().await
+    }
+}
