@@ -73,11 +73,11 @@ class Tenant:
         self.route = self.socket = None
         self.answered_in = 0  # The highest generation in which a server has answered.
         if create:
-            self._retry(lambda: self._http("PUT", self.url))
-        self._retry(self._look_up)
+            self.retry(lambda: self._http("PUT", self.url))
+        self.retry(self._look_up)
 
     def marks(self):
-        return self._retry(lambda: _marks(self.call(WATCH, bytes(8), wait_ms=0)))
+        return self.retry(lambda: _marks(self.call(WATCH, bytes(8), wait_ms=0)))
 
     def read(self, lsn, *pages, generation=None):
         """Up to 256 pages at `lsn`. Pass the `generation` that the position came with, if any."""
@@ -92,7 +92,7 @@ class Tenant:
                     raise Refused("moved", "the server that answered may have been replaced")
             return [body[at + 1 : at + 1 + PAGE_BYTES] for at in starts]
 
-        return self._retry(attempt)
+        return self.retry(attempt)
 
     def call(self, kind, rest, wait_ms=WAIT_MS):
         """Makes one request, once, and returns the body of the response."""
@@ -160,7 +160,7 @@ class Tenant:
             body = json.load(error)
             raise Refused(body["code"], body["message"]) from None
 
-    def _retry(self, attempt):
+    def retry(self, attempt):
         """Rule 7. If the controller is down too, the route that we have is tried again."""
         deadline = time.monotonic() + self.patience
         steps = [attempt]
@@ -186,14 +186,19 @@ class Writer:
     def __init__(self, tenant):
         self.tenant = tenant
         self.unsaved = []  # Rule 4: each entry above `durable`, and the mark at its end.
-        self.durable = self.sent = tenant._retry(self._inherit)
+        self.durable = self.sent = tenant.retry(self._inherit)
 
     def append(self, *changes):
         """Adds an entry, and returns its position once it can be read. It is not saved yet."""
         last = self._last()
         entry = struct.pack("<QI", last.lsn + 1, len(changes)) + b"".join(changes)
         self.unsaved.append((Mark(last.lsn + 1, xxh3_64(entry, last.digest)), entry))
-        self.tenant._retry(self._send)
+        try:
+            self.tenant.retry(self._send)
+        except Refused as error:
+            if error.code == "invalid":  # It was not applied, and never can be.
+                self.unsaved.pop()
+            raise
         return last.lsn + 1
 
     def flush(self):
@@ -204,7 +209,7 @@ class Writer:
                 self._send()
                 self._ask(FLUSH, struct.pack("<QQ", *self._last()))
 
-        self.tenant._retry(attempt)
+        self.tenant.retry(attempt)
 
     def _last(self):
         return self.unsaved[-1][0] if self.unsaved else self.durable

@@ -65,6 +65,8 @@ fn the_entries_and_their_digests_are_as_shown() {
     let (first, second) = ends();
     assert!(DOCUMENT.contains(&format!("digest is `{}`", first.digest)));
     assert!(DOCUMENT.contains(&format!("second one it is `{}`", second.digest)));
+    let third = scan_log(second, &hex("third-entry"), |_| Ok(())).unwrap();
+    assert!(DOCUMENT.contains(&format!("has, it is `{}`", third.digest)));
 }
 
 #[test]

@@ -24,6 +24,11 @@ shop = Tenant(sys.argv[1], "shop", create=True)
 writer = Writer(shop)
 for size in [*range(300), 999, 1000, 1001, 2024, 8192]:
     writer.append(patch(size, 0, bytes([size % 251]) * size))
+try:
+    writer.append(patch(1, 8192, b"past the end"))
+    sys.exit("an invalid change was taken")
+except Refused as refusal:
+    assert refusal.code == "invalid"
 last = writer.append(image(1, b"i" * 8192), shift(1, 0, b"s"), add(9000, 8, 2))
 assert shop.marks().durable.lsn < last
 print("not saved yet", flush=True)
