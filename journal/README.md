@@ -30,6 +30,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Failover, leaders and old records](failover.md)
 - [A new owner prefetches, and nobody holds a standing copy](warm-takeover.md)
 - [Runs on separate machines](separate-machines.md)
+- [Access control](access-control.md)
 - [Bounding clients that flood, stall or vanish](unruly-clients.md)
 
 ## Tools, and what they found

@@ -19,7 +19,7 @@ use tidewell_protocol::control::{
     Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
 };
 use tidewell_protocol::http::{Located, Route, RouteAnswer, ServerInfo, TenantState};
-use tidewell_protocol::serving::{Named, Refusal, parse_body};
+use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, ServerId, TenantName};
 use tokio::time::Instant;
 
@@ -131,7 +131,10 @@ async fn routes(
     Extension(scope): Extension<Scope>,
     body: Body,
 ) -> Result<Response, Refusal> {
-    let names: Vec<TenantName> = parse(body).await?;
+    // A tenant has one name to ask for, and must not get a huge answer by repeating it.
+    let most_bytes = if scope == Scope::Admin { MOST_BODY_BYTES } else { SMALL_BODY_BYTES };
+    let mut names: Vec<TenantName> = parse_body(body, most_bytes).await?;
+    names.dedup();
     if let Err(error) = names.iter().try_for_each(|name| scope.allows(&Scope::Read(name.clone()))) {
         return Ok(forbidden(error));
     }

@@ -4,6 +4,7 @@ use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use tidewell_access::serving::Guard;
 use tidewell_protocol::http::Health;
 use tidewell_types::Error;
 use tokio::time::Instant;
@@ -13,6 +14,7 @@ use crate::placement::Placement;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
+    pub(crate) guard: Guard,
     pub(crate) calls: Counter,
     pub(crate) failed_calls: Counter,
     pub(crate) failed_over: Counter,
@@ -62,6 +64,10 @@ impl Metrics {
             ("registrations", "Registrations answered", self.registrations.get()),
         ] {
             registry.register(name, help, ConstCounter::new(value));
+        }
+        if let Some(seconds) = self.guard.token_seconds_left() {
+            let help = "How much longer its own token is good, whether it leads or not";
+            registry.register("token_seconds_left", help, ConstGauge::new(seconds as i64));
         }
         let mut text = String::new();
         encode(&mut text, &registry).map_err(Error::unavailable)?;

@@ -18,6 +18,7 @@ use crate::config::{Config, Timing};
 use crate::embedded::Embedded;
 use crate::etcd::Etcd;
 use crate::front::{Front, Role, router};
+use crate::metrics::Metrics;
 use crate::servers::Servers;
 use crate::storage::{Storage, StorageError};
 
@@ -82,8 +83,8 @@ pub async fn serve(
     timing: Timing,
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
-    let (role, metrics) =
-        (watch::Sender::new(Role::Undecided("it is starting".into())), Arc::default());
+    let role = watch::Sender::new(Role::Undecided("it is starting".into()));
+    let metrics = Arc::new(Metrics { guard: guard.clone(), ..Metrics::default() });
     let front = Front { role: role.subscribe(), metrics: Arc::clone(&metrics) };
     let servers = Servers::new(&network, guard.credentials.clone()).map_err(RunError::Http)?;
     let stopped = shutdown.child_token();

@@ -7,12 +7,12 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
-use tidewell_access::serving::Budget;
+use tidewell_access::serving::{Budget, Guard};
 use tidewell_residency::Meter;
 use tidewell_tenant::Host;
 
-/// The host, the memory of requests that wait, and that of those still arriving.
-pub struct Gauges(pub Arc<Host>, pub [Meter; 2], pub Budget);
+/// The host, the memory of requests that wait, that of those still arriving, and the keys.
+pub struct Gauges(pub Arc<Host>, pub [Meter; 2], pub Budget, pub Guard);
 
 impl fmt::Debug for Gauges {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -34,6 +34,11 @@ impl Collector for Gauges {
         ] {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;
+        }
+        if let Some(seconds) = self.3.token_seconds_left() {
+            let (name, help) = ("token_seconds_left", "How much longer its own token is good.");
+            let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            ConstGauge::new(seconds as i64).encode(gauge)?;
         }
         let help = "The age of the oldest log that is not durable.";
         let gauge =

@@ -216,6 +216,7 @@ fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, 
         host.clone(),
         [waiting_reads.clone(), waiting_log.clone()],
         admission.arriving.clone(),
+        admission.guard.clone(),
     )));
     let registered = SetOnce::new();
     Ok(Arc::new(Server {

@@ -94,6 +94,12 @@ impl Guard {
         self.verifier.clone().map(Grants::new)
     }
 
+    /// For how many more seconds its own token is good, if it has one.
+    pub fn token_seconds_left(&self) -> Option<u64> {
+        let claims = Claims::unverified(&self.credentials.token(None)?).ok()?;
+        Some(claims.time_left(system_clock()).map_or(0, |left| left.as_secs()))
+    }
+
     /// Takes up a new token or certificate once its file has one. Ends if there are no such files.
     pub async fn keep_renewing(self) {
         let mut last_complaint = None;

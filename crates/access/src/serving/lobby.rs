@@ -93,7 +93,11 @@ impl Lobby {
                 let is_flood = has_too_many_strangers || seats.strangers.len() > seats.idle.len();
                 let Seats { strangers, idle, .. } = &mut *seats;
                 let is_due = |(since, _): &(Instant, u64)| since.elapsed() >= GRACE;
-                let queue = if is_flood || strangers.keys().any(is_due) { strangers } else { idle };
+                let queue = if is_flood || strangers.keys().next().is_some_and(is_due) {
+                    strangers
+                } else {
+                    idle
+                };
                 match queue.first_entry().filter(|_| !has_evicted) {
                     Some(oldest) if is_due(oldest.key()) => {
                         oldest.remove().cancel();

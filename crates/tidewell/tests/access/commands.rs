@@ -30,7 +30,8 @@ async fn run(dir: &Path, line: &str) -> Result<String, String> {
 
 /// Starts something that goes on, and returns its URL once it is ready.
 async fn start(dir: &Path, line: &str) -> (Child, String) {
-    let mut child = command(dir, line).stdout(Stdio::piped()).spawn().unwrap();
+    let mut child =
+        command(dir, line).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
     let ready = timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().expect(line);
     (child, ready.strip_prefix("ready ").unwrap().into())
@@ -121,7 +122,12 @@ async fn commands_reach_a_secure_cluster_with_the_token_that_each_needs() {
     with(admin, "status").await.unwrap();
     with(&writer, "append shop --page 7 --patch hello").await.unwrap();
     assert!(with(&reader, "get shop 7").await.unwrap().starts_with("hello"));
-    with(&reader, "tenant show shop").await.unwrap();
+    with(&writer, "tenant flush shop").await.unwrap();
+    for line in
+        ["tenant show shop", "tenant layers shop", "tenant lsn-at shop now", "get shop 7 --explain"]
+    {
+        with(&reader, line).await.unwrap();
+    }
     for (token, line) in [
         ("", "get shop 7"),
         (&reader, "append shop --page 7 --patch bye"),

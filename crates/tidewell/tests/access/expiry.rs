@@ -106,12 +106,16 @@ async fn servers_and_controllers_take_up_a_new_token_from_their_file() {
     expired(&claims).await;
     let log = || fs::read_to_string(rig.cluster.log_of(SERVER)).unwrap();
     eventually("it complained", async || log().contains("administration has expired")).await;
+    assert_eq!(rig.metric("token_seconds_left").await, 0);
 
     fs::write(file, rig.token(Scope::Admin).expose()).unwrap();
     // This takes the server's heartbeats, and the controller's calls.
     let tenant = rig.client.create_tenant(&name("new"), &CreateTenant::default()).await.unwrap();
     save(&tenant, 1).await;
     eventually("it was alive", async || rig.client.servers().await.unwrap()[0].alive).await;
+    assert!((1..=3601).contains(&rig.metric("token_seconds_left").await));
+    let metrics = rig.cluster.get(Node::Controller, "/metrics").await.unwrap();
+    assert!(metrics.contains("\ntidewell_controller_token_seconds_left 3"), "{metrics}");
 }
 
 #[tokio::test]

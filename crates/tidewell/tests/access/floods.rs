@@ -262,3 +262,15 @@ async fn a_head_without_end_is_refused() {
     let closed = timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await;
     assert!(closed.is_ok(), "the server still waits for more");
 }
+
+#[tokio::test]
+async fn a_tenant_gets_no_larger_answer_by_repeating_its_name() {
+    let rig = Rig::start().await;
+    let token = rig.token(Scope::Read(name("shop")));
+    let ask = async |times| {
+        let names = serde_json::to_string(&vec!["shop"; times]).unwrap();
+        rig.ask(Node::Controller, (&Method::POST, "/v1/routes", &names), Some(&token)).await
+    };
+    assert_eq!(ask(1000).await.json::<Vec<serde_json::Value>>().await.unwrap().len(), 1);
+    assert_eq!(ask(10_000).await.status(), 400);
+}

@@ -56,6 +56,15 @@ fn every_event_and_every_kind_of_read_passes() {
 }
 
 #[test]
+fn every_event_and_every_kind_of_read_passes_with_tokens_and_tls() {
+    let mut bench = Bench::new(include_str!("everything.toml"));
+    bench.command.args(["--secure", "--diagnostics", "kept"]);
+    assert_eq!(bench.run().failures(), [""; 0]);
+    let metrics = fs::read_to_string(bench.path("kept/controller.metrics")).unwrap();
+    assert!(metrics.contains("token_seconds_left"));
+}
+
+#[test]
 fn options_and_missed_thresholds_show_in_the_report() {
     let thresholds = "max = { 'run.reads_ok' = 1, 'run.no_such_key' = 1, 'run.retries' = 1e6 }";
     let mut bench = Bench::new(&format!("{SMALL}{ONE_SECOND}{thresholds}"));
