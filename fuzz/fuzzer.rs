@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use std::{env, fs, process};
 
 use cap::Cap;
-use tidewell_fuzz::{TARGETS, Target};
+use tidewell_fuzz::{TARGETS, Target, make_extreme};
 
 /// libFuzzer's own limit needs a sanitizer, and without one misses memory that is never touched.
 #[global_allocator]
@@ -34,4 +34,16 @@ fn write_seeds_if_asked() {
 
 libfuzzer_sys::fuzz_target!(init: write_seeds_if_asked(), |input: &[u8]| {
     (TARGET.run)(input);
+});
+
+libfuzzer_sys::fuzz_mutator!(|buffer: &mut [u8], length: usize, most: usize, seed: u32| {
+    let mut random = fastrand::Rng::with_seed(seed.into());
+    if random.u8(..3) > 0 {
+        return libfuzzer_sys::fuzzer_mutate(buffer, length, most);
+    }
+    let mut input = buffer[..length].to_vec();
+    make_extreme(&mut input, &mut random);
+    input.truncate(most);
+    buffer[..input.len()].copy_from_slice(&input);
+    input.len()
 });

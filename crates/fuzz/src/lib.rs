@@ -10,6 +10,7 @@ mod bodies;
 mod bucket;
 mod cluster;
 mod disk;
+mod extreme;
 mod heat;
 mod index;
 mod layer;
@@ -20,6 +21,8 @@ mod paused;
 mod served;
 mod stored;
 mod wire;
+
+pub use extreme::make_extreme;
 
 /// A way to feed bytes to some decoders.
 pub struct Target {
