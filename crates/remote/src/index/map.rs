@@ -12,6 +12,9 @@ use tidewell_types::{Lsn, Malformed};
 
 use crate::keys;
 
+/// More than one upload can carry. It keeps sums of sizes, and walks over extents, within bounds.
+const MOST_LAYER_BYTES: u64 = 128 << 30;
+
 /// How the root names a chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ChunkRef {
@@ -47,8 +50,11 @@ pub(super) fn place(stratum: &Stratum) -> (Lsn, StratumKind) {
     (stratum.end(), stratum.kind())
 }
 
-/// Fails unless each stratum continues the one before it.
+/// Fails unless each stratum continues the one before it, and has layers of possible sizes.
 pub(super) fn check_run(strata: &[Stratum]) -> Result<(), Malformed> {
+    if strata.iter().flat_map(Stratum::tiles).any(|tile| tile.layer.bytes > MOST_LAYER_BYTES) {
+        return Err(Malformed("a layer is larger than any can be"));
+    }
     strata.windows(2).try_for_each(|pair| check_seam(&pair[0], &pair[1]))
 }
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use tidewell_layer::Layer;
-use tidewell_remote::testing::{Kind, Logged, TestBucket};
-use tidewell_remote::{CommitError, Edit, Ownership, Rejection, check_owner, read_index};
+use tidewell_remote::testing::{Kind, Logged, TestBucket, pretend_uploaded};
+use tidewell_remote::{CommitError, Edit, Ownership, Rejection, check_owner, keys, read_index};
 use tidewell_types::{Generation, Lsn, Retention, TenantSettings};
 
-use crate::owner::{Owner, hangs, keys_of, kinds, mark, stratum, tenant, until_caught};
+use crate::owner::{Owner, describe, hangs, keys_of, kinds, mark, stratum, tenant, until_caught};
 
 const FENCED_BY_2: CommitError = CommitError::Fenced { stored: Generation(2), deleted: false };
 
@@ -212,4 +212,30 @@ async fn an_owner_whose_index_has_vanished_does_not_write_it_back() {
     let ownership = check_owner(&owner.store, owner.committer.index()).await.unwrap();
     assert!(matches!(ownership, Ownership::Corrupt(_)));
     assert_eq!(bucket.keys(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_layer_of_an_impossible_size_is_neither_committed_nor_believed() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let mut flush = async |bytes| {
+        let object = owner.committer.names().next();
+        let layer = Arc::new(Layer { bytes, ..Layer::clone(&describe(&object, b"")) });
+        let (add, marks) = (vec![stratum(0, 10, [layer.clone()])], vec![mark(10)]);
+        let uploaded = vec![pretend_uploaded(object, layer)];
+        owner.commit(Edit { uploaded, add, marks, ..Edit::default() }).await
+    };
+    assert!(matches!(flush(u64::MAX).await, Err(CommitError::Rejected(_))));
+    flush(1 << 37).await.unwrap();
+
+    // The same index, as a writer without that check would have stored it.
+    let (key, size) = (keys::index(&tenant()), b"\x80\x80\x80\x80\x80\x04");
+    let mut root = bucket.object(&key).unwrap().to_vec();
+    let at = root.windows(size.len()).position(|field| field == size).unwrap();
+    root[at + size.len() - 1] = 0x7f;
+    let (content, checksum) = root.split_last_chunk_mut().unwrap();
+    *checksum = tidewell_layer::checksum(content).to_le_bytes();
+    bucket.plant(&key, root);
+    let refusal = read_index(&bucket.store(), &tenant()).await.unwrap_err();
+    assert!(refusal.to_string().contains("larger than any can be"), "{refusal}");
 }
