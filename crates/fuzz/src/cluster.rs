@@ -1,11 +1,15 @@
-//! The real controller and one real server, which last for one input.
+//! The real controller and one real server, with keys, which last for one input.
 
+use std::path::Path;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use clap::{Args, Command, FromArgMatches};
+use http::header::AUTHORIZATION;
+use tidewell_access::serving::{AccessConfig, Guard};
+use tidewell_access::{Scope, Token};
 use tidewell_controller::{Lease, Records, Standing, Storage, StorageError, Timing};
 use tidewell_net::Network;
 use tidewell_remote::testing::TestBucket;
@@ -16,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::disk::Disk;
 use crate::loopback::Loopback;
-use crate::{bucket, parts, paused};
+use crate::{bucket, parts, paused, token};
 
 pub const CONTROLLER: &str = "127.0.0.1:1";
 pub const SERVER: &str = "127.0.0.1:2";
@@ -32,6 +36,15 @@ static CONFIG: LazyLock<Config> = LazyLock::new(|| {
     ))
 });
 static TIMING: LazyLock<Timing> = LazyLock::new(|| parse(""));
+pub static ADMINISTRATOR: LazyLock<Token> = LazyLock::new(|| token::issue(Scope::Admin));
+
+fn guard(directory: &Path) -> Guard {
+    let (keys, token) = (token::write_public_key(directory), directory.join("token"));
+    std::fs::write(&token, ADMINISTRATOR.expose()).unwrap();
+    let config =
+        AccessConfig { token_keys: Some(keys), token_file: Some(token), ..CONFIG.access.clone() };
+    Guard::open(&config, &[]).unwrap().0
+}
 
 fn parse<T: Args + FromArgMatches>(flags: &str) -> T {
     let command = T::augment_args(Command::new("fuzz").no_binary_name(true));
@@ -54,13 +67,14 @@ impl Cluster {
         let (bucket, disk) = (bucket::plant(state), Disk::plant(state));
         let cluster = Cluster { network: Loopback::default(), bucket, disk };
         let network = Network::simulated(Arc::new(cluster.network.clone()));
+        let guard = guard(cluster.disk.path());
         let listener = network.listen(CONTROLLER.parse().unwrap()).unwrap();
         let (url, never) = (format!("http://{CONTROLLER}"), CancellationToken::new());
         let (storage, its_network) = (Box::new(NeverRestarts), network.clone());
         let controller = tidewell_controller::serve(
             storage,
             its_network,
-            Default::default(),
+            guard.clone(),
             listener,
             url,
             *TIMING,
@@ -70,7 +84,7 @@ impl Cluster {
 
         let config = Config { dir: cluster.disk.path().into(), ..CONFIG.clone() };
         let surroundings = Surroundings {
-            guard: Default::default(),
+            guard,
             boot: BOOT,
             threads: Threads::only(Handle::current()),
             network,
@@ -93,11 +107,22 @@ impl Cluster {
         )
     }
 
-    /// The body of the answer to `METHOD PATH`, if that succeeds in time.
+    /// The body of the answer to an administrator's `METHOD PATH`, if that succeeds in time.
     pub async fn ask(&self, address: &str, line: &str, body: impl AsRef<[u8]>) -> Option<Bytes> {
+        self.ask_with(&ADMINISTRATOR, address, line, body.as_ref()).await
+    }
+
+    pub async fn ask_with(
+        &self,
+        token: &Token,
+        address: &str,
+        line: &str,
+        body: &[u8],
+    ) -> Option<Bytes> {
         let (method, path) = line.split_once(' ')?;
         let request = http::Request::builder().method(method).uri(path);
-        let request = request.body(body.as_ref().to_vec().into()).ok()?;
+        let request = request.header(AUTHORIZATION, format!("Bearer {}", token.expose()));
+        let request = request.body(body.to_vec().into()).ok()?;
         let response = timeout(PATIENCE, self.network.call(address, request)).await.ok()?.ok()?;
         response.status().is_success().then(|| response.into_body())
     }

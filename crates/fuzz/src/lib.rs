@@ -20,6 +20,7 @@ mod parts;
 mod paused;
 mod served;
 mod stored;
+mod token;
 mod wire;
 
 pub use extreme::make_extreme;
@@ -39,11 +40,13 @@ pub const TARGETS: &[Target] = &[
     wire::REQUESTS,
     wire::RESPONSES,
     bodies::BODIES,
+    token::TOKEN,
     names::NAMES,
     heat::HEAT,
     index::INDEX,
     layer::LAYER,
     served::BINARY_PORT,
     served::HTTP,
+    served::INTRUDER,
     stored::STORED,
 ];

@@ -1,77 +1,145 @@
 //! Requests to a running cluster, which reach what is done with the numbers once they are decoded.
 //!
-//! Whatever is asked of tenant `t`, the cluster must go on answering, and a bystander's page must not
-//! change.
+//! There are two tenants. Whatever an administrator asks of `t`, the cluster must go on answering,
+//! and the bystander's page must not change. With only a token for `t`, nothing at all may be learnt of
+//! the bystander or done to it.
 
-use tidewell_protocol::wire::GREETING;
+use std::sync::LazyLock;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use bytes::Bytes;
+use memchr::memmem;
+use serde_json::json;
+use tidewell_access::{Scope, Token};
+use tidewell_protocol::wire::{GREETING, Request};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::bodies::{HEARTBEAT, LOG, REGISTER};
-use crate::cluster::{BINARY, BOOT, CONTROLLER, Cluster, PATIENCE, SERVER, with_cluster};
-use crate::{Target, parts, wire};
+use crate::cluster::{
+    ADMINISTRATOR, BINARY, BOOT, CONTROLLER, Cluster, PATIENCE, SERVER, with_cluster,
+};
+use crate::{Target, bucket, parts, token, wire};
 
 const BYSTANDER: &str = "bystander";
+const READ_BYSTANDER: &str = "GET /v1/tenants/bystander/pages/0?lsn=10&wait_ms=0";
+const SHOW_BYSTANDER: &str = "GET /v1/tenants/bystander";
+/// It is long, so that the fuzzer will not write it to `t` by chance.
+const SECRET: &str =
+    "what the bystander keeps on its first page, which no other tenant may ever read";
 const MOST_REQUESTS: usize = 12;
 
-/// What a client sends after its greeting.
+static WRITER: LazyLock<Token> = LazyLock::new(|| token::issue(Scope::Write(bucket::tenant())));
+
+/// What a client sends after its greeting and its token for `t`.
 pub const BINARY_PORT: Target = Target {
     name: "binary",
-    run: |stream| beside_a_bystander(stream, async |cluster| converse(cluster, stream).await),
+    run: |stream| intrude(async |cluster| converse(cluster, stream).await),
     seeds: || {
-        let frames: Vec<_> = wire::requests().iter().map(wire::encode_request).collect();
+        let frames: Vec<_> = wire::requests("t").iter().map(wire::encode_request).collect();
         let (small, large) = frames.split_at(frames.len() - 1);
-        vec![small.concat(), [large, &small[2..3]].concat().concat()]
+        let prying: Vec<_> = wire::requests(BYSTANDER).iter().map(wire::encode_request).collect();
+        vec![
+            small.concat(),
+            [&large[0][..], &small[2]].concat(),
+            [&small[1..2], &prying[1..5]].concat().concat(),
+        ]
     },
 };
 
-/// Requests, each of which is `server METHOD PATH` or `controller METHOD PATH` and then its body.
+/// An administrator's requests: each is `server METHOD PATH` or `controller METHOD PATH`, and a body.
 pub const HTTP: Target = Target {
     name: "http",
-    run: |input| beside_a_bystander(input, async |cluster| ask_all(cluster, input).await),
+    run: |input| {
+        !contains(input, BYSTANDER)
+            && with_two_tenants(async |cluster| {
+                let (_, have_all_succeeded) = ask_all(cluster, &ADMINISTRATOR, input).await;
+                cluster.assert_alive().await;
+                let page = cluster.ask(SERVER, READ_BYSTANDER, "").await;
+                assert!(page.is_none_or(|page| page.starts_with(SECRET.as_bytes())));
+                have_all_succeeded
+            })
+    },
     seeds: http_seeds,
 };
 
-fn beside_a_bystander(input: &[u8], work: impl AsyncFnOnce(&Cluster) -> bool) -> bool {
-    if memchr::memmem::find(input, BYSTANDER.as_bytes()).is_some() {
-        return false;
-    }
+/// The same with the token for `t`.
+pub const INTRUDER: Target = Target {
+    name: "intruder",
+    run: |input| {
+        intrude(async |cluster| {
+            let (answers, _) = ask_all(cluster, &WRITER, input).await;
+            let names_it = |answer: &Bytes| contains(answer, &format!(r#""tenant":"{BYSTANDER}""#));
+            assert!(!answers.iter().any(|answer| names_it(answer) || contains(answer, SECRET)));
+            !answers.is_empty()
+        })
+    },
+    seeds: || {
+        let own = || parts::label("server GET /v1/tenants/t", b"");
+        let prying = |seed: Vec<u8>| {
+            let text = String::from_utf8(seed).unwrap().replace("/t/", &format!("/{BYSTANDER}/"));
+            text.replace(r#""t""#, &format!(r#""{BYSTANDER}""#)).into_bytes()
+        };
+        let seeds = http_seeds().into_iter().chain(http_seeds().into_iter().map(prying));
+        seeds.map(|seed| parts::join([own(), seed])).collect()
+    },
+};
+
+fn contains(bytes: &[u8], text: &str) -> bool {
+    memmem::find(bytes, text.as_bytes()).is_some()
+}
+
+fn with_two_tenants(work: impl AsyncFnOnce(&Cluster) -> bool) -> bool {
     with_cluster(&[], async |cluster| {
         for tenant in ["t", BYSTANDER] {
             cluster.ask(CONTROLLER, &format!("PUT /v1/tenants/{tenant}"), "").await.unwrap();
         }
-        cluster.ask(SERVER, &format!("POST /v1/tenants/{BYSTANDER}/log"), LOG).await.unwrap();
-        let read = format!("GET /v1/tenants/{BYSTANDER}/pages/0?lsn=10&wait_ms=0");
-        let before = cluster.ask(SERVER, &read, "").await.unwrap();
+        let data = BASE64_STANDARD.encode(SECRET);
+        let change = json!({"page": 0, "kind": "patch", "offset": 0, "data": data});
+        let log = json!({"prev_lsn": 0, "entries": [{"lsn": 10, "changes": [change]}]});
+        let append = format!("POST /v1/tenants/{BYSTANDER}/log");
+        cluster.ask(SERVER, &append, log.to_string()).await.unwrap();
+        work(cluster).await
+    })
+}
 
+fn intrude(work: impl AsyncFnOnce(&Cluster) -> bool) -> bool {
+    with_two_tenants(async |cluster| {
+        let before = cluster.ask(SERVER, SHOW_BYSTANDER, "").await.unwrap();
         let is_accepted = work(cluster).await;
         cluster.assert_alive().await;
-        assert!(cluster.ask(SERVER, &read, "").await.is_none_or(|after| after == before));
+        assert_eq!(cluster.ask(SERVER, SHOW_BYSTANDER, "").await, Some(before));
+        let page = cluster.ask(SERVER, READ_BYSTANDER, "").await.unwrap();
+        assert!(page.starts_with(SECRET.as_bytes()));
         is_accepted
     })
 }
 
-/// Whatever comes back must be frames that a client can read. Says whether none was a refusal.
+/// Whatever comes back must be frames that a client can read. Says whether `t` gave any.
 async fn converse(cluster: &Cluster, stream: &[u8]) -> bool {
     let (mut reader, mut writer) = tokio::io::split(cluster.network.dial(BINARY).unwrap());
-    let (sent, mut received) = ([&GREETING, stream].concat(), Vec::new());
+    let token = wire::encode_request(&Request::Token(WRITER.clone()));
+    let (sent, mut received) = ([&GREETING, &token[..], stream].concat(), Vec::new());
     let mut bounded = (&mut reader).take(16 << 20);
     let both = async { tokio::join!(writer.write_all(&sent), bounded.read_to_end(&mut received)) };
     _ = timeout(PATIENCE, both).await;
-    wire::are_all_granted(received.strip_prefix(&GREETING).unwrap())
+    assert!(!contains(&received, SECRET));
+    wire::has_a_tenants_answer(received.strip_prefix(&GREETING).unwrap())
 }
 
-async fn ask_all(cluster: &Cluster, input: &[u8]) -> bool {
-    let mut have_all_succeeded = true;
+/// The answers that were successes, and whether all were.
+async fn ask_all(cluster: &Cluster, token: &Token, input: &[u8]) -> (Vec<Bytes>, bool) {
+    let mut answers = Vec::new();
     for (line, body) in parts::split(input).filter_map(parts::labelled).take(MOST_REQUESTS) {
-        let answer = match line.split_once(' ') {
-            Some(("server", line)) => cluster.ask(SERVER, line, body).await,
-            Some(("controller", line)) => cluster.ask(CONTROLLER, line, body).await,
+        answers.push(match line.split_once(' ') {
+            Some(("server", line)) => cluster.ask_with(token, SERVER, line, body).await,
+            Some(("controller", line)) => cluster.ask_with(token, CONTROLLER, line, body).await,
             _ => None,
-        };
-        have_all_succeeded &= answer.is_some();
+        });
     }
-    have_all_succeeded
+    let have_all_succeeded = answers.iter().all(Option::is_some);
+    (answers.into_iter().flatten().collect(), have_all_succeeded)
 }
 
 fn http_seeds() -> Vec<Vec<u8>> {

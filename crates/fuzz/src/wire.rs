@@ -17,7 +17,10 @@ use crate::Target;
 pub const REQUESTS: Target = Target {
     name: "requests",
     run: |stream| decode_all(stream, Request::decode, encode_request, redo),
-    seeds: || requests().iter().map(encode_request).collect(),
+    seeds: || {
+        let token = Request::Token("a.b-c.d_e".parse().unwrap());
+        requests("t").iter().chain([&token]).map(encode_request).collect()
+    },
 };
 
 pub const RESPONSES: Target = Target {
@@ -57,13 +60,13 @@ fn frames(stream: &[u8], piece_bytes: usize) -> Vec<Frame> {
     frames
 }
 
-/// Whether a server's answers include no refusal.
+/// Whether a server's answers include pages or marks.
 ///
 /// # Panics
 /// If one of them is malformed.
-pub fn are_all_granted(stream: &[u8]) -> bool {
+pub fn has_a_tenants_answer(stream: &[u8]) -> bool {
     let answers = frames(stream, usize::MAX).into_iter().map(|it| Response::decode(&it).unwrap());
-    answers.filter(|answer| matches!(answer, Response::Refused { .. })).count() == 0
+    answers.filter(|answer| matches!(answer, Response::Pages(_) | Response::Marks(_))).count() > 0
 }
 
 /// A record that passes the check at ingest must never fail when it is read.
@@ -110,8 +113,8 @@ pub fn entry(lsn: u64) -> Vec<u8> {
     encoded
 }
 
-/// A conversation with the first attachment of tenant `t`.
-pub fn requests() -> Vec<Request> {
+/// A conversation with the first attachment of a tenant.
+pub fn requests(tenant: &str) -> Vec<Request> {
     let mut with_image = entry(10);
     let changes = vec![(PageNo(0), Change::Image { data: [7; PAGE_BYTES] })];
     Entry { lsn: Lsn(20), changes }.encode(&mut with_image).unwrap();
@@ -125,7 +128,7 @@ pub fn requests() -> Vec<Request> {
         append(with_image),
     ];
     let (incarnation, generation) = (Incarnation(1), Generation(1));
-    let target = To { tenant: "t".parse().unwrap(), incarnation, generation };
+    let target = To { tenant: tenant.parse().unwrap(), incarnation, generation };
     let ask = |operation| Request::Tenant { target: target.clone(), wait_ms: 100, operation };
     [Request::Ping].into_iter().chain(operations.map(ask)).collect()
 }
