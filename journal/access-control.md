@@ -53,6 +53,13 @@ At 50,000 reads a second in batches of 8, with 5 MB/s of log, a server took 0.53
 keys and 0.63, 0.64 and 0.66 with `--secure`: roughly 2 µs for each page. The machine was overloaded, so
 the waits of those runs say nothing, and a third run without keys was starved altogether.
 
+## Whether the tests can fail
+
+Nine faults were planted in one build: a route left open, a flush taken for a read, a wait that outlives
+its token, headers in the log, a share for each connection, a stranger's large frame kept, half a frame
+kept for ever, bodies not charged, and no stranger ever evicted. Eleven tests failed, among them the one
+that is meant for each fault.
+
 ## What it does not do
 
 - A token cannot be withdrawn, other than by replacing the key and restarting. Keep them short.
