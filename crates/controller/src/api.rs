@@ -12,17 +12,19 @@ use axum::routing::{any, get, post, put};
 use axum::{Extension, Json, Router};
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
-use serde_json::{Value, json};
 use tidewell_access::Scope;
 use tidewell_access::serving::forbidden;
 use tidewell_protocol::control::{
     Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
 };
-use tidewell_protocol::http::{Located, Route, RouteAnswer, ServerInfo, TenantState};
+use tidewell_protocol::http::{
+    Deleted, Leader, Located, Removed, Route, RouteAnswer, ServerInfo, TenantState,
+};
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, ServerId, TenantName};
 use tokio::time::Instant;
 
+use crate::console;
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 use crate::placement::no_such_tenant;
@@ -34,7 +36,7 @@ const MOST_BODY_BYTES: usize = 8 << 20;
 pub(crate) struct Api {
     /// The base URL of this controller.
     pub(crate) url: String,
-    pub(crate) lifecycle: Lifecycle,
+    pub(crate) lifecycle: Arc<Lifecycle>,
     pub(crate) metrics: Arc<Metrics>,
 }
 
@@ -58,6 +60,7 @@ pub(crate) fn router(api: Api) -> Router {
         .route("/v1/tenants/{tenant}/route", get(route))
         .route("/v1/tenants/{tenant}/migrate", post(migrate))
         .route("/v1/tenants/{tenant}/{*rest}", any(redirect))
+        .merge(console::router(api.lifecycle.clone()))
         .method_not_allowed_fallback(unknown)
         .fallback(unknown)
         .with_state(Arc::new(api))
@@ -67,8 +70,8 @@ async fn ready(api: Shared) -> Result<&'static str, Refusal> {
     Ok(api.lifecycle.ledger.with(|_| "ready\n").await?)
 }
 
-async fn leader(api: Shared) -> Answer<Value> {
-    Ok(Json(api.lifecycle.ledger.with(|_| json!({ "url": api.url })).await?))
+async fn leader(api: Shared) -> Answer<Leader> {
+    Ok(Json(api.lifecycle.ledger.with(|_| Leader { url: api.url.clone() }).await?))
 }
 
 async fn register(api: Shared, body: Body) -> Answer<Assignments> {
@@ -111,10 +114,10 @@ async fn fill(api: Shared, server: Numbered) -> Answer<ServerInfo> {
     Ok(Json(api.lifecycle.fill(number(server)?).await?))
 }
 
-async fn remove(api: Shared, server: Numbered) -> Answer<Value> {
+async fn remove(api: Shared, server: Numbered) -> Answer<Removed> {
     let server = number(server)?;
     api.lifecycle.remove(server).await?;
-    Ok(Json(json!({ "server": server, "removed": true })))
+    Ok(Json(Removed { server, removed: true }))
 }
 
 fn number(server: Numbered) -> Result<ServerId, Error> {
@@ -158,9 +161,9 @@ async fn create(api: Shared, Named(name): Named, body: Body) -> Answer<TenantSta
     Ok(Json(api.lifecycle.create(&name, &parse(body).await?).await?))
 }
 
-async fn delete(api: Shared, Named(name): Named) -> Answer<Value> {
+async fn delete(api: Shared, Named(name): Named) -> Answer<Deleted> {
     api.lifecycle.delete(&name).await?;
-    Ok(Json(json!({ "tenant": name, "deleted": true })))
+    Ok(Json(Deleted { tenant: name, deleted: true }))
 }
 
 async fn migrate(api: Shared, Named(name): Named, body: Body) -> Answer<TenantState> {
@@ -174,7 +177,7 @@ async fn redirect(
     body: Body,
 ) -> Result<Response, Refusal> {
     discard(body).await;
-    let Lifecycle { ledger, timing, .. } = &api.lifecycle;
+    let Lifecycle { ledger, timing, .. } = &*api.lifecycle;
     let location = locate(ledger, &name, &uri, timing.hold).await?;
     api.metrics.redirects.inc();
     Ok(moved_to(location))

@@ -87,12 +87,12 @@ impl Candidate {
             metrics: self.metrics.clone(),
             timing,
         };
-        let lifecycle = Lifecycle {
+        let lifecycle = Arc::new(Lifecycle {
             ledger: ledger.clone(),
             servers: servers.clone(),
             mover: mover.clone(),
             timing,
-        };
+        });
         let api = router(Api { url: self.url.clone(), lifecycle, metrics: self.metrics.clone() });
         self.role.send_replace(Role::Leading { api, ledger: ledger.clone() });
 

@@ -5,11 +5,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use axum::{Json, Router};
+use tidewell_protocol::openapi;
 use tidewell_protocol::serving::Refusal;
 use tidewell_types::Error;
 use tokio::sync::watch;
@@ -22,7 +22,6 @@ use crate::metrics::Metrics;
 
 /// How long a request waits for an election to end.
 const PATIENCE: Duration = Duration::from_millis(500);
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(Clone)]
 pub(crate) enum Role {
@@ -45,16 +44,17 @@ pub(crate) fn router(front: Front) -> Router {
     Router::new()
         .route("/healthz", get("ok\n"))
         .route("/metrics", get(metrics))
+        .route("/openapi.json", get(async || Json(openapi::document())))
         .fallback(dispatch)
         .with_state(front)
 }
 
-async fn metrics(State(front): State<Front>) -> Result<impl IntoResponse, Refusal> {
+async fn metrics(State(front): State<Front>) -> Result<String, Refusal> {
     let ledger = match &*front.role.borrow() {
         Role::Leading { ledger, .. } => Some(ledger.clone()),
         Role::Following(_) | Role::Undecided(_) => None,
     };
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], front.metrics.render(ledger.as_deref()).await?))
+    Ok(front.metrics.render(ledger.as_deref()).await?)
 }
 
 async fn dispatch(State(Front { mut role, .. }): State<Front>, request: Request) -> Response {

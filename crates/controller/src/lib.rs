@@ -12,11 +12,13 @@
 //! | `ledger` | group commit: nobody learns of a change before it is saved |
 //! | `servers`, `converge`, `probe`, `census`, `mover` | calls to servers, and the loops that make them |
 //! | `lifecycle`, `nodes`, `redirect`, `api`, `front`, `metrics` | the HTTP API |
+//! | `console` | the page at `/`, and what it asks |
 
 mod api;
 mod candidate;
 mod census;
 mod config;
+mod console;
 mod converge;
 mod embedded;
 mod etcd;

@@ -1,11 +1,11 @@
 //! What `/metrics` reports.
 
-use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tidewell_access::serving::Guard;
 use tidewell_protocol::http::Health;
+use tidewell_protocol::serving::exposition;
 use tidewell_types::Error;
 use tokio::time::Instant;
 
@@ -69,8 +69,6 @@ impl Metrics {
             let help = "How much longer its own token is good, whether it leads or not";
             registry.register("token_seconds_left", help, ConstGauge::new(seconds as i64));
         }
-        let mut text = String::new();
-        encode(&mut text, &registry).map_err(Error::unavailable)?;
-        Ok(text)
+        exposition(&registry)
     }
 }

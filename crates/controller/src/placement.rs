@@ -12,6 +12,7 @@ mod calls;
 mod duty;
 mod failover;
 mod rebuild;
+mod survey;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -38,6 +39,8 @@ pub(crate) struct Placement {
     tenants: BTreeMap<TenantName, TenantRecord>,
     /// The tenants that each server is to own, with their weights.
     owned: HashMap<ServerId, BTreeMap<TenantName, Weight>>,
+    /// What each server last said of the load of its tenants, for people to see.
+    loads: HashMap<ServerId, HashMap<TenantName, Load>>,
     /// The names that need calls, each with the last failure of one.
     unfinished: BTreeMap<TenantName, Option<Error>>,
     /// The names whose last purge must wait, and until when, if that has been set.
@@ -56,6 +59,7 @@ impl Placement {
             roster: Roster::new(saved.servers, timing, now),
             tenants: BTreeMap::new(),
             owned: HashMap::new(),
+            loads: HashMap::new(),
             unfinished: BTreeMap::new(),
             resting: BTreeMap::new(),
             unsaved: BTreeSet::new(),
@@ -179,13 +183,14 @@ impl Placement {
     }
 
     fn reweigh(&mut self, server: ServerId, loads: &[(TenantName, Load)]) {
-        let loads: HashMap<_, _> = loads.iter().map(|(name, load)| (name, *load)).collect();
+        let loads: HashMap<_, _> = loads.iter().cloned().collect();
         for (name, weight) in self.owned.entry(server).or_default() {
             self.roster.remove_tenant(server, *weight);
             // Half of the old weight stays, so that one calm or busy moment decides nothing.
             *weight = weight.midpoint(loads.get(name).map_or(IDLE, |&load| weigh(load)));
             self.roster.add_tenant(server, *weight);
         }
+        self.loads.insert(server, loads);
     }
 
     pub(crate) fn probed(&mut self, run: &Run, probed: Probed, now: Instant) {

@@ -10,7 +10,8 @@ use tidewell_protocol::control::{
     ATTACH_PATH, Attach, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete, Detach,
     INSPECT_PATH, Outcome, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Subject, WARM_PATH, Warm,
 };
-use tidewell_protocol::http::{ErrorBody, Route, TargetQuery, TenantState};
+use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
+use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
 use tidewell_types::{Error, ServerId};
 
 use crate::health::Probed;
@@ -89,6 +90,17 @@ impl Servers {
     pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {
         let url = format!("{}/v1/tenants/{}", route.url, route.tenant);
         self.send(route.server, self.http.get(url).timeout(CALL_LIMIT).query(&target(route))).await
+    }
+
+    pub(crate) async fn portrait(&self, route: &Route) -> Result<Portrait, Error> {
+        let list = |path| {
+            let url = format!("{}/v1/tenants/{}/{path}", route.url, route.tenant);
+            let request = self.http.get(url).query(&LayersQuery { newest: Some(MOST_LAYERS) });
+            self.send(route.server, request.timeout(CALL_LIMIT).query(&target(route)))
+        };
+        // The state comes last, so that no layer reaches above its marks.
+        let (layers, deleting) = (list("layers").await?, list("layers/deleting").await?);
+        Ok(Portrait { state: self.state(route).await?, layers, deleting })
     }
 
     pub(crate) async fn publish_heat(&self, owner: &Route) -> Result<(), Error> {

@@ -131,10 +131,7 @@ async fn metrics(State(parts): State<Parts>) -> Answer<String> {
     registry.register("moved_bytes", "Bytes of objects sent and received", moved);
     registry.register("objects", "Objects held", ConstGauge::new(stats.objects as i64));
     registry.register("stored_bytes", "Bytes held", ConstGauge::new(stats.bytes as i64));
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &registry)
-        .map_err(refuse(StatusCode::INTERNAL_SERVER_ERROR))?;
-    Ok(text)
+    tidewell_protocol::serving::exposition(&registry).map_err(failed)
 }
 
 async fn start_log(State(parts): State<Parts>) {

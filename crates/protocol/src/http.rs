@@ -8,14 +8,15 @@ use tidewell_types::{
     Change, Digest, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, PageNo, ServerId,
     TenantName, TenantSettings,
 };
+use utoipa::{IntoParams, ToSchema};
 
 /// How long a read waits for its position unless the request says otherwise.
 pub const DEFAULT_WAIT_MS: u32 = 5000;
 /// The largest body of an append. Base64 and JSON make log about half as large again.
 pub const MAX_LOG_BODY_BYTES: usize = crate::wire::MAX_APPEND_BYTES / 2 * 3;
 
-/// The body of every error.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The body of every error. A `conflict` over a log also has the fields of the tenant's state.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ErrorBody {
     /// What the caller should do.
     pub code: ErrorCode,
@@ -25,6 +26,7 @@ pub struct ErrorBody {
     pub message: String,
     /// With a `conflict`, the fields of the tenant's state, beside the three above.
     #[serde(flatten)]
+    #[schema(ignore)]
     pub state: Option<TenantState>,
 }
 
@@ -50,7 +52,7 @@ pub struct TargetQuery {
 }
 
 /// A tenant as its owner sees it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TenantState {
     /// Its name.
     pub tenant: TenantName,
@@ -81,7 +83,7 @@ pub struct TenantState {
 }
 
 /// The optional body of `PUT /v1/tenants/T`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct CreateTenant {
     /// Places the tenant on this server and pins it there.
@@ -90,8 +92,17 @@ pub struct CreateTenant {
     pub settings: TenantSettings,
 }
 
+/// The answer to `DELETE /v1/tenants/T`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Deleted {
+    /// Its name.
+    pub tenant: TenantName,
+    /// Always true.
+    pub deleted: bool,
+}
+
 /// The body of `POST /v1/tenants/T/migrate`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Migrate {
     /// The new owner.
@@ -102,7 +113,7 @@ pub struct Migrate {
 }
 
 /// The body of `POST /v1/tenants/T/log`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AppendLog {
     /// The position that the entries continue.
@@ -113,8 +124,8 @@ pub struct AppendLog {
     pub entries: Vec<JsonEntry>,
 }
 
-/// An [`Entry`] in JSON.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// An entry of the log, whose changes become visible together.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct JsonEntry {
     /// Its position.
@@ -123,8 +134,8 @@ pub struct JsonEntry {
     pub changes: Vec<JsonChange>,
 }
 
-/// A [`Change`] and its page in JSON, with data in Base64.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A change and its page, with data in Base64.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
 #[expect(missing_docs, reason = "`Change` describes each variant and field")]
 pub enum JsonChange {
@@ -159,16 +170,16 @@ impl TryFrom<JsonEntry> for Entry {
 }
 
 /// The query of `GET /v1/tenants/T/pages/P`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 pub struct PageQuery {
     /// The position to read at.
     pub lsn: Lsn,
-    /// How long to wait for it; [`DEFAULT_WAIT_MS`] if absent.
+    /// How long to wait for it; 5,000 if absent.
     pub wait_ms: Option<u32>,
 }
 
 /// The optional body of `POST /v1/tenants/T/flush`: both fields, or neither.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Flush {
     /// The position that an append was acknowledged with.
@@ -178,7 +189,7 @@ pub struct Flush {
 }
 
 /// The body of `POST /v1/tenants/T/horizon`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RaiseHorizon {
     /// The new horizon.
@@ -186,21 +197,28 @@ pub struct RaiseHorizon {
 }
 
 /// The query of `GET /v1/tenants/T/lsn-at`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 pub struct LsnAtQuery {
     /// A time, in seconds since 1970 began in UTC.
     pub unix_seconds: u64,
 }
 
 /// The answer to `GET /v1/tenants/T/lsn-at`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LsnAt {
     /// The highest position that is known to have been durable by then.
     pub lsn: Lsn,
 }
 
+/// The query of `GET /v1/tenants/T/layers`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+pub struct LayersQuery {
+    /// Lists only this many, the newest.
+    pub newest: Option<usize>,
+}
+
 /// One element of the answer to `GET /v1/tenants/T/layers`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LayerInfo {
     /// Its object's key in the bucket.
     pub object: String,
@@ -225,7 +243,7 @@ pub struct LayerInfo {
 }
 
 /// The answer to `GET /v1/tenants/T/pages/P/explain`: one read, and how it was answered.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     /// The server that answered.
     pub server: ServerId,
@@ -248,7 +266,7 @@ pub struct Explanation {
 }
 
 /// One thing that a read took records from.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LayerUse {
     /// `delta`, `image`, `open` (log in memory) or `kept` (a finished page in memory).
     pub kind: String,
@@ -267,7 +285,7 @@ pub struct LayerUse {
 }
 
 /// Where bytes were.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Place {
     /// In the server's memory.
@@ -282,7 +300,7 @@ pub enum Place {
 
 /// Where a tenant is: the answer to the controller's `GET /v1/tenants/T/route`, and an element of
 /// its answers to `GET /v1/tenants` and `POST /v1/routes`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Route {
     /// Its name.
     pub tenant: TenantName,
@@ -298,8 +316,8 @@ pub struct Route {
     pub url: String,
 }
 
-/// A [`Route`] as the controller gives it when it is asked for certain tenants.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A route as the controller gives it when it is asked for certain tenants.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RouteAnswer {
     /// The route.
     #[serde(flatten)]
@@ -311,7 +329,7 @@ pub struct RouteAnswer {
 }
 
 /// One element of the answer to `POST /v1/routes`. A tenant that does not exist has none.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
 pub enum Located {
     /// The tenant is here.
@@ -324,7 +342,7 @@ pub enum Located {
 }
 
 /// One element of the controller's answer to `GET /v1/servers`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ServerInfo {
     /// Its number.
     pub server: ServerId,
@@ -346,8 +364,24 @@ pub struct ServerInfo {
     pub status: ServerStatus,
 }
 
+/// The answer to `DELETE /v1/servers/N`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Removed {
+    /// Its number.
+    pub server: ServerId,
+    /// Always true.
+    pub removed: bool,
+}
+
+/// The answer to `GET /v1/leader`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Leader {
+    /// The base URL of the controller that leads.
+    pub url: String,
+}
+
 /// What the operator wants of a server. It lasts through restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Duty {
     /// To carry its share.
@@ -361,7 +395,7 @@ pub enum Duty {
 }
 
 /// Whether a server can serve, as far as the controller can tell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
     /// Nothing is known to be wrong.
@@ -375,7 +409,7 @@ pub enum Health {
 }
 
 /// A server's answer to `GET /v1/status`, also sent with each heartbeat.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct ServerStatus {
     /// Tenants that it is serving.
@@ -407,7 +441,7 @@ pub struct ServerStatus {
 }
 
 /// The body of a server's `PUT /v1/compaction`. A restart resumes compaction.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Compaction {
     /// Whether the server starts no compaction unless it is asked for one.

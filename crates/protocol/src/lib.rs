@@ -2,8 +2,11 @@
 
 pub mod control;
 pub mod http;
+#[cfg(feature = "serving")]
+pub mod openapi;
 pub mod peers;
 #[cfg(feature = "serving")]
 pub mod serving;
+pub mod survey;
 pub mod token;
 pub mod wire;

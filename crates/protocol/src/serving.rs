@@ -8,6 +8,7 @@ use axum::extract::{FromRequestParts, Path};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use prometheus_client::registry::Registry;
 use serde::de::DeserializeOwned;
 use tidewell_types::{Error, TenantName};
 
@@ -58,4 +59,20 @@ pub async fn parse_body<T: DeserializeOwned>(body: Body, most_bytes: usize) -> R
     let bytes = to_bytes(body, most_bytes).await.map_err(|why| unreadable(&why))?;
     let json = if bytes.trim_ascii().is_empty() { b"{}" } else { &bytes[..] };
     serde_json::from_slice(json).map_err(|why| Error::invalid(format!("the body is wrong: {why}")))
+}
+
+/// The metrics in Prometheus's text format, which every scraper and `promtool` read.
+///
+/// The library writes OpenMetrics. That differs in its last line, and in that it describes a counter
+/// without the `_total` of its samples.
+pub fn exposition(registry: &Registry) -> Result<String, Error> {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode_registry(&mut text, registry)
+        .map_err(Error::unavailable)?;
+    let counters =
+        text.lines().filter_map(|it| it.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    Ok(counters.fold(text.clone(), |text, name| {
+        text.replace(&format!("# HELP {name} "), &format!("# HELP {name}_total "))
+            .replace(&format!("# TYPE {name} "), &format!("# TYPE {name}_total "))
+    }))
 }

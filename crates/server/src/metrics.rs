@@ -7,9 +7,30 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
 use tidewell_access::serving::{Budget, Guard};
 use tidewell_residency::Meter;
 use tidewell_tenant::Host;
+
+use crate::config::Config;
+use crate::resident::resident_bytes;
+
+/// Lets an alert compare use with its limit, whatever the size of the server.
+pub fn register_limits(config: &Config, registry: &mut Registry) {
+    let bytes = |megabytes: u32| i64::from(megabytes) * 1_000_000;
+    for (name, help, value) in [
+        ("memory_budget_bytes", "The memory that it may use", bytes(config.memory_mb)),
+        ("disk_budget_bytes", "The disk that it may use", bytes(config.disk_mb)),
+        ("undurable_limit_bytes", "The most undurable log", bytes(config.max_undurable_mb)),
+        (
+            "durable_lag_limit_seconds",
+            "The most lag that it aims for",
+            config.max_undurable_seconds.into(),
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
 
 /// The host, the memory of requests that wait, that of those still arriving, and the keys.
 pub struct Gauges(pub Arc<Host>, pub [Meter; 2], pub Budget, pub Guard);
@@ -31,6 +52,7 @@ impl Collector for Gauges {
             ("disk_bytes", "Disk that is used or reserved.", usage.disk_bytes),
             ("waiting_bytes", "Memory for requests that wait, and their answers.", waiting_bytes),
             ("arriving_bytes", "Memory for large requests that are arriving.", self.2.used()),
+            ("resident_bytes", "Memory that the process takes.", resident_bytes().unwrap_or(0)),
         ] {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;

@@ -27,7 +27,7 @@ use crate::config::Config;
 use crate::connection::accept_connections;
 use crate::http::router;
 use crate::membership::Membership;
-use crate::metrics::Gauges;
+use crate::metrics::{Gauges, register_limits};
 use crate::resident::{resident_bytes, watch_memory};
 use crate::server::Server;
 use crate::threads::Threads;
@@ -204,6 +204,7 @@ fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, 
     let residency = Residency::open(&cache, store.clone(), background.clone())
         .map_err(|why| StartError::Directory(cache.directory, why))?;
     let mut metrics = Registry::with_prefix("tidewell");
+    register_limits(&config, &mut metrics);
     store.register_metrics(&mut metrics);
     residency.register_metrics(&mut metrics);
     let redo = Arc::new(SyntheticRedo);

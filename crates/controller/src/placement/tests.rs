@@ -1,6 +1,7 @@
 mod balance;
 mod failover;
 mod rebuild;
+mod survey;
 
 use std::time::Duration;
 

@@ -5,20 +5,27 @@ use axum::extract::Path;
 use axum::http::Uri;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tidewell_layer::StratumKind;
-use tidewell_protocol::http::{DEFAULT_WAIT_MS, Explanation, LayerInfo, LayerUse, Place};
+use tidewell_protocol::http::{
+    DEFAULT_WAIT_MS, Explanation, LayerInfo, LayerUse, LayersQuery, Place,
+};
 use tidewell_protocol::serving::Refusal;
 use tidewell_residency::Location;
 use tidewell_tenant::{Contribution, LayerReport};
 use tidewell_types::PAGE_BYTES;
 
-use super::tenants::{Asked, page_at};
+use super::tenants::{Asked, page_at, query};
 
-pub async fn layers(asked: Asked) -> Result<Json<Vec<LayerInfo>>, Refusal> {
-    Ok(Json(asked.find().await?.layers().into_iter().map(describe).collect()))
+pub async fn layers(asked: Asked, uri: Uri) -> Result<Json<Vec<LayerInfo>>, Refusal> {
+    Ok(list(query(&uri)?, asked.find().await?.layers()))
 }
 
-pub async fn deleting(asked: Asked) -> Result<Json<Vec<LayerInfo>>, Refusal> {
-    Ok(Json(asked.find().await?.leaving_layers().into_iter().map(describe).collect()))
+pub async fn deleting(asked: Asked, uri: Uri) -> Result<Json<Vec<LayerInfo>>, Refusal> {
+    Ok(list(query(&uri)?, asked.find().await?.leaving_layers()))
+}
+
+fn list(LayersQuery { newest }: LayersQuery, reports: Vec<LayerReport>) -> Json<Vec<LayerInfo>> {
+    let older = newest.map_or(0, |newest| reports.len().saturating_sub(newest));
+    Json(reports.into_iter().skip(older).map(describe).collect())
 }
 
 pub async fn explain(

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header::{CONTENT_TYPE, LOCATION};
+use axum::http::header::LOCATION;
 use axum::http::{HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::{Next, from_fn_with_state};
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use tidewell_protocol::control::{
@@ -20,7 +20,7 @@ use tidewell_protocol::control::{
     PURGE_PATH, WARM_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
-use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
+use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
 use tidewell_types::Error;
 
 use crate::server::Server;
@@ -97,12 +97,8 @@ async fn ready(State(server): Shared) -> Result<&'static str, Refusal> {
     Ok("ok\n")
 }
 
-async fn metrics(State(server): Shared) -> Result<Response, Refusal> {
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &server.metrics)
-        .map_err(Error::unavailable)?;
-    let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    Ok(([(CONTENT_TYPE, kind)], text).into_response())
+async fn metrics(State(server): Shared) -> Result<String, Refusal> {
+    Ok(exposition(&server.metrics)?)
 }
 
 async fn unknown(method: Method, uri: Uri) -> Refusal {

@@ -98,7 +98,7 @@ impl Asked {
     }
 }
 
-fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Error> {
+pub fn query<T: DeserializeOwned>(uri: &Uri) -> Result<T, Error> {
     Query::try_from_uri(uri).map(|Query(query)| query).map_err(Error::invalid)
 }
 

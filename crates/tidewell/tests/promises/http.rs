@@ -237,3 +237,14 @@ async fn every_process_reports_health_readiness_and_metrics() {
         }
     }
 }
+
+#[tokio::test]
+async fn the_controller_serves_its_openapi_document_and_a_console() {
+    let curl = Curl::start(1).await;
+    let statuses = [
+        curl.send(Node::Controller, "GET /openapi.json", "").await.0,
+        curl.send(Node::Controller, "GET /", "").await.0,
+    ];
+    assert_eq!(statuses, [200, 200]);
+    assert!(curl.ok("GET /openapi.json", "").await["paths"].is_object());
+}

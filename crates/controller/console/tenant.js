@@ -1,0 +1,52 @@
+// The tenant that the address names after its `#`: its three marks, and its layers.
+
+import { watch } from "./ask.js";
+import { clearLayers, showLayers } from "./layers.js";
+import { byId, counted, duration, make, show, size, whole } from "./show.js";
+
+const panel = byId("tenant-panel");
+/** The name whose picture is on the page. */
+let shown;
+
+export const chosenTenant = () => location.hash.slice(1);
+
+export function watchTenant(isShown) {
+  const path = () => isShown() && chosenTenant() && `/v1/survey/${encodeURIComponent(chosenTenant())}`;
+  const ask = watch(path, showPortrait, showError);
+  addEventListener("hashchange", ask);
+  return ask;
+}
+
+function showPortrait(portrait) {
+  const { state } = portrait;
+  if (shown !== state.tenant) clearLayers();
+  shown = state.tenant;
+  document.title = `${shown} · Tidewell`;
+  panel.classList.remove("stale");
+  const { seconds, positions } = state.settings.retention;
+  const facts = [
+    `server ${state.server}`,
+    `generation ${state.generation}`,
+    `${counted(state.layers, "layer")}, ${size(state.layer_bytes)}`,
+    `keeps ${seconds === undefined ? counted(positions, "position") : duration(seconds)}`,
+  ];
+  const mark = (name, lsn, meaning) => make(`div.${name}`, { title: meaning }, make("dt", name), make("dd", whole(lsn)));
+  show(
+    byId("tenant"),
+    make("div.name", make("h2", shown), make("p.dim", facts.join(" · "))),
+    make(
+      "dl",
+      mark("horizon", state.horizon_lsn, "The lowest position that can be read"),
+      mark("durable", state.durable_lsn, "The end of what is saved in the store"),
+      mark("ingested", state.ingested_lsn, "The end of what can be read"),
+    ),
+  );
+  showLayers(portrait);
+}
+
+/** The last picture stays, dimmed, while its owner is away. */
+function showError(error) {
+  if (shown !== chosenTenant() || error.code === "no_such_tenant") clearLayers();
+  panel.classList.add("stale");
+  show(byId("tenant"), make("div.name", make("h2", chosenTenant()), make("p.warn", error.message)));
+}

@@ -1,0 +1,53 @@
+//! Searches the tenants for the console. It decides nothing.
+
+use std::cmp::Reverse;
+
+use tidewell_protocol::control::Load;
+use tidewell_protocol::survey::{MOST_TENANTS, Survey, SurveyQuery, TenantLoad};
+use tidewell_types::TenantName;
+
+use super::Placement;
+use crate::records::Life;
+use crate::weight::Weight;
+
+impl Placement {
+    /// It looks once at each tenant, and sorts only as far as the end of the page.
+    pub(crate) fn survey(&self, query: &SurveyQuery) -> Survey {
+        let servers = self.owned.iter().filter(|(id, _)| query.server.is_none_or(|it| it == **id));
+        let mut found: Vec<(Reverse<Weight>, &TenantName)> = (servers.flat_map(|(_, owned)| owned))
+            .filter(|(name, _)| name.as_str().contains(&query.text))
+            .map(|(name, &weight)| (Reverse(if query.by_load { weight } else { 0 }), name))
+            .collect();
+        let matching = found.len();
+        let end = query.skip.saturating_add(query.limit.unwrap_or(MOST_TENANTS).min(MOST_TENANTS));
+        if end < matching {
+            found.select_nth_unstable(end);
+            found.truncate(end);
+        }
+        let page = match query.skip < found.len() {
+            true => {
+                found.select_nth_unstable(query.skip);
+                &mut found[query.skip..]
+            }
+            false => &mut [],
+        };
+        page.sort_unstable();
+        Survey { matching, tenants: page.iter().map(|(_, name)| self.describe(name)).collect() }
+    }
+
+    fn describe(&self, name: &TenantName) -> TenantLoad {
+        let record = &self.tenants[name];
+        let load = self.loads.get(&record.server).and_then(|loads| loads.get(name));
+        let Load { reads_per_second, ingest_kb_per_second, stored_mb } =
+            load.copied().unwrap_or_default();
+        TenantLoad {
+            tenant: name.clone(),
+            server: record.server,
+            generation: record.generation,
+            attached: matches!(record.life, Life::Attached(_)),
+            reads_per_second,
+            ingest_kb_per_second,
+            stored_mb,
+        }
+    }
+}
