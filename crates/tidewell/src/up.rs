@@ -1,9 +1,10 @@
 //! `tidewell up`: a cluster on this machine, kept running until a signal comes.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::join_all;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_local::{Cluster, Keys, Node, Options, Store};
@@ -58,30 +59,53 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let cluster = cluster?;
     for node in cluster.nodes() {
-        let pid = cluster.pid(node).unwrap_or_default();
+        let pid = note_pid(&cluster, node);
         eprintln!("{:<10}  {:<22}  pid {pid}", node.to_string(), cluster.url_of(node));
     }
-    let variables = cluster.store_env("operator").into_iter();
-    let variables: String = variables.map(|(name, value)| format!(" {name}={value}")).collect();
-    if !variables.is_empty() {
-        eprintln!("to reach the store, {}: export{variables}", cluster.store_url());
-    }
-    if let Some(Keys { keyring, admin_token }) = cluster.keys() {
-        eprintln!(
-            "to administer it: export TIDEWELL_URL={} TIDEWELL_TLS_CA={} TIDEWELL_TOKEN_FILE={}",
-            cluster.url(),
-            keyring.authority().display(),
-            admin_token.display(),
-        );
-    }
+    write_variables(&cluster, &dir.join("env"))?;
     warn_of_stranded_tenants(&cluster, servers).await?;
+    eprintln!("the console is at {}, and Ctrl-C stops it all", cluster.url());
     announce_ready(&cluster.url());
 
     let keeping = join_all(cluster.nodes().map(|node| keep_running(&cluster, node)));
     shutdown.run_until_cancelled(keeping).await;
     eprintln!("stopping");
     cluster.shut_down().await;
+    cluster.nodes().for_each(|node| _ = fs::remove_file(pid_file(&cluster, node)));
     Ok(())
+}
+
+/// Leaves a file that points a shell at this cluster and its store.
+fn write_variables(cluster: &Cluster, file: &Path) -> Result<()> {
+    let mut variables = vec![
+        ("TIDEWELL_URL".to_owned(), cluster.url()),
+        ("TIDEWELL_STORE".to_owned(), cluster.store_url()),
+    ];
+    variables.extend(cluster.store_env("operator"));
+    if let Some(Keys { keyring, admin_token }) = cluster.keys() {
+        let authority = keyring.authority();
+        for (name, path) in [("TIDEWELL_TLS_CA", &authority), ("TIDEWELL_TOKEN_FILE", admin_token)] {
+            variables.push((name.into(), std::path::absolute(path)?.display().to_string()));
+        }
+    }
+    let mut text = String::new();
+    for (name, value) in variables {
+        text += &format!("export {name}={}\n", shlex::try_quote(&value)?);
+    }
+    fs::write(file, text).with_context(|| format!("cannot write {}", file.display()))?;
+    eprintln!("to point a shell at this cluster and its store: . {}", file.display());
+    Ok(())
+}
+
+/// The file is only a convenience for those who try faults, so it need not succeed.
+fn note_pid(cluster: &Cluster, node: Node) -> u32 {
+    let pid = cluster.pid(node);
+    _ = pid.map(|pid| fs::write(pid_file(cluster, node), format!("{pid}\n")));
+    pid.unwrap_or_default()
+}
+
+fn pid_file(cluster: &Cluster, node: Node) -> PathBuf {
+    cluster.log_of(node).with_extension("pid")
 }
 
 async fn keep_running(cluster: &Cluster, node: Node) {
@@ -90,7 +114,7 @@ async fn keep_running(cluster: &Cluster, node: Node) {
         eprintln!("{node} ended with {how}; starting it again (see {})", log.display());
         sleep(RESTART_PAUSE).await;
         match cluster.start(node).await {
-            Ok(()) => eprintln!("{node} is back, pid {}", cluster.pid(node).unwrap_or_default()),
+            Ok(()) => eprintln!("{node} is back, pid {}", note_pid(cluster, node)),
             Err(why) => eprintln!("{why}"),
         }
     }

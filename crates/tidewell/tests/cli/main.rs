@@ -1,9 +1,14 @@
 //! The binary, run as a user runs it.
 
+mod browser;
 mod bucket;
 mod commands;
+mod console;
 mod demo;
 mod launcher;
+mod monitoring;
+mod openapi;
+mod readme;
 mod roles;
 mod shell;
 mod terminal;

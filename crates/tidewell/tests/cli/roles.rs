@@ -6,7 +6,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tidewell_local::{Cluster, Node};
 
-use crate::shell::{Shell, Site, lines, next_line, small_cluster};
+use crate::shell::{Shell, Site, http, lines, next_line, small_cluster};
 
 #[tokio::test]
 async fn a_flag_wins_over_the_environment_and_that_over_the_file() {
@@ -73,10 +73,10 @@ async fn a_second_controller_on_one_directory_is_refused() {
 #[tokio::test]
 async fn every_role_answers_probes_and_stops_cleanly_when_asked() {
     let Site { cluster, .. } = &Site::new(1).await;
-    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     for node in cluster.nodes() {
         for path in ["healthz", "readyz", "metrics"] {
-            let reply = http.get(format!("{}/{path}", cluster.url_of(node))).send().await.unwrap();
+            let reply =
+                http().get(format!("{}/{path}", cluster.url_of(node))).send().await.unwrap();
             assert_eq!(reply.status(), 200, "{node} {path}");
         }
     }
@@ -92,10 +92,10 @@ async fn redirects_never_carry_a_request_to_a_later_tenant_or_an_earlier_generat
     for line in ["create a --server 0", "delete a", "create a --server 1"] {
         shell.text(&format!("tenant {line}")).await;
     }
-    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let former_owner = cluster.url_of(Node::Server(0));
     for (query, status) in [("incarnation=3", 200), ("incarnation=1", 404), ("generation=9", 503)] {
-        let reply = http.get(format!("{former_owner}/v1/tenants/a?{query}")).send().await.unwrap();
+        let reply =
+            http().get(format!("{former_owner}/v1/tenants/a?{query}")).send().await.unwrap();
         assert_eq!(reply.status(), status, "{query}");
     }
 }

@@ -1,6 +1,7 @@
 //! Runs the binary, and looks at processes from outside.
 
 use std::fs;
+use std::path::Path;
 use std::process::{Output, Stdio};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use tokio::process::{Child, Command};
 
 pub const TIDEWELL: &str = env!("CARGO_BIN_EXE_tidewell");
 /// Only a test that has failed waits this long.
-const FOR_EVER: Duration = Duration::from_secs(120);
+pub const FOR_EVER: Duration = Duration::from_secs(120);
 
 /// The environment of commands.
 #[derive(Default)]
@@ -80,6 +81,15 @@ impl Site {
         shell.0.extend(cluster.store_env("operator"));
         Site { cluster, shell, dir }
     }
+}
+
+/// The top of the repository.
+pub fn root() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
+}
+
+pub fn http() -> reqwest::Client {
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(FOR_EVER).build().unwrap()
 }
 
 pub fn lines<R: AsyncRead>(output: Option<R>) -> Lines<BufReader<R>> {

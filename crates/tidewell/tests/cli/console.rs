@@ -1,0 +1,164 @@
+//! The console, in a real browser, on a real cluster.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::future::join_all;
+use serde_json::{Value, json};
+use tidewell_client::{Client, ClientOptions};
+use tidewell_emulator::{Control, Hold, Method};
+use tidewell_local::Node;
+use tidewell_protocol::http::CreateTenant;
+
+use crate::browser::{Browser, ENTER};
+use crate::shell::{Site, http};
+
+async fn post(site: &Site, path: &str, body: Value) {
+    let url = format!("{}/v1/tenants/{path}", site.cluster.url());
+    http().post(url).json(&body).send().await.unwrap().error_for_status().unwrap();
+}
+
+/// Fills `pages` with bytes that do not compress, in one entry that is not flushed.
+async fn write(site: &Site, [prev_lsn, lsn]: [u64; 2], pages: impl Iterator<Item = u64>) {
+    let mut random = fastrand::Rng::with_seed(lsn);
+    let image = |page| {
+        let data: Vec<u8> = (0..8192).map(|_| random.u8(..)).collect();
+        json!({"page": page, "kind": "image", "data": BASE64_STANDARD.encode(data)})
+    };
+    let entry = json!({"lsn": lsn, "changes": pages.map(image).collect::<Vec<_>>()});
+    post(site, "shop/log", json!({"prev_lsn": prev_lsn, "entries": [entry]})).await;
+}
+
+#[tokio::test]
+async fn a_layer_is_coloured_by_where_it_is_all_through_its_life() {
+    let site = Site::new(1).await;
+    let (shell, store) = (&site.shell, Control::new(&site.cluster.url_of(Node::Emulator)).unwrap());
+    let browser = Browser::open(&site.cluster.url()).await;
+    browser.sees("#tenants", "tidewell tenant create").await;
+    shell.text("tenant create shop").await;
+    browser.sees("#map", "Nothing has been written").await;
+
+    write(&site, [0, 10], 0..4).await;
+    browser.sees(".layer.open", "not yet durable").await;
+    browser.sees("#tenant .ingested", "10").await;
+    assert_eq!(browser.evaluate("document.querySelector('.durable dd').innerText").await, "0");
+
+    let uploads = store.hold(Hold::before(Method::Put, "objects/")).await.unwrap();
+    let _flushing = shell.spawn("tenant flush shop");
+    browser.sees(".layer.unsaved", "delta").await;
+    store.release(uploads).await.unwrap();
+    browser.sees(".layer.local:not(.unsaved)", "delta").await;
+    browser.sees("#tenant .durable", "10").await;
+
+    shell.text("tenant evict shop").await;
+    browser.sees(".layer.remote", "delta").await;
+    let downloads = store.hold(Hold::before(Method::Get, "objects/")).await.unwrap();
+    let _reading = shell.spawn("get shop 1 --timeout 10m");
+    browser.sees(".layer.fetching", "delta").await;
+    store.release(downloads).await.unwrap();
+    browser.sees(".layer.local", "delta").await;
+
+    let deletions = store.hold(Hold::before(Method::Delete, "objects/")).await.unwrap();
+    shell.text("tenant horizon shop 10").await;
+    let _compacting = shell.spawn("tenant compact shop");
+    browser.sees(".layer.deleting", "").await;
+    browser.sees(".layer.image", "image").await;
+    browser.sees("#tenant .horizon", "10").await;
+    browser.photograph("layers").await;
+    store.release(deletions).await.unwrap();
+    browser.sees("#legend", "being deleted 0 B").await;
+
+    shell.text("tenant delete shop").await;
+    browser.sees("#tenant", "there is no tenant shop").await;
+    browser.assert_no_errors().await;
+}
+
+#[tokio::test]
+async fn pages_go_across_and_the_log_goes_up_even_at_the_ends_of_64_bits() {
+    let site = Site::new(1).await;
+    site.shell.text("tenant create shop").await;
+    post(&site, "shop/settings", json!({"layer_bytes": 100_000})).await;
+    let far = u64::MAX - 100;
+    write(&site, [0, 10], (0..40).chain(far..far + 40)).await;
+    site.shell.text("tenant compact shop").await;
+    write(&site, [10, u64::MAX - 1], 0..1).await;
+    site.shell.text("tenant flush shop").await;
+
+    let browser = Browser::open(&format!("{}/#shop", site.cluster.url())).await;
+    browser.sees("#tenant .durable", "18,446,744,073,709,551,614").await;
+    let layers = site.shell.json("tenant layers shop").await;
+    let boxes = "[...document.querySelectorAll('.layer')].map(it => it.getBoundingClientRect())";
+    let boxes = browser.evaluate(boxes).await;
+    let (layers, boxes) = (layers.as_array().unwrap(), boxes.as_array().unwrap());
+    assert!(layers.len() > 5 && layers.len() == boxes.len(), "{layers:?}");
+    let side = |at: usize, name: &str| boxes[at][name].as_f64().unwrap();
+    for at in 1..layers.len() {
+        let is_beside = layers[at]["first_page"] != 0;
+        let (from, to) = if is_beside { ("left", "right") } else { ("bottom", "top") };
+        assert!((side(at, from) - side(at - 1, to)).abs() < 4.0, "{at}: {boxes:?}");
+        assert!(side(at, "width") >= 3.0 && side(at, "height") >= 3.0, "{at}: {boxes:?}");
+    }
+    browser.photograph("far").await;
+    browser.assert_no_errors().await;
+}
+
+#[tokio::test]
+async fn a_long_list_is_scrolled_and_searched_without_ever_being_fetched_whole() {
+    let site = Site::new(2).await;
+    let client = Client::new(&site.cluster.url(), ClientOptions::default()).unwrap();
+    let create = async |number| {
+        let name = format!("db-{number:03}").parse().unwrap();
+        client.create_tenant(&name, &CreateTenant::default()).await.unwrap();
+    };
+    for hundred in 0..6 {
+        join_all((0..100).map(|number| create(100 * hundred + number))).await;
+    }
+    let browser = Browser::open(&site.cluster.url()).await;
+    browser.sees("#matching", "600 tenants").await;
+    browser.sees("#tenant h2", "db-000").await;
+    browser.evaluate("document.getElementById('scroller').scrollTop = 1e9").await;
+    browser.sees("#tenants a:last-child", "db-599").await;
+    assert!(browser.count("#tenants a").await < 100);
+    browser.click("#tenants a:last-child").await;
+    browser.sees("#tenant h2", "db-599").await;
+
+    browser.click("#owner option[value='1']").await;
+    let owned = &site.shell.json("node list").await[1]["tenants"];
+    browser.sees("#matching", &format!("{owned} tenants")).await;
+    browser.click("#owner option[value='']").await;
+    browser.type_into("#search", "B-42").await;
+    browser.sees("#matching", "10 tenants").await;
+    browser.type_into("#search", ENTER).await;
+    browser.sees("#tenant h2", "db-420").await;
+    browser.type_into("#search", "<b>").await;
+    browser.sees("#tenants", "No tenant fits").await;
+
+    let elsewhere = "performance.getEntriesByType('resource').map(it => it.name)\
+        .filter(url => !url.startsWith(location.origin) || url.endsWith('/v1/tenants'))";
+    assert_eq!(browser.evaluate(elsewhere).await, json!([]));
+    browser.assert_no_errors().await;
+}
+
+#[tokio::test]
+async fn a_failover_a_drain_and_a_lost_controller_are_seen_as_they_happen() {
+    let Site { shell, cluster, .. } = &Site::new(3).await;
+    shell.text("tenant create shop --server 0").await;
+    shell.text("append shop --page 7 --patch hello").await;
+    let browser = Browser::open(&cluster.url()).await;
+    browser.sees("#verdict", "3 servers well").await;
+    browser.sees("#tenant", "server 0 · generation 1").await;
+
+    cluster.kill(Node::Server(0)).await;
+    browser.sees("#servers tbody tr", "silent").await;
+    browser.sees("#events", "Server 0 was failed over").await;
+    browser.sees("#tenant", "generation 2").await;
+    browser.photograph("failover").await;
+    cluster.start(Node::Server(0)).await.unwrap();
+    browser.sees("#events", "Server 0 is well again").await;
+    shell.text("node drain 2").await;
+    browser.sees("#servers tbody tr:last-child", "drained").await;
+
+    cluster.kill(Node::Controller).await;
+    browser.sees("#verdict", "The controller does not answer").await;
+    cluster.start(Node::Controller).await.unwrap();
+    browser.sees("#verdict", "3 servers well").await;
+    browser.assert_no_errors().await;
+}

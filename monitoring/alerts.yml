@@ -1,0 +1,125 @@
+# Alert rules for Prometheus. `page` cannot wait until the morning, and `ticket` can.
+groups:
+  - name: tidewell-cluster
+    rules:
+      - alert: TidewellHasNoLeader
+        expr: (sum(tidewell_controller_leader) or vector(0)) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No controller leads"
+          description: >-
+            Reads and ingest go on, but nothing would be failed over. Check the controllers and
+            etcd.
+
+      - alert: TidewellServerIsNotWell
+        expr: tidewell_controller_live_servers < tidewell_controller_servers
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A server is silent, unreachable or cut off from the store"
+          description: "See `tidewell status`. Repair and `node fill` it, or `node remove` it."
+
+      - alert: TidewellFailedOver
+        expr: increase(tidewell_controller_failed_over_tenants_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Tenants were taken from a failed server"
+          description: "Find out from its log why it failed."
+
+      - alert: TidewellTenantsAreStuck
+        expr: >-
+          tidewell_controller_unfinished_tenants > 0
+          or tidewell_controller_unconfirmed_tenants > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some tenants have not been as wanted for half an hour"
+          description: >-
+            Calls keep failing, a server cannot reach the bucket, or a failed one has been neither
+            started nor removed.
+
+      - alert: TidewellIsNotScraped
+        expr: up{job=~"tidewell-.*"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} gives no metrics"
+          description: "The process is down, or the token for scraping has expired."
+
+  - name: tidewell-data
+    rules:
+      - alert: TidewellMetDamage
+        expr: increase(tidewell_corrupt_reads_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} met a damaged or missing object"
+          description: "`tidewell scrub --deep` names it."
+
+      - alert: TidewellLogIsNotSaved
+        expr: tidewell_durable_lag_seconds > 2 * tidewell_durable_lag_limit_seconds
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} holds log that should long have been durable"
+          description: >-
+            Uploads or commits fail. Check the bucket. Do not restart the server, which cannot
+            attach without it.
+
+      - alert: TidewellLogPilesUp
+        expr: >-
+          tidewell_undurable_bytes > 0.95 * tidewell_undurable_limit_bytes
+          or rate(tidewell_held_appends_total[5m]) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is holding ingest back"
+          description: "Flushes, uploads or compaction are not keeping up. Add a server."
+
+      - alert: TidewellStoreFails
+        expr: >-
+          sum by (instance) (rate(tidewell_store_requests_total{outcome=~"failed|timed_out"}[5m]))
+          / sum by (instance) (rate(tidewell_store_requests_total[5m])) > 0.1
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "A tenth of the requests of {{ $labels.instance }} to the store fail"
+          description: "Check its credentials, its route and the bucket."
+
+  - name: tidewell-caches
+    rules:
+      - alert: TidewellColdReadsAreSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (instance, le)
+          (rate(tidewell_read_wait_seconds_bucket{source="store"}[10m]))) > 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Reads that need the store take over a second on {{ $labels.instance }}"
+          description: "The store is slow, or the link to it is full."
+
+      - alert: TidewellDiskThrashes
+        expr: >-
+          rate(tidewell_refetches_total[15m]) > 0.5 * rate(tidewell_evictions_total[15m])
+          and rate(tidewell_refetches_total[15m]) > 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is asked again for half of what it evicts"
+          description: "Its tenants read more than its disk holds. Add disk or servers."
+
+      - alert: TidewellDiskFails
+        expr: >-
+          increase(tidewell_damaged_files_total[1h]) + increase(tidewell_failed_disk_writes_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} loses or refuses data"
+          description: "No answer is affected. Drain the server, and replace the disk."
+
+      - alert: TidewellPassesItsMemory
+        expr: tidewell_resident_bytes > tidewell_memory_budget_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes more memory than its budget"
+          description: "It has more load than it can hold. Add a server, or raise --memory-mb."

@@ -1,0 +1,14 @@
+# A Prometheus for a cluster like the one in docs/operations.md. The rules rely on these job names.
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+
+rule_files: [alerts.yml]
+
+scrape_configs:
+  - job_name: tidewell-controller
+    static_configs:
+      - targets: ["control-1:7400", "control-2:7400", "control-3:7400"]
+  - job_name: tidewell-server
+    static_configs:
+      - targets: ["server-1:7402", "server-2:7402"]
