@@ -5,6 +5,10 @@ global:
 
 rule_files: [alerts.yml]
 
+# In a cluster with keys, add to each job what `tidewell token issue metrics` prints:
+#   scheme: https
+#   tls_config: {ca_file: ca.crt}
+#   authorization: {credentials_file: metrics.token}
 scrape_configs:
   - job_name: tidewell-controller
     static_configs:

@@ -48,6 +48,7 @@ byId("login").addEventListener("submit", (event) => {
   // A header can hold nothing else, and no token does.
   token.set(byId("token").value.replace(/[^!-~]/g, ""));
   byId("token").value = "";
+  show(byId("refusal"));
   askServers();
 });
 

@@ -11,6 +11,7 @@ use axum::http::Uri;
 use axum::http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
 };
+use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use tidewell_protocol::serving::{Named, Refusal};
@@ -24,45 +25,53 @@ use crate::lifecycle::Lifecycle;
 const PATIENCE: Duration = Duration::from_secs(2);
 const POLICY: &str =
     "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-const SCRIPT: &str = "text/javascript";
 
-macro_rules! file {
-    ($name:literal, $kind:expr) => {
-        (concat!("/console/", $name), $kind, include_str!(concat!("../console/", $name)))
-    };
+macro_rules! files {
+    ($($name:literal),*) => { [$(($name, include_str!(concat!("../console/", $name)))),*] };
 }
 
-const FILES: [(&str, &str, &str); 11] = [
-    ("/", "text/html", include_str!("../console/index.html")),
-    file!("console.css", "text/css"),
-    file!("icon.svg", "image/svg+xml"),
-    file!("main.js", SCRIPT),
-    file!("ask.js", SCRIPT),
-    file!("show.js", SCRIPT),
-    file!("servers.js", SCRIPT),
-    file!("events.js", SCRIPT),
-    file!("tenants.js", SCRIPT),
-    file!("tenant.js", SCRIPT),
-    file!("layers.js", SCRIPT),
+const FILES: &[(&str, &str)] = &files![
+    "index.html",
+    "console.css",
+    "icon.svg",
+    "main.js",
+    "ask.js",
+    "show.js",
+    "servers.js",
+    "events.js",
+    "tenants.js",
+    "tenant.js",
+    "layers.js"
 ];
 
 type Shared = State<Arc<Lifecycle>>;
 
 pub(crate) fn router<S>(lifecycle: Arc<Lifecycle>) -> Router<S> {
-    let mut router = Router::new();
-    for (path, kind, text) in FILES {
-        let headers = [
-            (CONTENT_TYPE, format!("{kind}; charset=utf-8")),
-            (CONTENT_SECURITY_POLICY, POLICY.into()),
-            (X_CONTENT_TYPE_OPTIONS, "nosniff".into()),
-            (CACHE_CONTROL, "no-cache".into()),
-        ];
-        router = router.route(path, get((headers, text)));
-    }
-    router
+    Router::new()
+        .route("/", get(file))
+        .route("/console/{file}", get(file))
         .route("/v1/survey", get(survey))
         .route("/v1/survey/{tenant}", get(portrait))
         .with_state(lifecycle)
+}
+
+async fn file(uri: Uri) -> Result<impl IntoResponse, Refusal> {
+    let name = uri.path().strip_prefix("/console/").unwrap_or("index.html");
+    let found = FILES.iter().find(|(known, _)| *known == name);
+    let &(_, text) = found.ok_or_else(|| Error::invalid("the console has no such file"))?;
+    let kind = match name.rsplit('.').next() {
+        Some("html") => "text/html",
+        Some("css") => "text/css",
+        Some("svg") => "image/svg+xml",
+        _ => "text/javascript",
+    };
+    let headers = [
+        (CONTENT_TYPE, kind),
+        (CONTENT_SECURITY_POLICY, POLICY),
+        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (CACHE_CONTROL, "no-cache"),
+    ];
+    Ok((headers, text))
 }
 
 async fn survey(lifecycle: Shared, uri: Uri) -> Result<Json<Survey>, Refusal> {

@@ -1,15 +1,19 @@
 //! The console, in a real browser, on a real cluster.
 
+use std::time::Duration;
+
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewell_access::{Claims, Scope};
 use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::{Control, Hold, Method};
-use tidewell_local::Node;
+use tidewell_local::{Cluster, Node, Options};
 use tidewell_protocol::http::CreateTenant;
 
 use crate::browser::{Browser, ENTER};
-use crate::shell::{Site, http};
+use crate::shell::{Site, http, small_cluster};
 
 async fn post(site: &Site, path: &str, body: Value) {
     let url = format!("{}/v1/tenants/{path}", site.cluster.url());
@@ -90,8 +94,8 @@ async fn pages_go_across_and_the_log_goes_up_even_at_the_ends_of_64_bits() {
     let (layers, boxes) = (layers.as_array().unwrap(), boxes.as_array().unwrap());
     assert!(layers.len() > 5 && layers.len() == boxes.len(), "{layers:?}");
     let side = |at: usize, name: &str| boxes[at][name].as_f64().unwrap();
-    for at in 1..layers.len() {
-        let is_beside = layers[at]["first_page"] != 0;
+    for (at, layer) in layers.iter().enumerate().skip(1) {
+        let is_beside = layer["first_page"] != 0;
         let (from, to) = if is_beside { ("left", "right") } else { ("bottom", "top") };
         assert!((side(at, from) - side(at - 1, to)).abs() < 4.0, "{at}: {boxes:?}");
         assert!(side(at, "width") >= 3.0 && side(at, "height") >= 3.0, "{at}: {boxes:?}");
@@ -160,5 +164,46 @@ async fn a_failover_a_drain_and_a_lost_controller_are_seen_as_they_happen() {
     browser.sees("#verdict", "The controller does not answer").await;
     cluster.start(Node::Controller).await.unwrap();
     browser.sees("#verdict", "3 servers well").await;
+    browser.assert_no_errors().await;
+}
+
+#[tokio::test]
+async fn with_keys_it_shows_nothing_to_anyone_but_an_administrator() {
+    let dir = TempDir::new().unwrap();
+    let cluster =
+        Cluster::launch(Options { secure: true, ..small_cluster(&dir, 1) }).await.unwrap();
+    let (network, credentials) = (cluster.network(), cluster.credentials());
+    let options = ClientOptions { network, credentials, ..ClientOptions::default() };
+    let (client, name) = (Client::new(&cluster.url(), options).unwrap(), "walrus".parse().unwrap());
+    client.create_tenant(&name, &CreateTenant::default()).await.unwrap();
+    let token = |scope| {
+        let claims = Claims::lasting(scope, Duration::from_secs(3600));
+        cluster.keys().unwrap().keyring.issue(&claims).unwrap().expose().to_owned()
+    };
+
+    let browser = Browser::open(&cluster.url()).await;
+    let everything = "document.documentElement.outerHTML + location.href + document.cookie \
+        + JSON.stringify(localStorage)";
+    let has =
+        async |text: &str| browser.evaluate(everything).await.as_str().unwrap().contains(text);
+    browser.sees("#login", "needs a token").await;
+    for wrong in
+        ["forged é".into(), token(Scope::Metrics), token(Scope::Write("shop".parse().unwrap()))]
+    {
+        browser.type_into("#token", &(wrong + ENTER)).await;
+        browser.sees("#refusal", "refused").await;
+        assert!(!has("walrus").await);
+    }
+    browser.photograph("login").await;
+
+    let right = token(Scope::Admin);
+    browser.type_into("#token", &(right.clone() + ENTER)).await;
+    browser.sees("#map", "Nothing has been written").await;
+    assert!(has("walrus").await && !has(&right).await);
+    browser.go(&cluster.url()).await;
+    browser.sees("#tenants", "walrus").await;
+    browser.click("#forget").await;
+    browser.sees("#login", "needs a token").await;
+    assert!(!has("generation").await);
     browser.assert_no_errors().await;
 }

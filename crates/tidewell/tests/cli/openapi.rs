@@ -115,7 +115,8 @@ async fn every_public_path_of_a_router_is_in_the_document() {
     for file in ["controller/src/api.rs", "controller/src/console.rs", "server/src/http/mod.rs"] {
         let source = fs::read_to_string(root().join("crates").join(file)).unwrap();
         let paths = source.split(".route(\"").skip(1).map(|it| it.split('"').next().unwrap());
-        let paths: Vec<_> = paths.filter(|path| !path.ends_with("{*rest}")).collect();
+        let others = ["/", "/console/{file}", "/v1/tenants/{tenant}/{*rest}"];
+        let paths: Vec<_> = paths.filter(|path| !others.contains(path)).collect();
         assert!(!paths.is_empty(), "{file} has no routes any more");
         for path in paths {
             assert!(document["paths"][path].is_object(), "{path} of {file}");
