@@ -47,6 +47,15 @@ groups:
           summary: "{{ $labels.instance }} gives no metrics"
           description: "The process is down, or the token for scraping has expired."
 
+      - alert: TidewellTokenExpires
+        expr: >-
+          tidewell_token_seconds_left < 7 * 86400
+          or tidewell_controller_token_seconds_left < 7 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The token of {{ $labels.instance }} expires within a week"
+          description: "Replace its token file. It needs no restart."
+
   - name: tidewell-data
     rules:
       - alert: TidewellMetDamage

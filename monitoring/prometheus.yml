@@ -5,14 +5,18 @@ global:
 
 rule_files: [alerts.yml]
 
-# In a cluster with keys, add to each job what `tidewell token issue metrics` prints:
-#   scheme: https
-#   tls_config: {ca_file: ca.crt}
-#   authorization: {credentials_file: metrics.token}
+# metrics.token holds what `tidewell token issue metrics --lifetime 90d` prints.
 scrape_configs:
   - job_name: tidewell-controller
+    scheme: https
+    tls_config: {ca_file: /etc/tidewell/ca.crt}
+    authorization: {credentials_file: /etc/tidewell/metrics.token}
     static_configs:
       - targets: ["control-1:7400", "control-2:7400", "control-3:7400"]
+
   - job_name: tidewell-server
+    scheme: https
+    tls_config: {ca_file: /etc/tidewell/ca.crt}
+    authorization: {credentials_file: /etc/tidewell/metrics.token}
     static_configs:
       - targets: ["server-1:7402", "server-2:7402"]

@@ -1,19 +1,16 @@
 //! The console, in a real browser, on a real cluster.
 
-use std::time::Duration;
-
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::join_all;
 use serde_json::{Value, json};
-use tempfile::TempDir;
-use tidewell_access::{Claims, Scope};
+use tidewell_access::Scope;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::{Control, Hold, Method};
-use tidewell_local::{Cluster, Node, Options};
+use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
 
 use crate::browser::{Browser, ENTER};
-use crate::shell::{Site, http, small_cluster};
+use crate::shell::{Site, http};
 
 async fn post(site: &Site, path: &str, body: Value) {
     let url = format!("{}/v1/tenants/{path}", site.cluster.url());
@@ -169,17 +166,9 @@ async fn a_failover_a_drain_and_a_lost_controller_are_seen_as_they_happen() {
 
 #[tokio::test]
 async fn with_keys_it_shows_nothing_to_anyone_but_an_administrator() {
-    let dir = TempDir::new().unwrap();
-    let cluster =
-        Cluster::launch(Options { secure: true, ..small_cluster(&dir, 1) }).await.unwrap();
-    let (network, credentials) = (cluster.network(), cluster.credentials());
-    let options = ClientOptions { network, credentials, ..ClientOptions::default() };
-    let (client, name) = (Client::new(&cluster.url(), options).unwrap(), "walrus".parse().unwrap());
-    client.create_tenant(&name, &CreateTenant::default()).await.unwrap();
-    let token = |scope| {
-        let claims = Claims::lasting(scope, Duration::from_secs(3600));
-        cluster.keys().unwrap().keyring.issue(&claims).unwrap().expose().to_owned()
-    };
+    let site @ Site { cluster, shell, .. } = &Site::secure(1).await;
+    shell.text("tenant create walrus").await;
+    let token = |scope| site.token(scope);
 
     let browser = Browser::open(&cluster.url()).await;
     let everything = "document.documentElement.outerHTML + location.href + document.cookie \

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use serde_json::{Value, json};
+use tidewell_access::Scope;
 use tidewell_emulator::{Control, Faults};
 use tidewell_local::{Node, Port};
 use tokio::process::{Child, Command};
@@ -47,8 +48,13 @@ struct Prometheus {
 impl Prometheus {
     fn watch(site: &Site) -> Prometheus {
         let job = |name: &str, node| {
-            let target = site.cluster.url_of(node).replace("http://", "");
-            json!({"job_name": name, "static_configs": [{"targets": [target]}]})
+            json!({
+                "job_name": name,
+                "scheme": "https",
+                "tls_config": {"ca_file": site.cluster.keys().unwrap().keyring.authority()},
+                "authorization": {"credentials": site.token(Scope::Metrics)},
+                "static_configs": [{"targets": [site.cluster.url_of(node).replace("https://", "")]}],
+            })
         };
         let config = json!({
             "global": {"scrape_interval": "500ms", "evaluation_interval": "500ms"},
@@ -99,8 +105,10 @@ async fn promtool_accepts_the_metrics_of_every_process_and_the_rules() {
         fs::write(&file, scrape(&site, node).await).unwrap();
         promtool(&["check", "metrics"], fs::File::open(file).unwrap().into()).await;
     }
-    let config = root().join("monitoring/prometheus.yml");
-    promtool(&["check", "config", config.to_str().unwrap()], Stdio::null()).await;
+    let files = ["prometheus.yml", "alerts.yml"].map(|name| root().join("monitoring").join(name));
+    let [config, rules] = files.each_ref().map(|file| file.to_str().unwrap());
+    promtool(&["check", "config", "--syntax-only", config], Stdio::null()).await;
+    promtool(&["check", "rules", rules], Stdio::null()).await;
 }
 
 #[tokio::test]
@@ -121,7 +129,7 @@ async fn every_read_is_counted_by_its_source_and_no_label_names_a_tenant() {
 
 #[tokio::test]
 async fn every_panel_has_data_and_every_rule_its_metrics_and_trouble_raises_alerts() {
-    let site = Site::new(1).await;
+    let site = Site::secure(1).await;
     use_tenant(&site, "a").await;
     let prometheus = Prometheus::watch(&site);
 

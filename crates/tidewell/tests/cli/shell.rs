@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewell_local::{Cluster, Options};
+use tidewell_access::{Claims, Scope};
+use tidewell_local::{Cluster, Keys, Options};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, Command};
 
@@ -75,10 +76,29 @@ pub struct Site {
 
 impl Site {
     pub async fn new(servers: u32) -> Site {
+        Site::launch(servers, false).await
+    }
+
+    /// With TLS and tokens. The shell is an administrator's.
+    pub async fn secure(servers: u32) -> Site {
+        Site::launch(servers, true).await
+    }
+
+    pub fn token(&self, scope: Scope) -> String {
+        let claims = Claims::lasting(scope, Duration::from_secs(3600));
+        self.cluster.keys().unwrap().keyring.issue(&claims).unwrap().expose().to_owned()
+    }
+
+    async fn launch(servers: u32, secure: bool) -> Site {
         let dir = TempDir::new().unwrap();
-        let cluster = Cluster::launch(small_cluster(&dir, servers)).await.unwrap();
+        let cluster =
+            Cluster::launch(Options { secure, ..small_cluster(&dir, servers) }).await.unwrap();
         let mut shell = Shell::at(&cluster.url());
         shell.0.extend(cluster.store_env("operator"));
+        if let Some(Keys { keyring, admin_token }) = cluster.keys() {
+            shell.0.push(("TIDEWELL_TLS_CA".into(), keyring.authority().display().to_string()));
+            shell.0.push(("TIDEWELL_TOKEN_FILE".into(), admin_token.display().to_string()));
+        }
         Site { cluster, shell, dir }
     }
 }
