@@ -5,12 +5,17 @@ short it has one request in flight at a time, and its writer keeps no watch wait
 sends lost log again only when it is next called.
 
     python3 tidewell.py http://127.0.0.1:7400 shop
+
+That creates the tenant, so on a cluster with keys TIDEWELL_TOKEN must be an administrator's.
+TIDEWELL_TLS_CA names the authorities to trust.
 """
 
 import http.client
 import json
+import os
 import random
 import socket
+import ssl
 import struct
 import sys
 import time
@@ -22,11 +27,12 @@ from xxh3 import xxh3_64
 
 PAGE_BYTES = 8192
 GREETING = b"TIDEWELL" + struct.pack("<I", 1)
-READ, APPEND, FLUSH, WATCH, REFUSED = 0x02, 0x03, 0x04, 0x05, 0xFF
+READ, APPEND, FLUSH, WATCH, TOKEN, REFUSED = 0x02, 0x03, 0x04, 0x05, 0x06, 0xFF
 ABOVE_DURABLE = 0b10
 WAIT_MS = 2000
 RETRYABLE = ("not_yet_ingested", "unavailable", "overloaded", "moved")
-CODES = RETRYABLE + ("below_horizon", "no_such_tenant", "conflict", "invalid", "unauthorized", "corrupt")
+FINAL = ("below_horizon", "no_such_tenant", "conflict", "invalid", "unauthorized", "corrupt")
+CODES = dict(enumerate(RETRYABLE + FINAL, start=1))
 
 Mark = namedtuple("Mark", "lsn digest")
 Marks = namedtuple("Marks", "generation ingested durable horizon")
@@ -66,9 +72,13 @@ def _marks(body):
 
 
 class Tenant:
-    """One tenant, wherever it is served. Requests are retried for `patience` seconds."""
+    """One tenant, wherever it is served. Requests are retried for `patience` seconds.
 
-    def __init__(self, controller, name, create=False, patience=60):
+    `authorities` is a file of certificates. To renew the token, set `token`.
+    """
+
+    def __init__(self, controller, name, create=False, token=None, authorities=None, patience=60):
+        self.token, self.tls = token, ssl.create_default_context(cafile=authorities)
         self.url, self.name, self.patience = f"{controller}/v1/tenants/{name}", name, patience
         self.route = self.socket = None
         self.answered_in = 0  # The highest generation in which a server has answered.
@@ -98,10 +108,15 @@ class Tenant:
         """Makes one request, once, and returns the body of the response."""
         generation = max(self.answered_in, self.route["generation"])  # Rule 1.
         target = struct.pack("<QQI", self.route["incarnation"], generation, wait_ms)
-        kind, body = self._exchange(kind, bytes([len(self.name)]) + self.name.encode() + target + rest)
+        request = kind, bytes([len(self.name)]) + self.name.encode() + target + rest
+        kind, body = self._exchange(*request)
+        if kind == REFUSED and CODES[body[0]] == "unauthorized" and self.token:
+            kind, body = self._exchange(TOKEN, self.token.encode())
+            if kind != REFUSED:
+                kind, body = self._exchange(*request)
         refusal = None
         if kind == REFUSED:
-            code, has_marks, body = CODES[body[0] - 1], body[1], body[2:]
+            code, has_marks, body = CODES[body[0]], body[1], body[2:]
             if not has_marks:
                 raise Refused(code, body.decode())
             refusal = Refused(code, body[48:].decode(), _marks(body))
@@ -119,16 +134,21 @@ class Tenant:
             self.socket.close()
             self.socket = None
 
+    def _connect(self):
+        host, port = self.route["address"].rsplit(":", 1)
+        # With one request at a time, a timeout does the work of rule 8's pings.
+        stream = socket.create_connection((host.strip("[]"), int(port)), WAIT_MS / 1000 + 10)
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if self.route["url"].startswith("https://"):
+            stream = self.tls.wrap_socket(stream, server_hostname=host.strip("[]"))
+        self.socket, self.stream = stream, stream.makefile("rb")
+        self.socket.sendall(GREETING)
+        if self._receive(len(GREETING)) != GREETING:
+            raise ConnectionError("the server's greeting differs")
+
     def _exchange(self, kind, body):
         if not self.socket:
-            host, port = self.route["address"].rsplit(":", 1)
-            # With one request at a time, a timeout does the work of rule 8's pings.
-            self.socket = socket.create_connection((host.strip("[]"), int(port)), WAIT_MS / 1000 + 3)
-            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self.stream = self.socket.makefile("rb")
-            self.socket.sendall(GREETING)
-            if self._receive(len(GREETING)) != GREETING:
-                raise ConnectionError("the server's greeting differs")
+            self._connect()
         self.socket.sendall(struct.pack("<IBQ", 9 + len(body), kind, 1) + body)
         length, kind, _id = struct.unpack("<IBQ", self._receive(13))
         return kind, self._receive(length - 9)
@@ -151,8 +171,9 @@ class Tenant:
 
     def _http(self, method, url):
         try:
-            request = urllib.request.Request(url, method=method)
-            with urllib.request.urlopen(request, timeout=30) as response:
+            headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
+            request = urllib.request.Request(url, method=method, headers=headers)
+            with urllib.request.urlopen(request, timeout=30, context=self.tls) as response:
                 return json.load(response)
         except urllib.error.HTTPError as error:
             if error.code == 307:  # urllib follows only a GET.
@@ -171,7 +192,7 @@ class Tenant:
                     if step is attempt:
                         return result
                 except (OSError, http.client.HTTPException, Refused) as error:
-                    final = isinstance(error, Refused) and error.code not in RETRYABLE
+                    final = isinstance(error, Refused) and error.code in FINAL
                     if final or time.monotonic() > deadline:
                         self.close()
                         raise
@@ -247,7 +268,8 @@ class Writer:
 
 
 if __name__ == "__main__":
-    shop = Tenant(*sys.argv[1:3], create=True)
+    token, authorities = os.environ.get("TIDEWELL_TOKEN"), os.environ.get("TIDEWELL_TLS_CA")
+    shop = Tenant(*sys.argv[1:3], create=True, token=token, authorities=authorities)
     writer = Writer(shop)
     first = writer.append(patch(7, 0, b"hello"))
     second = writer.append(shift(7, 0, b"> "))

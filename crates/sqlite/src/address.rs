@@ -1,8 +1,10 @@
 //! What the name of a database says: `file:TENANT?vfs=tidewell&url=…&lsn=…`.
 
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
+use tidewell_access::Token;
 use tidewell_types::{Lsn, PAGE_BYTES, TenantName, unix_seconds};
 
 use crate::failure::Failure;
@@ -11,15 +13,25 @@ const DEFAULT_URL: &str = "http://127.0.0.1:7400";
 const DEFAULT_TIMEOUT_SECONDS: u32 = 60;
 const DEFAULT_CACHE_MB: u16 = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Debug)]
 pub struct Address {
     pub tenant: TenantName,
     pub url: String,
+    pub token: Option<TokenSource>,
+    /// The authorities that may certify the cluster. `None`: the machine's.
+    pub tls_ca: Option<PathBuf>,
     /// `None` follows the newest commit.
     pub past: Option<Past>,
     /// How long one wait for the cluster may take.
     pub timeout: Duration,
     pub cache_pages: usize,
+}
+
+/// A token is never part of the name, which programs print freely.
+#[derive(Clone, Debug)]
+pub enum TokenSource {
+    Given(Token),
+    File(PathBuf),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,10 +50,13 @@ impl Address {
     ) -> Result<Address, Failure> {
         let (mut url, mut past) = (environment("TIDEWELL_URL"), Vec::new());
         let (mut timeout_seconds, mut cache_mb) = (DEFAULT_TIMEOUT_SECONDS, DEFAULT_CACHE_MB);
+        let (mut token_file, mut tls_ca) = (None, environment("TIDEWELL_TLS_CA"));
         for (key, value) in parameters {
-            let unfit = |what| Failure::BadAddress(format!("{key}={value} is not {what}"));
+            let unfit = |what| Failure::BadAddress(format!("the parameter {key} is not {what}"));
             match key.as_str() {
                 "url" => url = Some(value.clone()),
+                "token_file" => token_file = Some(value.clone()),
+                "tls_ca" => tls_ca = Some(value.clone()),
                 "lsn" => past.push(Past::Position(Lsn(number(key, value)?))),
                 "at" => past.push(Past::UnixSeconds(
                     unix_seconds(value, now)
@@ -52,15 +67,23 @@ impl Address {
                 "vfs" | "mode" | "cache" => {}
                 // Some drivers leave their own parameters in the name.
                 _ if key.starts_with('_') => {}
-                _ => return Err(unfit("a parameter that this VFS knows")),
+                _ => return Err(unfit("known")),
             }
         }
         if past.len() > 1 {
             return Err(Failure::BadAddress("give only one of lsn and at".into()));
         }
+        let token = match (token_file, environment("TIDEWELL_TOKEN")) {
+            (None, Some(text)) => Some(TokenSource::Given(text.trim().parse()?)),
+            (file, _) => {
+                file.or(environment("TIDEWELL_TOKEN_FILE")).map(|it| TokenSource::File(it.into()))
+            }
+        };
         Ok(Address {
             tenant: name.parse()?,
             url: url.unwrap_or_else(|| DEFAULT_URL.into()),
+            token,
+            tls_ca: tls_ca.map(PathBuf::from),
             past: past.pop(),
             timeout: Duration::from_secs(timeout_seconds.max(1).into()),
             cache_pages: usize::from(cache_mb.max(1)) * ((1 << 20) / PAGE_BYTES),

@@ -1,17 +1,18 @@
-//! The way to a tenant's present owner.
+//! The way to a tenant's present owner, and the token that opens it.
 //!
 //! A server that has been replaced may never hear of it, and its marks would then say for ever that
 //! nothing has changed. A writer finds out when it saves, but a reader has to ask the controller.
 
 use std::time::Duration;
 
+use tidewell_access::{Credentials, read_token, trusting};
 use tidewell_client::{Client, ClientOptions, Tenant};
 use tidewell_protocol::http::CreateTenant;
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode};
 use tokio::time::Instant;
 
-use crate::address::Address;
+use crate::address::{Address, TokenSource};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Nothing depends on the controller, so one that does not answer is soon given up, and left alone.
@@ -20,13 +21,24 @@ const INTERVAL_AFTER_SILENCE: Duration = Duration::from_secs(20);
 
 pub struct Link {
     pub tenant: Tenant,
+    token: Option<TokenSource>,
+    credentials: Credentials,
     check_due: Instant,
 }
 
 impl Link {
     pub async fn open(address: &Address, may_create: bool) -> Result<Link, Error> {
         let check_due = Instant::now() + CHECK_INTERVAL;
-        let options = ClientOptions { seed: std::process::id().into(), ..ClientOptions::default() };
+        let (token, credentials) = (address.token.clone(), Credentials::default());
+        load(token.as_ref(), &credentials)?;
+        let network =
+            address.tls_ca.as_deref().map(trusting).transpose().map_err(Error::invalid)?;
+        let options = ClientOptions {
+            seed: std::process::id().into(),
+            network: network.unwrap_or_default(),
+            credentials: credentials.clone(),
+            ..ClientOptions::default()
+        };
         let client = Client::new(&address.url, options)?.with_deadline(address.timeout);
         let tenant = client.tenant(&address.tenant);
         let tenant = match tenant.route().await {
@@ -35,17 +47,28 @@ impl Link {
             }
             route => route.map(|_| tenant)?,
         };
-        Ok(Link { tenant, check_due })
+        Ok(Link { tenant, token, credentials, check_due })
     }
 
     /// The marks, by a route that the controller has given lately, if it can be reached.
     pub async fn fresh_marks(&mut self) -> Result<Marks, Error> {
         let now = Instant::now();
         if now >= self.check_due {
-            let has_answered = self.tenant.with_deadline(CHECK_DEADLINE).route().await.is_ok();
+            // The file may be in the middle of being replaced, and the old token may still do.
+            _ = load(self.token.as_ref(), &self.credentials);
+            let route = self.tenant.with_deadline(CHECK_DEADLINE).route().await;
+            let has_answered = !route.is_err_and(|error| error.code.is_retryable());
             self.check_due =
                 now + if has_answered { CHECK_INTERVAL } else { INTERVAL_AFTER_SILENCE };
         }
         self.tenant.marks().await
+    }
+}
+
+fn load(source: Option<&TokenSource>, into: &Credentials) -> Result<(), Error> {
+    match source {
+        Some(TokenSource::Given(token)) => into.add(token.clone()),
+        Some(TokenSource::File(path)) => into.add(read_token(path).map_err(Error::invalid)?),
+        None => Ok(()),
     }
 }

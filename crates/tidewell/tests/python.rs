@@ -49,10 +49,11 @@ except Refused as refusal:
     assert refusal.code == "conflict"
 "#;
 
-async fn launch() -> (Cluster, TempDir) {
+async fn launch(secure: bool) -> (Cluster, TempDir) {
     let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut options = Options::new(env!("CARGO_BIN_EXE_tidewell"), dir.path(), 2);
     (options.memory_mb, options.disk_mb) = (Some(256), Some(256));
+    options.secure = secure;
     for server in &mut options.servers {
         server.args.push("--max-undurable-seconds=1000000".into());
     }
@@ -68,15 +69,30 @@ fn python() -> Command {
 
 #[tokio::test]
 async fn the_example_writes_a_page_and_reads_both_its_versions() {
-    let (cluster, _dir) = launch().await;
+    let (cluster, _dir) = launch(false).await;
     let output = python().args(["tidewell.py", &cluster.url(), "shop"]).output().await.unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stderr), "");
     assert_eq!(output.stdout, b"page 7 at 1: hello\npage 7 at 2: > hello\n");
 }
 
 #[tokio::test]
+async fn it_presents_a_token_over_tls_and_is_refused_without() {
+    let (cluster, _dir) = launch(true).await;
+    let keys = cluster.keys().unwrap();
+    let mut command = python();
+    command.args(["tidewell.py", &cluster.url(), "shop"]);
+    let refused = command.env("TIDEWELL_TLS_CA", keys.keyring.authority()).output().await.unwrap();
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("Refused: unauthorized"));
+
+    let token = std::fs::read_to_string(&keys.admin_token).unwrap();
+    let output = command.env("TIDEWELL_TOKEN", token.trim()).output().await.unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+    assert!(output.stdout.ends_with(b"> hello\n"));
+}
+
+#[tokio::test]
 async fn its_writer_resends_lost_log_to_a_new_owner_and_stops_for_a_rival() {
-    let (cluster, _dir) = launch().await;
+    let (cluster, _dir) = launch(false).await;
     let mut command = python();
     command.args(["-c", THROUGH_A_CRASH, &cluster.url()]);
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();

@@ -5,4 +5,5 @@ mod past;
 mod rig;
 mod shell;
 mod statements;
+mod tokens;
 mod writers;

@@ -18,14 +18,26 @@ pub struct Rig {
 impl Rig {
     /// Its servers save log only when asked, so that a test decides what is durable.
     pub async fn start(servers: u32) -> Rig {
+        Rig::launch(servers, false).await
+    }
+
+    /// One server, with tokens and TLS.
+    pub async fn secure() -> Rig {
+        Rig::launch(1, true).await
+    }
+
+    async fn launch(servers: u32, secure: bool) -> Rig {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let mut options = Options::new(env!("CARGO_BIN_EXE_tidewell"), dir.path(), servers);
         (options.memory_mb, options.disk_mb) = (Some(1024), Some(512));
+        options.secure = secure;
         for server in &mut options.servers {
             server.args.push("--max-undurable-seconds=1000000".into());
         }
         let cluster = Cluster::launch(options).await.unwrap();
-        let client = Client::new(&cluster.url(), ClientOptions::default()).unwrap();
+        let (network, credentials) = (cluster.network(), cluster.credentials());
+        let options = ClientOptions { network, credentials, ..ClientOptions::default() };
+        let client = Client::new(&cluster.url(), options).unwrap();
         Rig { client: client.with_deadline(PATIENCE), cluster, dir }
     }
 
