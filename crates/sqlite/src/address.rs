@@ -64,7 +64,10 @@ impl Address {
                 )),
                 "timeout" => timeout_seconds = number(key, value)?,
                 "cache_mb" => cache_mb = number(key, value)?,
-                "vfs" | "mode" | "cache" => {}
+                "vfs" | "mode" => {}
+                // SQLite shares by the tenant's name alone, and would mix its past and its present.
+                "cache" if value != "private" => return Err(unfit("private")),
+                "cache" => {}
                 // Some drivers leave their own parameters in the name.
                 _ if key.starts_with('_') => {}
                 _ => return Err(unfit("known")),
@@ -118,7 +121,9 @@ mod tests {
     fn a_doubtful_past_is_refused_and_never_taken_for_the_present() {
         assert_eq!(parse("lsn=0").unwrap().past, Some(Past::Position(Lsn(0))));
         assert_eq!(parse("at=10m ago").unwrap().past, Some(Past::UnixSeconds(400)));
-        for query in ["lsn=", "lsn=-1", "LSN=5", "at=noon", "lsn=1&at=now", "immutable=1"] {
+        for query in
+            ["lsn=", "lsn=-1", "LSN=5", "at=noon", "lsn=1&at=now", "immutable=1", "cache=shared"]
+        {
             assert!(matches!(parse(query), Err(Failure::BadAddress(_))), "{query}");
         }
     }

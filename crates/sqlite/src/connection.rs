@@ -52,9 +52,14 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn open(address: &Address, may_create: bool) -> Result<Connection, Failure> {
+    pub fn open(
+        address: &Address,
+        may_create: bool,
+        on_thread_start: fn(),
+    ) -> Result<Connection, Failure> {
         let mut builder = Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).thread_name("tidewell").enable_all().build();
+        builder.worker_threads(1).thread_name("tidewell").on_thread_start(on_thread_start);
+        let runtime = builder.enable_all().build();
         let runtime = runtime.map_err(|why| Error::unavailable(format!("no thread: {why}")))?;
         Ok(Connection {
             database: runtime.block_on(Database::open(address, may_create))?,

@@ -66,10 +66,11 @@ impl Database {
 
     /// Moves the snapshot to the newest commit, and says whether that may have changed any page.
     pub async fn refresh(&mut self) -> Result<bool, Failure> {
+        self.link.keep_fresh().await;
         if self.is_past {
             return Ok(false);
         }
-        let mut marks = self.link.fresh_marks().await?;
+        let mut marks = self.link.tenant.marks().await?;
         if let Some(pen) = &self.pen {
             if self.in_doubt.is_none() && marks.ingested == pen.progress().appended {
                 self.snapshot.note_saved(pen.durable());

@@ -8,7 +8,6 @@ use std::time::Duration;
 use tidewell_access::{Credentials, read_token, trusting};
 use tidewell_client::{Client, ClientOptions, Tenant};
 use tidewell_protocol::http::CreateTenant;
-use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode};
 use tokio::time::Instant;
 
@@ -50,8 +49,8 @@ impl Link {
         Ok(Link { tenant, token, credentials, check_due })
     }
 
-    /// The marks, by a route that the controller has given lately, if it can be reached.
-    pub async fn fresh_marks(&mut self) -> Result<Marks, Error> {
+    /// Renews the token and checks the route, unless that was done lately.
+    pub async fn keep_fresh(&mut self) {
         let now = Instant::now();
         if now >= self.check_due {
             // The file may be in the middle of being replaced, and the old token may still do.
@@ -61,7 +60,6 @@ impl Link {
             self.check_due =
                 now + if has_answered { CHECK_INTERVAL } else { INTERVAL_AFTER_SILENCE };
         }
-        self.tenant.marks().await
     }
 }
 

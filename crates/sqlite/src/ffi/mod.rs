@@ -132,7 +132,19 @@ fn connect(
     if address.past.is_some() {
         flags = flags & !(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) | SQLITE_OPEN_READONLY;
     }
-    Ok((Connection::open(&address, flags & SQLITE_OPEN_CREATE != 0)?, flags))
+    Ok((Connection::open(&address, flags & SQLITE_OPEN_CREATE != 0, block_sigpipe)?, flags))
+}
+
+/// A Rust program ignores this signal, but the one that loaded us may die of it. HTTP and TLS raise
+/// it when they write to a server that has gone.
+fn block_sigpipe() {
+    // SAFETY: the set is initialised before it is used, and only this thread's mask changes.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigemptyset(&mut signals);
+        libc::sigaddset(&mut signals, libc::SIGPIPE);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &signals, null_mut());
+    }
 }
 
 unsafe extern "C" fn delete(_: *mut sqlite3_vfs, _: *const c_char, _: c_int) -> c_int {

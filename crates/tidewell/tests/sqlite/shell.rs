@@ -65,7 +65,11 @@ impl Shell {
             {
                 Some(line) if line == END => break,
                 Some(line) => lines.push(line),
-                None => return Err(format!("sqlite3 has died, after {lines:?}")),
+                None => {
+                    let signal = self.process().ending_signal();
+                    assert_eq!(signal, Some(Signal::KILL.as_raw()), "sqlite3 crashed: {lines:?}");
+                    return Err("sqlite3 was killed".into());
+                }
             }
         }
         let text = lines.join("\n");
@@ -130,6 +134,12 @@ impl Process {
         self.signal(Signal::STOP);
         let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
         waitid(WaitId::Pid(self.0), until).unwrap();
+    }
+
+    /// Waits until it has ended.
+    fn ending_signal(self) -> Option<i32> {
+        let status = waitid(WaitId::Pid(self.0), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT);
+        status.unwrap()?.terminating_signal()
     }
 
     pub fn signal(self, signal: Signal) {

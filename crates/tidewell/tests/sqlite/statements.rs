@@ -126,3 +126,19 @@ async fn a_scan_of_more_than_the_cache_reads_ahead_and_fetches_each_page_once() 
         "{fetched}"
     );
 }
+
+#[tokio::test]
+async fn a_tenant_can_be_attached_to_a_plain_file_whose_journal_mode_it_then_shares() {
+    let rig = Rig::start(1).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok(&format!("{FILL}\n.open {}/plain", rig.dir.path().display())).await;
+    shell.ok("ATTACH 'file:shop?vfs=tidewell' AS shop; PRAGMA journal_mode=DELETE;").await;
+    assert_eq!(shell.ok("PRAGMA shop.cache_size=5; PRAGMA shop.journal_mode;").await, "delete");
+    for end in ["ROLLBACK;", "COMMIT;"] {
+        let copy = "CREATE TABLE u AS SELECT * FROM t; DELETE FROM t WHERE k % 2;";
+        shell.ok(&format!("BEGIN; {copy} {end}")).await;
+    }
+    assert_eq!(shell.ok("SELECT count(*) FROM u;").await, "6000");
+    let mut reader = rig.open("shop").await;
+    assert_eq!(reader.ok("PRAGMA integrity_check; SELECT count(*) FROM t;").await, "ok\n3000");
+}

@@ -123,7 +123,7 @@ impl Clients {
     }
 
     fn excuse(&self, error: &str) {
-        if !error.contains("disk I/O error") && !error.contains("has died") {
+        if !error.contains("disk I/O error") && !error.contains("was killed") {
             self.record.send_modify(|record| record.surprises.push(error.into()));
         }
     }
