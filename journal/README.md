@@ -33,6 +33,10 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Access control](access-control.md)
 - [Bounding clients that flood, stall or vanish](unruly-clients.md)
 
+## A real database
+
+- [SQLite on a tenant](sqlite.md)
+
 ## Tools, and what they found
 
 - [The benchmark tool](benchmark-tool.md)

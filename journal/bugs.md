@@ -14,6 +14,7 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 0c55947 | Only the controller kept an old deletion off a later tenant, and not if its second read of the index failed. A deletion that spared one reported success. |
 | ec85964 | A controller restored from a backup vouched for a replaced owner that was cut off from the store, and a read at a bare durable position got its lost log. |
 | a0e5f7c | A sweep could delete layers that readers of an earlier attachment still held. |
+| 5f3dd02 | After a forced move, a SQLite connection that only read stayed at the old server, and never saw a later commit. |
 
 ## Work that stopped for good
 
