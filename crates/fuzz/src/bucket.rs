@@ -27,7 +27,8 @@ pub fn plant(input: &[u8]) -> Arc<TestBucket> {
     let objects: Vec<_> = objects.filter(|(key, _)| !key.starts_with(disk::LAYERS)).collect();
     let chunks = objects.iter().filter(|(key, _)| key.ends_with(CHUNK_SUFFIX));
     let checksums: Vec<_> = chunks.map(|(_, content)| checksum(content)).collect();
-    let bucket = TestBucket::new(1);
+    // The seed makes the nonces, which whoever wrote the input must not be able to foresee.
+    let bucket = TestBucket::new(crc_fast::crc32_iscsi(input).into());
     for (key, content) in objects {
         let mut body = content.to_vec();
         if key.starts_with(INDEXES) {

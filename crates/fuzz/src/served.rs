@@ -147,7 +147,9 @@ fn http_seeds() -> Vec<Vec<u8>> {
     let settings = r#"{"layer_bytes":1000,"retention":{"positions":5}}"#;
     let attach =
         format!(r#"{{"tenant":"t","generation":2,"boot":{BOOT},"intent":{{"existing":1}}}}"#);
-    let heartbeat = HEARTBEAT.replace(r#""server":1"#, r#""server":0"#);
+    let heartbeat = HEARTBEAT
+        .replace(r#""server":1"#, r#""server":0"#)
+        .replace(r#""generation":2"#, r#""generation":1"#);
     let subject = r#"{"tenant":"t"}"#;
     let conversations: [&[(&str, &str)]; 9] = [
         &[
@@ -195,6 +197,7 @@ fn http_seeds() -> Vec<Vec<u8>> {
         &[
             ("controller POST /v1/internal/register", REGISTER),
             ("controller POST /v1/internal/heartbeat", HEARTBEAT),
+            ("controller POST /v1/internal/register", &REGISTER.replace(":7", ":8")),
         ],
         &[
             ("controller POST /v1/internal/heartbeat", &heartbeat),
