@@ -17,6 +17,8 @@ use crate::options::{ClientOptions, ReadConnections};
 
 /// A connection that has failed is not replaced sooner than this.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
+/// An older failure says nothing about the server, since nothing has tried it since.
+const RECENT_FAILURE: Duration = Duration::from_secs(1);
 /// How many reads may join one that has not been sent yet. They save both sides a system call
 /// each, but one server thread then works through them in turn.
 const GATHERED_READS: usize = 8;
@@ -84,6 +86,11 @@ pub(crate) struct Pool {
 }
 
 impl Pool {
+    /// Whether the last that is known of some connection is that it has just failed.
+    pub fn is_failing(&self) -> bool {
+        self.slots.iter().any(|slot| slot.lock().is_failing())
+    }
+
     pub fn connection(&self) -> Result<Connection, ConnectionError> {
         let mut index = self.current.load(Relaxed);
         if self.slots.len() > 1 && !self.slots[index].lock().is_gathering() {
@@ -104,6 +111,14 @@ struct Slot {
 }
 
 impl Slot {
+    fn is_failing(&self) -> bool {
+        match self.connection.as_ref().map(Connection::health) {
+            Some(Health::Connecting) => self.suspicion.is_some(),
+            Some(Health::Failed { at, .. }) => at.elapsed() < RECENT_FAILURE,
+            Some(Health::Open { .. }) | None => false,
+        }
+    }
+
     fn is_gathering(&self) -> bool {
         let health = self.connection.as_ref().map(Connection::health);
         matches!(health, Some(Health::Open { unsent_requests: 1..GATHERED_READS }))

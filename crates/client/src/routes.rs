@@ -4,7 +4,7 @@
 //! and log go on while the controller is down. One round of lookups is in flight at a time,
 //! and carries every tenant that was asked about meanwhile: in one request for each token.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -200,11 +200,14 @@ impl Router {
     ///
     /// A route that was just confirmed replaces even a newer one that no server has borne out.
     /// A controller that lost its records may have forgotten a generation that never attached.
+    /// It may also go on raising the generation of a deleted tenant, so incarnations count first.
     fn learn(&self, tenant: &Whereabouts, route: Route, is_confirmed: bool) {
         let prevails = is_confirmed && route.generation >= tenant.proved_generation();
         let is_news = |cached: &Option<Arc<Owner>>| {
             cached.as_ref().is_none_or(|owner| {
-                (prevails || owner.route.generation <= route.generation) && owner.route != route
+                let is_as_new = prevails || owner.route.generation <= route.generation;
+                let order = route.incarnation.cmp(&owner.route.incarnation);
+                order.is_gt() || order.is_eq() && is_as_new && owner.route != route
             })
         };
         if !is_news(&tenant.owner()) {
@@ -278,8 +281,9 @@ impl Router {
         mut tenants: BTreeMap<TenantName, Arc<Whereabouts>>,
     ) -> Result<(), Error> {
         let names: Vec<_> = tenants.keys().cloned().collect();
+        let path = lookup_path(tenants.values().filter_map(|tenant| tenant.owner()));
         for names in names.chunks(LOOKUP_TENANTS) {
-            let call = Call::new(Method::POST, "/v1/routes").with_body(&names).about(&names[0]);
+            let call = Call::new(Method::POST, &path).with_body(&names).about(&names[0]);
             let answer = timeout(LOOKUP_TIMEOUT, self.controllers.ask(&call)).await;
             let routes: Vec<Located> = answer.map_err(|_| {
                 Error::unavailable(format!("the controller at {} is silent", self.controllers.name))
@@ -302,5 +306,16 @@ impl Router {
             missing.is_confirmed.store(true, SeqCst);
         }
         Ok(())
+    }
+}
+
+/// A lookup names the owners that cannot be reached. Only clients can tell the controller that.
+fn lookup_path(owners: impl Iterator<Item = Arc<Owner>>) -> String {
+    let failing = owners.filter(|owner| owner.reads.is_failing() || owner.log.is_failing());
+    let servers: BTreeSet<_> = failing.map(|owner| owner.route.server).collect();
+    let servers: Vec<_> = servers.iter().map(ToString::to_string).collect();
+    match servers.is_empty() {
+        true => "/v1/routes".into(),
+        false => format!("/v1/routes?unreachable={}", servers.join(",")),
     }
 }

@@ -4,6 +4,7 @@
 //! one is thrown away as if the server had said `moved`. A handle binds to an incarnation when it
 //! first hears of one at first hand, and never follows the name to a later tenant.
 
+use std::cmp::Ordering;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -118,27 +119,41 @@ impl Tenant {
 
     /// The owner as far as is known, which is looked up only if nothing is.
     pub(crate) async fn owner(&self, deadline: Instant) -> Result<Arc<Owner>, Error> {
-        let Some(owner) = self.whereabouts.owner() else {
-            return Box::pin(self.look_up(deadline)).await;
-        };
-        self.check(self.incarnation.get().unwrap_or(&owner.route.incarnation), &owner)?;
-        Ok(owner)
+        match self.whereabouts.owner().map(|owner| self.check(&owner).map(|()| owner)) {
+            Some(Ok(owner)) => Ok(owner),
+            Some(Err(error)) if !error.code.is_retryable() => Err(error),
+            _ => Box::pin(self.look_up(deadline)).await,
+        }
     }
 
     pub(crate) async fn look_up(&self, deadline: Instant) -> Result<Arc<Owner>, Error> {
         let Context { router, backoff, .. } = &self.context;
-        let attempt = || router.look_up(&self.whereabouts);
+        let attempt = || async {
+            let owner = router.look_up(&self.whereabouts).await?;
+            self.check(&owner).map(|()| owner)
+        };
         let owner = backoff.retry(&router.controllers.name, deadline, attempt).await?;
-        self.bind(&owner)?;
+        // An unconfirmed route may be to a tenant that was deleted long ago.
+        if self.whereabouts.is_confirmed.load(SeqCst) {
+            self.bind(&owner)?;
+        }
         Ok(owner)
     }
 
     fn bind(&self, owner: &Owner) -> Result<(), Error> {
-        self.check(self.incarnation.get_or_init(|| owner.route.incarnation), owner)
+        self.incarnation.get_or_init(|| owner.route.incarnation);
+        self.check(owner)
     }
 
-    fn check(&self, bound: &Incarnation, owner: &Owner) -> Result<(), Error> {
-        if *bound == owner.route.incarnation { Ok(()) } else { Err(self.replaced()) }
+    fn check(&self, owner: &Owner) -> Result<(), Error> {
+        match self.incarnation.get().map(|bound| owner.route.incarnation.cmp(bound)) {
+            None | Some(Ordering::Equal) => Ok(()),
+            Some(Ordering::Greater) => Err(self.replaced()),
+            Some(Ordering::Less) => Err(Error::unavailable(format!(
+                "the controller still has an earlier {} on record",
+                self.name()
+            ))),
+        }
     }
 
     pub(crate) fn replaced(&self) -> Error {

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
 use axum::http::header::LOCATION;
 use axum::http::{Method, Uri};
 use axum::response::{IntoResponse, Response};
@@ -18,7 +18,7 @@ use tidewell_protocol::control::{
     Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
 };
 use tidewell_protocol::http::{
-    Deleted, Leader, Located, Removed, Route, RouteAnswer, ServerInfo, TenantState,
+    Deleted, Leader, Located, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo, TenantState,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, ServerId, TenantName};
@@ -42,6 +42,7 @@ pub(crate) struct Api {
 
 type Shared = State<Arc<Api>>;
 type Numbered = Result<Path<ServerId>, PathRejection>;
+type Missed = Result<Query<RoutesQuery>, QueryRejection>;
 type Answer<T> = Result<Json<T>, Refusal>;
 
 pub(crate) fn router(api: Api) -> Router {
@@ -132,6 +133,7 @@ async fn tenants(api: Shared) -> Answer<Vec<Route>> {
 async fn routes(
     api: Shared,
     Extension(scope): Extension<Scope>,
+    query: Missed,
     body: Body,
 ) -> Result<Response, Refusal> {
     // A tenant has one name to ask for, and must not get a huge answer by repeating it.
@@ -141,8 +143,10 @@ async fn routes(
     if let Err(error) = names.iter().try_for_each(|name| scope.allows(&Scope::Read(name.clone()))) {
         return Ok(forbidden(error));
     }
+    let missed = query.map_err(Error::invalid)?.servers()?;
     let located = api.lifecycle.ledger.with(|placement| {
-        let locate = |name| match placement.knows(&name) {
+        placement.note_misses(&missed, Instant::now());
+        let locate = |name| match placement.knows_route(&name) {
             true => placement.answer(&name).map(Located::At),
             false => Some(Located::Undecided { undecided: name }),
         };
@@ -152,8 +156,11 @@ async fn routes(
 }
 
 async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {
-    api.lifecycle.know(&name).await?;
-    let route = api.lifecycle.ledger.with(|placement| placement.answer(&name)).await?;
+    let Lifecycle { ledger, timing, .. } = &api.lifecycle;
+    let route = ledger.wait_for(&name, Instant::now() + timing.hold, |placement| {
+        Ok(placement.knows_route(&name).then(|| placement.answer(&name)))
+    });
+    let route = route.await?;
     Ok(Json(route.ok_or_else(|| no_such_tenant(&name))?))
 }
 

@@ -1,7 +1,11 @@
 //! What the controller has seen of one server lately, and what follows from that.
 //!
-//! Three things are watched apart, since each can fail alone: its heartbeats arrive, it answers the
-//! controller, and it reaches the store. Every verdict follows from when each last worked.
+//! Four things are watched apart, since each can fail alone: its heartbeats arrive, it answers the
+//! controller, it reaches the store, and clients reach it. Every verdict follows from when each last
+//! worked.
+//!
+//! A server whose link is full loses packets, and can seem to fail in any of those ways. Moving its
+//! load would only fill another link, so an answer that comes late puts every verdict off.
 
 use std::time::Duration;
 
@@ -11,10 +15,16 @@ use tokio::time::Instant;
 
 use crate::config::Timing;
 
+/// Clients stop trying a server that has lost its tenants to them, so nothing shows that it is
+/// mended. It is given no others for this long.
+const CLIENTLESS_REST: Duration = Duration::from_secs(300);
+
 /// How a server met the controller's last question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Probed {
     Answered,
+    /// It answered, but only after packets had been lost or had queued for long.
+    Late,
     /// Its machine said that nothing listens there. So the network works, and the server is dead.
     Refused,
     Unanswered,
@@ -26,6 +36,11 @@ pub(crate) struct Signs {
     heard: Instant,
     answered: Instant,
     probed: Probed,
+    answered_late: Option<Instant>,
+    /// When a heartbeat last said that some client had been there.
+    visited: Option<Instant>,
+    /// From when until when, since then, clients have kept saying that they cannot reach it.
+    missed: Option<(Instant, Instant)>,
     store: StoreReach,
     /// Since when heartbeats have said `store`.
     store_since: Instant,
@@ -42,6 +57,9 @@ impl Signs {
             heard: now,
             answered: now,
             probed: Probed::Answered,
+            answered_late: None,
+            visited: None,
+            missed: None,
             store: StoreReach::Untested,
             store_since: now,
             well_since: now,
@@ -59,9 +77,40 @@ impl Signs {
     pub(crate) fn probe(&mut self, probed: Probed, now: Instant) {
         self.note_any_gap(now);
         self.probed = probed;
-        if probed == Probed::Answered {
-            self.answered = now;
+        match probed {
+            Probed::Answered => self.answered = now,
+            Probed::Late => (self.answered, self.answered_late) = (now, Some(now)),
+            Probed::Refused | Probed::Unanswered => {}
         }
+    }
+
+    /// Some client has reached it, so whoever cannot is the one that is cut off.
+    pub(crate) fn note_visit(&mut self, now: Instant) {
+        self.note_any_gap(now);
+        (self.visited, self.missed) = (Some(now), None);
+    }
+
+    /// A client says that it cannot reach it.
+    pub(crate) fn note_miss(&mut self, now: Instant) {
+        self.missed = Some((self.missed_since(now).unwrap_or(now), now));
+    }
+
+    pub(crate) fn forget_misses(&mut self, now: Instant) {
+        self.note_any_gap(now);
+        self.missed = None;
+    }
+
+    /// When clients began to miss it, if they still do.
+    fn missed_since(&self, now: Instant) -> Option<Instant> {
+        self.missed.filter(|&(_, last)| now - last < self.silence).map(|(first, _)| first)
+    }
+
+    /// It takes heartbeats from well after the first miss to show that nobody else gets through.
+    fn is_clientless(&self, now: Instant) -> bool {
+        self.missed.is_some_and(|(first, last)| {
+            let lasts = if last - first >= self.silence { CLIENTLESS_REST } else { self.silence };
+            self.heard >= first + self.silence / 2 && now - last < lasts
+        })
     }
 
     fn note_any_gap(&mut self, now: Instant) {
@@ -71,12 +120,15 @@ impl Signs {
     }
 
     pub(crate) fn health(&self, now: Instant) -> Health {
+        let answers = matches!(self.probed, Probed::Answered | Probed::Late);
         if now - self.heard >= self.silence {
             Health::Silent
-        } else if self.probed != Probed::Answered && now - self.answered >= self.silence {
+        } else if !answers && now - self.answered >= self.silence {
             Health::Unreachable
         } else if self.store == StoreReach::Lost {
             Health::Storeless
+        } else if self.is_clientless(now) {
+            Health::Clientless
         } else {
             Health::Well
         }
@@ -91,8 +143,11 @@ impl Signs {
             // It is running, and may only be very busy.
             Health::Unreachable => (now - self.answered) / 2,
             Health::Storeless => now - self.store_since,
+            Health::Clientless => now - self.missed_since(now)?,
         };
-        Some(health).filter(|_| lasted >= self.failover)
+        let is_crowded = self.probed != Probed::Refused
+            && self.answered_late.is_some_and(|at| now - at < 2 * self.failover);
+        Some(health).filter(|_| lasted >= self.failover && !is_crowded)
     }
 
     pub(crate) fn is_surely_dead(&self, now: Instant) -> bool {
@@ -106,7 +161,13 @@ impl Signs {
 
     /// Whether it has had, for as long as a failover takes, what a server with `failure` lacks.
     pub(crate) fn is_witness_to(&self, failure: Health, now: Instant) -> bool {
-        let has_store = self.store == StoreReach::Proved && now - self.store_since >= self.failover;
-        self.well_for(now) >= Some(self.failover) && (has_store || failure != Health::Storeless)
+        let has_it = match failure {
+            Health::Storeless => {
+                self.store == StoreReach::Proved && now - self.store_since >= self.failover
+            }
+            Health::Clientless => self.visited.is_some_and(|at| now - at < self.silence / 2),
+            Health::Well | Health::Silent | Health::Unreachable => true,
+        };
+        has_it && self.well_for(now) >= Some(self.failover)
     }
 }

@@ -26,7 +26,7 @@ pub(crate) struct Lifecycle {
 
 impl Lifecycle {
     /// Holds a request until it can be said whether the tenant exists.
-    pub(crate) async fn know(&self, name: &TenantName) -> Result<(), Error> {
+    async fn know(&self, name: &TenantName) -> Result<(), Error> {
         let deadline = Instant::now() + self.timing.hold;
         self.ledger.wait_for(name, deadline, |it| Ok(it.knows(name).then_some(()))).await
     }
@@ -38,16 +38,22 @@ impl Lifecycle {
         request: &CreateTenant,
     ) -> Result<TenantState, Error> {
         let deadline = Instant::now() + self.timing.operation;
-        let wanted = self.ledger.wait_for(name, deadline, |placement| {
-            Ok(placement.create(name, request, Instant::now())?.then_some(()))
-        });
-        wanted.await?;
-        self.state_once_served(name, deadline).await.map_err(|why| match why.code {
-            ErrorCode::NoSuchTenant => {
-                Error::conflict(format!("tenant {name} was deleted while it was being created"))
+        loop {
+            let wanted = self.ledger.wait_for(name, deadline, |placement| {
+                let is_wanted = placement.create(name, request, Instant::now())?;
+                Ok(is_wanted.then(|| placement.is_confirmed(name)))
+            });
+            let was_confirmed = wanted.await?;
+            match self.state_once_served(name, deadline).await {
+                // The record was older than a deletion, so there is a tenant to create after all.
+                Err(why) if why.code == ErrorCode::NoSuchTenant && !was_confirmed => {}
+                Err(why) if why.code == ErrorCode::NoSuchTenant => {
+                    let why = format!("tenant {name} was deleted while it was being created");
+                    return Err(Error::conflict(why));
+                }
+                state => return state,
             }
-            _ => why,
-        })
+        }
     }
 
     /// Answers once the tombstone is in the store.

@@ -21,7 +21,7 @@ impl Lifecycle {
 
     /// Answers once the server has its share.
     pub(crate) async fn fill(&self, id: ServerId) -> Result<ServerInfo, Error> {
-        self.ledger.with(|placement| placement.fill(id)).await??;
+        self.ledger.with(|placement| placement.fill(id, Instant::now())).await??;
         self.until(id, |placement| placement.is_filled(id)).await?;
         self.describe(id).await
     }

@@ -197,6 +197,11 @@ impl Placement {
         self.roster.probed(run, probed, now);
     }
 
+    /// Notes that a client cannot reach these servers.
+    pub(crate) fn note_misses(&mut self, servers: &[ServerId], now: Instant) {
+        servers.iter().for_each(|&server| self.roster.note_miss(server, now));
+    }
+
     /// Says what a name is waiting for.
     pub(crate) fn explain_delay(&self, name: &TenantName) -> Error {
         let state = match self.tenants.get(name).map(|record| (record.life, record.server)) {
@@ -280,7 +285,7 @@ impl Placement {
         } else if self.tenants.get(name).is_none_or(|old| old.purges != 1) {
             self.resting.insert(name.clone(), None);
         }
-        if !record.life.is_wanted() {
+        if matches!(record.life, Life::Deleted | Life::Unknown) {
             self.unconfirmed.remove(name);
         }
         let is_settled = matches!(record.life, Life::Attached(_) | Life::Deleted);

@@ -98,6 +98,9 @@ impl Roster {
         match self.servers.get_mut(&heartbeat.server) {
             Some(server) if server.record.boot == heartbeat.boot => {
                 server.signs.hear(heartbeat.store, now);
+                if heartbeat.has_clients {
+                    server.signs.note_visit(now);
+                }
                 server.status = heartbeat.status.clone();
                 server.has_registered
             }
@@ -111,6 +114,15 @@ impl Roster {
         {
             server.signs.probe(probed, now);
         }
+    }
+
+    /// Notes that a client cannot reach the server.
+    pub(crate) fn note_miss(&mut self, id: ServerId, now: Instant) {
+        self.servers.entry(id).and_modify(|server| server.signs.note_miss(now));
+    }
+
+    pub(crate) fn forget_misses(&mut self, id: ServerId, now: Instant) {
+        self.servers.entry(id).and_modify(|server| server.signs.forget_misses(now));
     }
 
     pub(crate) fn run(&self, server: ServerId) -> Option<Run> {
@@ -171,7 +183,7 @@ impl Roster {
 
     /// Whether calls to it can be expected to arrive.
     pub(crate) fn is_in_touch(&self, id: ServerId, now: Instant) -> bool {
-        matches!(self.health(id, now), Health::Well | Health::Storeless)
+        matches!(self.health(id, now), Health::Well | Health::Storeless | Health::Clientless)
     }
 
     pub(crate) fn is_well(&self, id: ServerId, now: Instant) -> bool {

@@ -13,11 +13,14 @@ use tidewell_protocol::control::{
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
 use tidewell_types::{Error, ServerId};
+use tokio::time::Instant;
 
 use crate::health::Probed;
 use crate::placement::{Action, Call};
 use crate::roster::Run;
 
+/// TCP takes longer than this to make up for two lost packets, and less for one.
+const PROMPT_ANSWER: Duration = Duration::from_millis(400);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 const LISTING_LIMIT: Duration = Duration::from_secs(600);
 
@@ -80,7 +83,9 @@ impl Servers {
         // The body is read so that the connection is kept.
         let answer =
             async { Ok(self.prober.send(request).await?.error_for_status()?.bytes().await?) };
+        let asked = Instant::now();
         match answer.await {
+            Ok(_) if asked.elapsed() > PROMPT_ANSWER => Probed::Late,
             Ok(_) => Probed::Answered,
             Err(why) if HttpError::is_refusal(&why) => Probed::Refused,
             Err(_) => Probed::Unanswered,
@@ -188,9 +193,10 @@ mod tests {
         let servers = Servers::new(&Network::default(), Credentials::default()).unwrap();
         let run = Run { server: ServerId(0), boot: 1, url };
         let calls = join_all((0..CALLS).map(|_| servers.census(&run)));
-        assert_eq!(tokio::join!(calls, servers.probe(&run, PATIENCE)).1, Probed::Answered);
+        let is_answer = |probed: &Probed| matches!(probed, Probed::Answered | Probed::Late);
+        assert!(is_answer(&tokio::join!(calls, servers.probe(&run, PATIENCE)).1));
 
         let probes = [servers.probe(&run, PATIENCE).await, servers.probe(&run, PATIENCE).await];
-        assert!(probes.contains(&Probed::Answered), "{probes:?}");
+        assert!(probes.iter().any(is_answer), "{probes:?}");
     }
 }

@@ -89,6 +89,9 @@ pub struct Heartbeat {
     /// What it knows of its way to the store.
     #[serde(default)]
     pub store: StoreReach,
+    /// Whether any client has asked it about a tenant since the heartbeat before.
+    #[serde(default)]
+    pub has_clients: bool,
     /// Every few seconds, the load of each of its tenants that has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loads: Option<Vec<(TenantName, Load)>>,

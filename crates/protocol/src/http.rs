@@ -328,6 +328,22 @@ pub struct RouteAnswer {
     pub unconfirmed: bool,
 }
 
+/// The query of `POST /v1/routes`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RoutesQuery {
+    /// The servers that the client has just failed to reach, with commas between them.
+    pub unreachable: String,
+}
+
+impl RoutesQuery {
+    /// The servers that it names.
+    pub fn servers(&self) -> Result<Vec<ServerId>, Error> {
+        let numbers = self.unreachable.split_terminator(',');
+        numbers.map(|number| number.parse().map_err(Error::invalid)).collect()
+    }
+}
+
 /// One element of the answer to `POST /v1/routes`. A tenant that does not exist has none.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
@@ -406,6 +422,8 @@ pub enum Health {
     Unreachable,
     /// It cannot reach the store.
     Storeless,
+    /// Clients say that they cannot reach it, and none does.
+    Clientless,
 }
 
 /// A server's answer to `GET /v1/status`, also sent with each heartbeat.

@@ -30,6 +30,14 @@ impl Peers {
         let next = |at: usize| (self.urls[at] == failed).then(|| (at + 1) % self.urls.len());
         _ = self.current.fetch_update(Relaxed, Relaxed, next);
     }
+
+    /// Goes on to the one that `url` belongs to, if that is any of them.
+    pub fn prefer(&self, url: &str) {
+        let has_it = |base: &String| url.strip_prefix(base).is_some_and(|it| it.starts_with('/'));
+        if let Some(at) = self.urls.iter().position(has_it) {
+            self.current.store(at, Relaxed);
+        }
+    }
 }
 
 impl FromStr for Peers {
@@ -63,5 +71,12 @@ mod tests {
         (0..2).for_each(|_| peers.clone().pass_over("http://a"));
         assert_eq!(peers.current(), "http://b");
         assert!(["", "a:1", "http://a,"].iter().all(|text| text.parse::<Peers>().is_err()));
+    }
+
+    #[test]
+    fn the_peer_that_a_redirect_led_to_is_asked_next() {
+        let peers: Peers = "http://a,http://b:1,http://b:10".parse().unwrap();
+        ["http://b:10/path", "http://stranger/path"].iter().for_each(|url| peers.prefer(url));
+        assert_eq!(peers.current(), "http://b:10");
     }
 }

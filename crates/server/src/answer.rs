@@ -17,6 +17,7 @@ pub async fn answer(
     may_wait: bool,
     operation: Operation,
 ) -> Response {
+    server.visits.note();
     let tenant = match server.find(&tenant, Some(incarnation), Some(generation), wait).await {
         Ok(tenant) => tenant,
         Err(error) => return refusal(error),

@@ -140,8 +140,9 @@ impl Membership {
     ) -> Result<bool, HttpError> {
         let Register { server, boot, .. } = self.identity;
         let (status, loads) = (self.server.status(), meter.report(&self.server.host));
+        let (reach, has_clients) = (store.reach(), self.server.visits.take());
         let heartbeat =
-            Heartbeat { server, boot, status, lost, is_sure, store: store.reach(), loads };
+            Heartbeat { server, boot, status, lost, is_sure, store: reach, has_clients, loads };
         let reply: HeartbeatReply = self.post(HEARTBEAT_PATH, &heartbeat, HEARTBEAT_LIMIT).await?;
         store.ask(reply.try_store);
         Ok(reply.registered)
@@ -155,14 +156,18 @@ impl Membership {
     ) -> Result<Reply, HttpError> {
         let controllers = &self.server.config.controller;
         let controller = controllers.current();
-        // One that does not lead redirects to the one that does.
         let (url, deadline) = (format!("{controller}{path}"), Instant::now() + limit);
         let request = |url: &str| {
             let request = self.http.post(url).json(body).timeout(deadline - Instant::now());
             self.server.admission.guard.credentials.authorize(request, None)
         };
-        let reply =
-            async { Ok(self.http.follow(&url, request).await?.error_for_status()?.json().await?) };
+        let reply = async {
+            // One that does not lead redirects to the one that does. On a crowded link every packet
+            // is a chance to be late, so the next message goes straight there.
+            let response = self.http.follow(&url, request).await?.error_for_status()?;
+            controllers.prefer(response.url().as_str());
+            Ok(response.json().await?)
+        };
         reply.await.inspect_err(|_| controllers.pass_over(controller))
     }
 }

@@ -31,6 +31,7 @@ use crate::metrics::{Gauges, register_limits};
 use crate::resident::{resident_bytes, watch_memory};
 use crate::server::Server;
 use crate::threads::Threads;
+use crate::vitals::Visits;
 
 /// A stopping server tries for this long to save its log, which spares the writers a resend.
 const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
@@ -231,6 +232,7 @@ fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, 
         admission,
         waiting_reads,
         waiting_log,
+        visits: Visits::default(),
         registered,
     }))
 }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use crate::caller::Admission;
 use crate::config::Config;
 use crate::threads::Threads;
+use crate::vitals::Visits;
 
 pub struct Server {
     pub config: Config,
@@ -30,6 +31,7 @@ pub struct Server {
     pub waiting_reads: Meter,
     /// The same for the rest. Reads may be waiting for log, so they must not crowd it out.
     pub waiting_log: Meter,
+    pub visits: Visits,
     /// Set once the store has proved itself and the controller has said which tenants are here.
     pub registered: SetOnce<()>,
 }

@@ -1,4 +1,5 @@
-//! What heartbeats say of this server beyond its status: its way to the store, and its tenants' load.
+//! What heartbeats say of this server beyond its status: its way to the store, whether clients
+//! reach it, and its tenants' load.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -47,6 +48,23 @@ async fn try_out(store: &Store) -> StoreReach {
         _ if store.seems_down() || store.is_in_doubt() => StoreReach::Lost,
         // Other requests get through, so the link is only busy.
         _ => StoreReach::Untested,
+    }
+}
+
+/// Whether any client has been here since the last heartbeat.
+#[derive(Default)]
+pub struct Visits(AtomicBool);
+
+impl Visits {
+    /// It writes once for each heartbeat, so threads do not fight over the flag.
+    pub fn note(&self) {
+        if !self.0.load(Relaxed) {
+            self.0.store(true, Relaxed);
+        }
+    }
+
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Relaxed)
     }
 }
 

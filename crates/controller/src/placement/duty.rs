@@ -36,9 +36,10 @@ impl Placement {
     }
 
     /// Wants a server to have its share now, and the tenants that are pinned to it.
-    pub(crate) fn fill(&mut self, id: ServerId) -> Result<(), Error> {
+    pub(crate) fn fill(&mut self, id: ServerId, now: Instant) -> Result<(), Error> {
         self.roster.check_known(id)?;
         self.roster.set_duty(id, Duty::Filling);
+        self.roster.forget_misses(id, now);
         Ok(())
     }
 

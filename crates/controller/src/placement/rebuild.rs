@@ -19,8 +19,17 @@ impl Placement {
     pub(crate) fn knows(&self, name: &TenantName) -> bool {
         match self.record(name).map(|record| record.life) {
             None | Some(Life::Deleted) => self.has_census,
+            // The deletion may be long over, and the name in use again.
+            Some(Life::Deleting(_)) => self.is_confirmed(name),
             Some(life) => life != Life::Unknown,
         }
+    }
+
+    /// Whether a lack of a route means that the tenant does not exist. A create that an earlier
+    /// controller began may have been finished, and confirmed to its user.
+    pub(crate) fn knows_route(&self, name: &TenantName) -> bool {
+        let is_creating = self.record(name).is_some_and(|it| matches!(it.life, Life::Creating(_)));
+        self.knows(name) && (!is_creating || self.is_confirmed(name))
     }
 
     pub(super) fn is_unreadable(&self, name: &TenantName) -> bool {

@@ -56,8 +56,9 @@ impl World {
 
     fn plain_heartbeat(&self, server: u32) -> Heartbeat {
         let (boot, store) = (self.boots[server as usize], StoreReach::Untested);
-        let (status, lost, loads) = Default::default();
-        Heartbeat { server: ServerId(server), boot, status, lost, is_sure: false, store, loads }
+        let (server, (status, lost, is_sure, has_clients, loads)) =
+            (ServerId(server), <_>::default());
+        Heartbeat { server, boot, status, lost, is_sure, store, has_clients, loads }
     }
 
     fn create(&mut self, name: &TenantName, server: Option<u32>) -> bool {

@@ -121,6 +121,7 @@ pub(super) fn state(server: &ServerInfo) -> String {
         Health::Silent => "silent",
         Health::Unreachable => "unreachable",
         Health::Storeless => "storeless",
+        Health::Clientless => "clientless",
     };
     match server.duty {
         Duty::Draining if server.tenants == 0 => format!("{health}, drained"),

@@ -5,10 +5,12 @@ use std::time::Duration;
 use tidewell_local::Node;
 use tidewell_protocol::http::Health;
 use tidewell_types::ServerId;
-use tokio::io::copy_bidirectional;
+use tokio::io::{copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::load::{Load, counts, flags, routes};
 use crate::rig::{Rig, eventually, outage};
@@ -85,6 +87,37 @@ async fn a_server_that_sends_heartbeats_but_takes_no_calls_is_replaced() {
     relay.abort();
     eventually("it is replaced", async || is_without_tenants(&rig, 0).await).await;
     assert_eq!(rig.client.servers().await.unwrap()[0].health, Health::Unreachable);
+    load.finish().await;
+}
+
+/// The relay holds its connections open and passes nothing more to clients, as a firewall would.
+#[tokio::test]
+async fn a_server_whose_answers_reach_no_client_is_replaced() {
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let args = vec!["--advertise".into(), door.local_addr().unwrap().to_string()];
+    let rig = Rig::start_with(2, |options| options.servers[0].args = args).await;
+    let behind = rig.cluster.address_of(Node::Server(0)).unwrap();
+    let cut = CancellationToken::new();
+    let relay = |mut outer: TcpStream, behind: String, cut: CancellationToken| async move {
+        let mut inner = TcpStream::connect(behind).await?;
+        cut.run_until_cancelled(copy_bidirectional(&mut outer, &mut inner)).await;
+        copy(&mut outer, &mut inner).await
+    };
+    let _relays = AbortOnDropHandle::new(tokio::spawn({
+        let cut = cut.clone();
+        async move {
+            while let Ok((outer, _)) = door.accept().await {
+                tokio::spawn(relay(outer, behind.clone(), cut.clone()));
+            }
+        }
+    }));
+    let load = Load::start(&rig, 4).await;
+    assert!(!is_without_tenants(&rig, 0).await);
+    cut.cancel();
+    load.goes_on().await;
+    assert!(is_without_tenants(&rig, 0).await);
+    assert_eq!(rig.client.servers().await.unwrap()[0].health, Health::Clientless);
+    eventually("it drops its copies", async || has_dropped_everything(&rig, 0).await).await;
     load.finish().await;
 }
 

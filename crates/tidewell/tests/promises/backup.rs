@@ -77,3 +77,83 @@ async fn a_restored_controller_leads_no_reader_to_a_replaced_owners_tail() {
     let read = rig.new_client().tenant(shop.tenant.name()).read_page(lsn, PageNo(0)).await;
     assert!(read.unwrap().bytes == shop.model.page(shop.tip, PageNo(0), lsn), "wrong bytes");
 }
+
+/// Restores the records while no server can check them, and asks what a stranger is told.
+async fn assert_is_not_denied(rig: &Rig, name: &tidewell_types::TenantName) {
+    rig.store().set_faults(&outage()).await.unwrap();
+    restore(rig).await;
+    let stranger = rig.new_client().with_deadline(5 * A_MOMENT).tenant(name);
+    if let Err(error) = stranger.route().await {
+        assert!(error.code.is_retryable(), "{error}");
+    }
+    rig.store().set_faults(&Default::default()).await.unwrap();
+    rig.new_client().tenant(name).state().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restored_controller_does_not_deny_a_tenant_that_it_was_creating() {
+    let (rig, name) = (Rig::start(1).await, "shop".parse().unwrap());
+    let commits = tidewell_emulator::Hold::before(tidewell_emulator::Method::Put, "indexes/shop");
+    let hold = rig.store().hold(commits).await.unwrap();
+    tokio::join!(rig.create("shop", 0), async {
+        rig.store().wait_until_held(hold, 1).await.unwrap();
+        back_up(&rig).await;
+        rig.store().release(hold).await.unwrap();
+    });
+    rig.restart(Node::Server(0)).await;
+    assert_is_not_denied(&rig, &name).await;
+}
+
+#[tokio::test]
+async fn a_restored_controller_does_not_deny_a_later_tenant_of_a_name_that_it_had_deleted() {
+    let rig = Rig::start(1).await;
+    let name = rig.create("shop", 0).await.tenant.name().clone();
+    rig.client.delete_tenant(&name).await.unwrap();
+    back_up(&rig).await;
+    rig.create("shop", 0).await.save(10).await;
+    assert_is_not_denied(&rig, &name).await;
+}
+
+#[tokio::test]
+async fn a_restored_controller_creates_a_name_again_that_it_took_for_living() {
+    let rig = Rig::start(1).await;
+    let name = rig.create("shop", 0).await.tenant.name().clone();
+    back_up(&rig).await;
+    rig.client.delete_tenant(&name).await.unwrap();
+    rig.store().set_faults(&outage()).await.unwrap();
+    restore(&rig).await;
+    tokio::join!(rig.create("shop", 0), async {
+        tokio::time::sleep(A_MOMENT).await;
+        rig.store().set_faults(&Default::default()).await.unwrap();
+    });
+}
+
+#[tokio::test]
+async fn a_route_to_an_earlier_tenant_of_its_name_does_not_end_a_handle() {
+    let rig = Rig::start(3).await;
+    let name = rig.create("shop", 0).await.tenant.name().clone();
+    back_up(&rig).await;
+    rig.client.delete_tenant(&name).await.unwrap();
+    let shop = rig.create("shop", 2).await;
+    let generation = shop.state().await.generation;
+    rig.store().set_faults(&outage()).await.unwrap();
+    rig.cluster.pause(Node::Server(2)).await.unwrap();
+    restore(&rig).await;
+
+    // Each move gives the tenant on record, which is the earlier one, a higher generation.
+    let hasty = rig.new_client().with_deadline(A_MOMENT);
+    let stranger = rig.new_client().tenant(&name);
+    for server in [1, 0, 1, 0].map(tidewell_types::ServerId) {
+        _ = hasty.migrate(&name, &tidewell_protocol::http::Migrate { server, force: true }).await;
+    }
+    for handle in [&shop.tenant, &stranger] {
+        if let Err(error) = handle.with_deadline(A_MOMENT).route().await {
+            assert!(error.code.is_retryable(), "{error}");
+        }
+    }
+    rig.cluster.resume(Node::Server(2)).unwrap();
+    rig.store().set_faults(&Default::default()).await.unwrap();
+    for handle in [&shop.tenant, &stranger] {
+        assert_eq!(handle.state().await.unwrap().incarnation.0, generation.0);
+    }
+}

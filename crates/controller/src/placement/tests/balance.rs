@@ -80,7 +80,7 @@ fn a_drain_moves_even_pinned_tenants_and_a_fill_after_a_restart_brings_them_back
     world.register(0, 7).unwrap();
     world.create(&name("new"), None);
     assert_eq!((world.moves_in(200, &[Well; 3]), world.counts()[0]), (0, 0));
-    world.placement.fill(server).unwrap();
+    world.placement.fill(server, world.now).unwrap();
     assert_eq!(world.placement.is_filled(server), Ok(false));
     assert_eq!((world.moves_in(3, &[Well; 3]), world.counts()[0]), (100, 100));
     assert_eq!(world.placement.is_filled(server), Ok(true));

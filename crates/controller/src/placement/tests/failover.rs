@@ -15,6 +15,14 @@ pub(super) enum Seems {
     Storeless,
     /// It notices nothing until it is asked to try the store, which fails.
     IdleWithoutStore,
+    /// Its link is so full that its heartbeats are lost and its answers are late.
+    Crowded,
+    /// Clients reach it.
+    Visited,
+    /// Clients try to reach it, and none does.
+    Missed,
+    /// Some clients reach it and others cannot.
+    MissedBySome,
 }
 use Seems::*;
 
@@ -46,17 +54,23 @@ impl World {
         let probed = match seems {
             Dead => Probed::Refused,
             Frozen | Deaf => Probed::Unanswered,
+            Crowded => Probed::Late,
             _ => Probed::Answered,
         };
+        if matches!(seems, Missed | MissedBySome) {
+            self.placement.note_misses(&[ServerId(server)], self.now);
+        }
         let run = self.placement.roster.run(ServerId(server)).unwrap();
         self.placement.probed(&run, probed, self.now);
         let store = match (seems, self.placement.roster.wants_store_tried(self.now)) {
-            (Dead | Frozen | Mute, _) => return,
+            (Dead | Frozen | Mute | Crowded, _) => return,
             (Storeless, _) | (IdleWithoutStore, true) => StoreReach::Lost,
             (_, true) => StoreReach::Proved,
             (_, false) => StoreReach::Untested,
         };
-        self.placement.heartbeat(&Heartbeat { store, ..self.plain_heartbeat(server) }, self.now);
+        let has_clients = matches!(seems, Visited | MissedBySome);
+        let heartbeat = Heartbeat { store, has_clients, ..self.plain_heartbeat(server) };
+        self.placement.heartbeat(&heartbeat, self.now);
     }
 
     /// Reports these reads a second often enough for the weights to settle.
@@ -171,4 +185,50 @@ fn a_server_that_comes_back_is_given_nothing_and_told_what_it_lost() {
     assert!(world.register(0, 7).unwrap().is_empty());
     let call = world.next_call(&name("0-0")).unwrap();
     assert_eq!((call.action, call.run.server.0, call.generation.0), (Action::Detach, 0, 1));
+}
+
+#[test]
+fn a_server_behind_a_full_link_keeps_its_tenants_until_it_stops_answering_altogether() {
+    for (end, seconds) in [(Frozen, 10), (Dead, 2)] {
+        let mut world = World::with_tenants(&[2, 2], false);
+        world.pass(10, &[Well; 2]);
+        for _ in 0..10 {
+            world.pass(1, &[Crowded, Well]);
+            world.pass(7, &[Frozen, Well]);
+        }
+        world.pass(1, &[Crowded, Well]);
+        assert_eq!(world.counts(), [2, 2]);
+        world.pass(seconds, &[end, Well]);
+        assert_eq!(world.counts(), [0, 4]);
+    }
+}
+
+#[test]
+fn a_server_that_no_client_reaches_is_replaced_and_given_nothing_until_it_is_filled() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    world.pass(10, &[Visited; 2]);
+    world.pass(4, &[Missed, Visited]);
+    assert_eq!(world.counts(), [2, 2]);
+    world.pass(2, &[Missed, Visited]);
+    assert_eq!(world.counts(), [0, 4]);
+
+    world.pass(120, &[Well, Visited]);
+    world.create(&name("new"), None);
+    assert_eq!(world.counts(), [0, 5]);
+    world.placement.fill(ServerId(0), world.now).unwrap();
+    world.create(&name("newer"), None);
+    assert_eq!(world.counts(), [1, 5]);
+}
+
+#[test]
+fn a_client_that_may_itself_be_cut_off_moves_nothing() {
+    for seems in [[MissedBySome, Visited], [Missed, Missed], [Missed, Well]] {
+        let mut world = World::with_tenants(&[2, 2], false);
+        world.pass(10, &[Visited; 2]);
+        world.pass(60, &seems);
+        // It goes away, and its old complaints count for nothing once there is a witness.
+        world.pass(5, &[Well; 2]);
+        world.pass(20, &[Well, Visited]);
+        assert_eq!(world.counts(), [2, 2]);
+    }
 }

@@ -144,6 +144,12 @@ fn a_backup_of_any_age_leads_back_to_the_tenant_that_the_store_has() {
         let living = bucket.tenant.unwrap();
         let tenants = backup.into_iter().map(|record| (tenant.clone(), record)).collect();
         world.restore(Records { tenants, servers });
+        let is_denied = |world: &World| {
+            let placement = &world.placement;
+            placement.served_route(&tenant).is_err()
+                || placement.knows_route(&tenant) && placement.answer(&tenant).is_none()
+        };
+        assert!(!is_denied(&world), "backup {age}");
 
         // Restarts raise generations, which must not lift a tombstone over the new tenant.
         let mut assigned = Vec::new();
@@ -159,6 +165,7 @@ fn a_backup_of_any_age_leads_back_to_the_tenant_that_the_store_has() {
             world.placement.answered(&call, bucket.run(&call), world.now);
         }
         world.take_census(&bucket);
+        assert!(!is_denied(&world), "backup {age}");
         world.converge(&mut bucket);
         let route = world.placement.served_route(&tenant).unwrap().unwrap();
         assert_eq!((bucket.tenant, route.incarnation), (Some(living), living), "backup {age}");
