@@ -26,10 +26,17 @@ const LONGEST_TURN_WAIT: Duration = Duration::from_millis(2);
 /// Files are spread over directories because each directory has one lock.
 const DIRECTORIES: u8 = 16;
 
+/// What a descriptor is open on. The members of a bundle share one.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Inode {
+    Alone(ExtentKey),
+    Bundle(u64),
+}
+
 pub struct Disk {
     root: PathBuf,
     files: Arc<dyn FileSystem>,
-    descriptors: Cache<ExtentKey, Arc<dyn OpenFile>>,
+    descriptors: Cache<Inode, Arc<dyn OpenFile>>,
     /// Lets one large write reach the device at a time, while that keeps up.
     write_turn: Mutex<()>,
 }
@@ -66,9 +73,11 @@ impl Disk {
         self.files.run(runtime, Box::new(work));
     }
 
+    /// `range` counts from the start of the extent, and may go on into the rest of its bundle.
     pub fn read(&self, file: &ExtentFile, range: Range<u64>) -> io::Result<Bytes> {
+        let (inode, range) = locate(file, range);
         let descriptor =
-            self.descriptors.get_or_insert_with(&file.key, || self.files.open(&self.path(file)))?;
+            self.descriptors.get_or_insert_with(&inode, || self.files.open(&self.path(file)))?;
         let (mut span, mut filled) = (Span::around(range), 0);
         for transfer in span.buffer[span.target.clone()].chunks_mut(TRANSFER_BYTES) {
             filled += descriptor.read(transfer, span.offset + filled as u64)?;
@@ -85,7 +94,8 @@ impl Disk {
         if range.end - range.start > TRANSFER_BYTES as u64 || !ring::has_room() {
             return None;
         }
-        let descriptor = self.descriptors.get(&file.key)?.descriptor()?;
+        let (inode, range) = locate(file, range);
+        let descriptor = self.descriptors.get(&inode)?.descriptor()?;
         let filled = ring::read(Transfer { descriptor, _file: file.clone(), range });
         Some(async move { filled.await.map_err(|_| Errno::CANCELED)? })
     }
@@ -97,34 +107,57 @@ impl Disk {
     pub fn write(&self, file: &ExtentFile, data: &[u8]) -> io::Result<()> {
         let path = self.path(file);
         let temporary = path.with_added_extension("tmp");
-        let written =
-            self.fill(&temporary, data).and_then(|()| self.files.rename(&temporary, &path));
+        // A bundle is written in full now, so that its blocks lie together on the device.
+        let bytes = file.slot.map_or(data.len(), |slot| slot.bundle_bytes as usize);
+        let written = (self.files.create(&temporary))
+            .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes))
+            .and_then(|()| self.files.rename(&temporary, &path));
         if written.is_err() {
             let _ = self.files.remove(&temporary);
         }
         written
     }
 
+    /// Writes a file into the bundle that `neighbour` is in. It gets its name last.
+    pub fn write_beside(
+        &self,
+        neighbour: &ExtentFile,
+        file: &ExtentFile,
+        data: &[u8],
+    ) -> io::Result<()> {
+        let bundle = self.path(neighbour);
+        self.fill(&*self.files.open_to_write(&bundle)?, file.offset(), data, data.len())?;
+        self.files.link(&bundle, &self.path(file))
+    }
+
     pub fn remove(&self, file: &ExtentFile) -> io::Result<()> {
-        self.descriptors.remove(&file.key);
+        self.descriptors.remove(&inode_of(file));
         match self.files.remove(&self.path(file)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             removed => removed,
         }
     }
 
-    fn fill(&self, path: &Path, data: &[u8]) -> io::Result<()> {
-        let descriptor = self.files.create(path)?;
-        let (mut buffer, aligned) = aligned_buffer(data.len().min(TRANSFER_BYTES));
+    /// Writes `data` at `offset`, and zeros after it up to `bytes`.
+    fn fill(
+        &self,
+        descriptor: &dyn OpenFile,
+        offset: u64,
+        data: &[u8],
+        bytes: usize,
+    ) -> io::Result<()> {
+        let (mut buffer, aligned) = aligned_buffer(bytes.min(TRANSFER_BYTES));
         let buffer = &mut buffer[aligned];
         for (number, transfer) in data.chunks(TRANSFER_BYTES).enumerate() {
             // The last block is padded. The file's name has its true length.
-            let padded = &mut buffer[..transfer.len().next_multiple_of(ALIGNMENT)];
+            let start = number * TRANSFER_BYTES;
+            let padded =
+                &mut buffer[..TRANSFER_BYTES.min(bytes - start).next_multiple_of(ALIGNMENT)];
             padded[..transfer.len()].copy_from_slice(transfer);
             padded[transfer.len()..].fill(0);
             let _turn = (transfer.len() == TRANSFER_BYTES)
                 .then(|| self.write_turn.try_lock_for(LONGEST_TURN_WAIT));
-            descriptor.write(padded, (number * TRANSFER_BYTES) as u64)?;
+            descriptor.write(padded, offset + start as u64)?;
         }
         descriptor.sync()
     }
@@ -147,6 +180,14 @@ pub fn is_transient(error: &io::Error) -> bool {
                 | Errno::AGAIN
         )
     )
+}
+
+fn inode_of(file: &ExtentFile) -> Inode {
+    file.slot.map_or(Inode::Alone(file.key), |slot| Inode::Bundle(slot.bundle))
+}
+
+fn locate(file: &ExtentFile, range: Range<u64>) -> (Inode, Range<u64>) {
+    (inode_of(file), file.offset() + range.start..file.offset() + range.end)
 }
 
 fn directory_of(file: &ExtentFile) -> u8 {

@@ -14,6 +14,10 @@ use tidewell_types::TenantName;
 pub const EXTENT_BYTES: u64 = 8 << 20;
 /// Transferring this much takes about half as long as a request's first byte does.
 pub const SMALL_BYTES: u64 = 1 << 20;
+/// A layer this small may share a file with others of its tenant.
+pub const TINY_LAYER_BYTES: u64 = 16 << 10;
+/// A name's share of its directory.
+pub const NAME_BYTES: u64 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ExtentKey {
@@ -70,21 +74,52 @@ impl Extent {
 }
 
 /// An extent's file. Its name says everything that a restart needs, so none has to be opened.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExtentFile {
     pub(crate) tenant: TenantName,
     pub(crate) key: ExtentKey,
     pub(crate) bytes: u64,
+    pub(crate) slot: Option<Slot>,
+}
+
+/// A place in a [bundle](crate::bundle).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot {
+    pub bundle: u64,
+    pub bundle_bytes: u64,
+    pub offset: u64,
+}
+
+impl Slot {
+    fn parse(text: &str) -> Option<Slot> {
+        let mut fields = text.split('-');
+        let bundle = u64::from_str_radix(fields.next()?, 16).ok()?;
+        let mut number = || fields.next()?.parse::<u32>().ok().map(u64::from);
+        Some(Slot { bundle, bundle_bytes: number()?, offset: number()? })
+    }
 }
 
 impl ExtentFile {
+    /// A file that holds nothing else.
+    pub(crate) fn alone(tenant: TenantName, key: ExtentKey, bytes: u64) -> ExtentFile {
+        ExtentFile { tenant, key, bytes, slot: None }
+    }
+
+    /// Where in the file the extent begins.
+    pub(crate) fn offset(&self) -> u64 {
+        self.slot.map_or(0, |slot| slot.offset)
+    }
+
     /// The inverse of `Display`.
     pub fn parse(name: &str) -> Option<ExtentFile> {
         let mut fields = name.split('.');
         let tenant = fields.next()?.parse().ok()?;
         let layer = LayerId(u128::from_str_radix(fields.next()?, 16).ok()?.to_be_bytes());
         let key = ExtentKey { layer, number: fields.next()?.parse().ok()? };
-        let file = ExtentFile { tenant, key, bytes: fields.next()?.parse::<u32>().ok()?.into() };
+        let bytes = fields.next()?.parse::<u32>().ok()?.into();
+        let holds_it = |slot: &Slot| slot.offset + bytes <= slot.bundle_bytes.min(SMALL_BYTES);
+        let slot = fields.next().and_then(Slot::parse).filter(holds_it);
+        let file = ExtentFile { tenant, key, bytes, slot };
         (file.to_string() == name).then_some(file)
     }
 }
@@ -92,11 +127,18 @@ impl ExtentFile {
 impl fmt::Display for ExtentFile {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let layer = u128::from_be_bytes(self.key.layer.0);
-        write!(f, "{}.{layer:032x}.{}.{}", self.tenant, self.key.number, self.bytes)
+        write!(f, "{}.{layer:032x}.{}.{}", self.tenant, self.key.number, self.bytes)?;
+        self.slot.map_or(Ok(()), |Slot { bundle, bundle_bytes, offset }| {
+            write!(f, ".{bundle:x}-{bundle_bytes}-{offset}")
+        })
     }
 }
 
 /// The room that a file takes: whole blocks, and its share of a directory.
 pub fn footprint(bytes: u64) -> u64 {
-    bytes.next_multiple_of(4096) + 256
+    padded(bytes) + NAME_BYTES
+}
+
+pub fn padded(bytes: u64) -> u64 {
+    bytes.next_multiple_of(4096)
 }

@@ -27,6 +27,12 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Makes an empty file for writing, and its directory if somebody has erased that.
     fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
 
+    /// Opens a file for writing, and leaves what is in it.
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
+
+    /// Gives a file another name as well. A power cut may undo it.
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()>;
+
     /// Renames a file. A power cut may undo it.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
 
@@ -115,6 +121,14 @@ impl FileSystem for LocalFiles {
             _ => Err(error),
         })?;
         Ok(Arc::new(file))
+    }
+
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        Ok(Arc::new(self.options().write(true).open(path)?))
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::hard_link(from, to)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {

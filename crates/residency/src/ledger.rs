@@ -24,7 +24,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use indexmap::IndexMap;
+use tidewell_types::TenantName;
 
+use crate::bundle::Bundles;
 use crate::extent::{Extent, ExtentFile, ExtentKey, SMALL_BYTES, footprint};
 use crate::heat::{Age, Heat, Pattern, Rent};
 
@@ -49,6 +51,12 @@ struct Entry<A> {
     pinned: bool,
 }
 
+impl<A> Entry<A> {
+    fn is_evictable(&self) -> bool {
+        !self.pinned && matches!(self.state, State::OnDisk(_))
+    }
+}
+
 /// What is remembered of an extent that is only in the store.
 #[derive(Default)]
 struct Ghost {
@@ -66,12 +74,19 @@ pub enum Whereabouts<A> {
 
 /// The answer to [`Ledger::reserve`].
 pub enum Room {
-    Reserved,
+    Reserved(Site),
     /// Carry this out, then ask again.
     After(Removal),
     /// Other removals are under way; ask again shortly.
     Soon,
     None,
+}
+
+/// The duty to write a file, and then to call [`Ledger::written`] or [`Ledger::write_failed`].
+pub struct Site {
+    pub file: ExtentFile,
+    /// A member of the bundle that it joins. Holding it keeps a name by which to reach that.
+    pub neighbour: Option<Arc<ExtentFile>>,
 }
 
 /// The duty to unlink a file once it is unread, and then to call [`Ledger::removed`].
@@ -100,6 +115,9 @@ pub struct Ledger<A> {
     ghosts: IndexMap<ExtentKey, Ghost, FixedState>,
     /// The least worthy that samples have turned up, so that what is judged is what goes.
     next_to_go: Vec<ExtentKey>,
+    bundles: Bundles,
+    /// The bundle of the last file that was evicted. It frees no room until it is empty.
+    emptying: Option<u64>,
     budget_bytes: u64,
     used_bytes: u64,
     /// What downloads in progress will want, so that they do not all count on the same free space.
@@ -115,6 +133,8 @@ impl<A: Clone> Ledger<A> {
             entries: IndexMap::default(),
             ghosts: IndexMap::default(),
             next_to_go: Vec::new(),
+            bundles: Bundles::new(budget_bytes),
+            emptying: None,
             budget_bytes,
             used_bytes: 0,
             arriving_bytes: 0,
@@ -191,7 +211,8 @@ impl<A: Clone> Ledger<A> {
             return Err(file);
         }
         let (key, bytes, heat) = (file.key, file.bytes, Heat::default());
-        self.used_bytes += footprint(bytes);
+        self.used_bytes += self.bundles.cost(&file);
+        self.bundles.add(&file);
         let state = State::OnDisk(Arc::new(file));
         self.entries.insert(key, Entry { state, bytes, heat, pinned: false });
         Ok(())
@@ -247,18 +268,21 @@ impl<A: Clone> Ledger<A> {
     }
 
     /// Asks for room for an extent that is in memory, at the cost of the least worthy file.
-    pub fn reserve(&mut self, key: ExtentKey) -> Room {
-        let Some(entry) = self.entries.get_mut(&key) else { return Room::None };
-        let (State::InMemory(data), needed) = (&entry.state, footprint(entry.bytes)) else {
+    pub fn reserve(&mut self, tenant: &TenantName, key: ExtentKey) -> Room {
+        let Some(Entry { state: State::InMemory(data), bytes, .. }) = self.entries.get(&key) else {
             return Room::None;
         };
+        let (data, file) = (data.clone(), ExtentFile::alone(tenant.clone(), key, *bytes));
+        let site = self.site_for(file);
+        let needed = self.bundles.cost(&site.file);
         if needed > self.budget_bytes {
             return Room::None;
         }
         if self.used_bytes + needed <= self.budget_bytes {
             self.used_bytes += needed;
-            entry.state = State::Writing(data.clone());
-            return Room::Reserved;
+            self.bundles.add_new(&site.file);
+            self.entries[&key].state = State::Writing(data);
+            return Room::Reserved(site);
         }
         match self.evict_least_worthy() {
             Some(removal) => Room::After(removal),
@@ -273,11 +297,12 @@ impl<A: Clone> Ledger<A> {
         entry.state = State::OnDisk(Arc::new(file));
     }
 
-    pub fn write_failed(&mut self, key: ExtentKey) {
-        let entry = &mut self.entries[&key];
+    pub fn write_failed(&mut self, file: &ExtentFile) {
+        let entry = &mut self.entries[&file.key];
         if let State::Writing(data) = &entry.state {
             entry.state = State::InMemory(data.clone());
-            self.used_bytes -= footprint(entry.bytes);
+            self.bundles.close(&file.tenant);
+            self.used_bytes -= self.bundles.remove(file);
         }
     }
 
@@ -318,7 +343,7 @@ impl<A: Clone> Ledger<A> {
     }
 
     pub fn removed(&mut self, Removal(file): Removal) {
-        self.used_bytes -= footprint(file.bytes);
+        self.used_bytes -= self.bundles.remove(&file);
         self.leaving -= 1;
         self.forget(file.key);
     }
@@ -331,6 +356,18 @@ impl<A: Clone> Ledger<A> {
     /// A removal that had stalled is about to be [`Ledger::removed`].
     pub fn removal_resumed(&mut self) {
         self.leaving += 1;
+    }
+
+    /// A bundle cannot be joined while none of its members is on the disk.
+    fn site_for(&mut self, file: ExtentFile) -> Site {
+        let slot = self.bundles.slot_for(&file, || self.random.u64(..));
+        let members = slot.map_or(&[][..], |slot| self.bundles.members(slot.bundle));
+        let neighbour = members.iter().rev().find_map(|member| match &self.entries[member].state {
+            State::OnDisk(file) => Some(file.clone()),
+            _ => None,
+        });
+        let slot = slot.filter(|_| members.is_empty() || neighbour.is_some());
+        Site { file: ExtentFile { slot, ..file }, neighbour }
     }
 
     /// Whether there is room for `bytes`, or else they `beat` the best of what would make room.
@@ -352,16 +389,23 @@ impl<A: Clone> Ledger<A> {
     }
 
     fn evict_least_worthy(&mut self) -> Option<Removal> {
-        self.least_worthy();
-        self.condemn(*self.next_to_go.first()?)
+        let members = self.emptying.map_or(&[][..], |bundle| self.bundles.members(bundle));
+        let is_cold = |entry: &Entry<A>| entry.is_evictable() && entry.heat.is_cold(self.now);
+        let cold = members.iter().copied().find(|member| is_cold(&self.entries[member]));
+        let key = cold.or_else(|| {
+            self.least_worthy();
+            self.next_to_go.first().copied()
+        });
+        let removal = self.condemn(key?)?;
+        self.emptying = removal.0.slot.map(|slot| slot.bundle);
+        Some(removal)
     }
 
     /// The places of some files that may go, least worthy first. Keeping them all in order would
     /// cost every read far more.
     fn least_worthy(&mut self) -> Vec<usize> {
         let (entries, count) = (&self.entries, self.entries.len());
-        let evictable =
-            |&at: &usize| !entries[at].pinned && matches!(entries[at].state, State::OnDisk(_));
+        let evictable = |&at: &usize| entries[at].is_evictable();
         let known = self.next_to_go.iter().filter_map(|key| entries.get_index_of(key));
         let drawn = (0..SAMPLE.min(count))
             .map(|at| if count <= SAMPLE { at } else { self.random.usize(..count) });

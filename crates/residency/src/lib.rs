@@ -10,6 +10,7 @@
 //!
 //! The unit on disk is the [extent](extent), and [`ledger`] is the one state machine for them.
 
+mod bundle;
 mod crowd;
 mod disk;
 mod error;

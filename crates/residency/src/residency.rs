@@ -1,5 +1,7 @@
 //! The face of the crate: tables and blocks from wherever they are, checked on the way.
 
+mod bundled;
+
 use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -79,6 +81,7 @@ pub struct Residency {
     prefetcher: Arc<Prefetcher>,
     stage: Arc<Stage>,
     table_loads: Flights<LayerId, Sourced<Arc<OpenTable>>>,
+    bundle_loads: Flights<u64, ()>,
     /// The files that were there at the start, until their tenant's index has been seen.
     unreconciled: Mutex<HashMap<TenantName, Vec<ExtentKey>>>,
     started_empty: bool,
@@ -129,6 +132,7 @@ impl Residency {
             prefetcher: Arc::new(prefetcher),
             stage: Arc::new(stage),
             table_loads: Flights::default(),
+            bundle_loads: Flights::default(),
             started_empty: unreconciled.is_empty(),
             unreconciled: Mutex::new(unreconciled),
             background,

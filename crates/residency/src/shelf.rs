@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::disk::{Disk, is_transient};
 use crate::error::Error;
 use crate::extent::{ExtentFile, ExtentKey};
-use crate::ledger::{Ledger, Removal, Room};
+use crate::ledger::{Ledger, Removal, Room, Site};
 use crate::metrics::Metrics;
 
 const CONCURRENT_CHANGES: usize = 16;
@@ -119,8 +119,7 @@ impl Shelf {
     ) -> impl Future<Output = bool> + use<> {
         let shelf = self.clone();
         let task = self.background.spawn(async move {
-            let file = ExtentFile { tenant, key, bytes: data.len() as u64 };
-            let kept = shelf.make_room(key).await && shelf.write(file, data).await;
+            let kept = shelf.put(&tenant, key, data).await;
             shelf.ledger().release(key);
             kept
         });
@@ -141,42 +140,57 @@ impl Shelf {
         }
     }
 
-    async fn make_room(self: &Arc<Self>, key: ExtentKey) -> bool {
+    async fn put(self: &Arc<Self>, tenant: &TenantName, key: ExtentKey, data: Bytes) -> bool {
+        while let Some(site) = self.make_room(tenant, key).await {
+            let joins_a_bundle = site.neighbour.is_some();
+            match self.write(site, data.clone()).await {
+                Ok(()) => return true,
+                // The bundle may have been erased. It is closed now, so the next try goes elsewhere.
+                Err(_) if joins_a_bundle => {}
+                Err(error) => {
+                    if self.takes_writes() {
+                        tracing::warn!(%error, "the disk refused a write; carrying on without it");
+                        *self.failed_at.lock() = Some(Instant::now());
+                    }
+                    self.metrics.failed_writes.inc();
+                    break;
+                }
+            }
+        }
+        false
+    }
+
+    async fn make_room(self: &Arc<Self>, tenant: &TenantName, key: ExtentKey) -> Option<Site> {
         loop {
-            let room = self.ledger().reserve(key);
+            let room = self.ledger().reserve(tenant, key);
             match room {
-                Room::Reserved => return true,
+                Room::Reserved(site) => return Some(site),
                 Room::After(removal) => {
                     self.metrics.note_eviction(removal.key());
                     // Going on would condemn every file of a disk that refuses all changes.
                     if !self.clone().remove(removal).await {
                         *self.failed_at.lock() = Some(Instant::now());
-                        return false;
+                        return None;
                     }
                 }
                 Room::Soon => sleep(MOMENT).await,
-                Room::None => return false,
+                Room::None => return None,
             }
         }
     }
 
-    async fn write(self: &Arc<Self>, file: ExtentFile, data: Bytes) -> bool {
-        let key = file.key;
-        match self.change(move |disk| disk.write(&file, &data).map(|()| file)).await.flatten() {
-            Ok(file) => {
-                self.ledger().written(file);
-                true
-            }
-            Err(error) => {
-                if self.takes_writes() {
-                    tracing::warn!(%error, "the disk refused a write; carrying on without it");
-                    *self.failed_at.lock() = Some(Instant::now());
-                }
-                self.metrics.failed_writes.inc();
-                self.ledger().write_failed(key);
-                false
-            }
+    async fn write(self: &Arc<Self>, site: Site, data: Bytes) -> io::Result<()> {
+        let (file, Site { file: copy, neighbour }) = (site.file.clone(), site);
+        let write = move |disk: &Disk| match neighbour {
+            Some(neighbour) => disk.write_beside(&neighbour, &copy, &data),
+            None => disk.write(&copy, &data),
+        };
+        let written = self.change(write).await.flatten();
+        match written {
+            Ok(()) => self.ledger().written(file),
+            Err(_) => self.ledger().write_failed(&file),
         }
+        written
     }
 
     /// False if the disk refuses. The file then keeps its space, and is tried again until it goes.

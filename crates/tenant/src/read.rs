@@ -209,6 +209,11 @@ impl<'a> Read<'a> {
     /// Asks for every table at once, but neither waits for nor fails over one below the base.
     async fn consult_all(&mut self, sources: Vec<Source<'a>>) -> Result<(), Error> {
         let residency = &self.context.residency;
+        let files = sources.iter().filter_map(|source| match source {
+            Source::File(layer) => Some(*layer),
+            Source::Open(_) => None,
+        });
+        residency.load_bundled(files.collect()).await;
         let load = |source: Source<'a>| async move {
             match source {
                 Source::Open(_) => Ok((source, None)),

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, DirEntry, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{DirEntryExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -60,9 +61,14 @@ impl Survey {
         self.known.reserve(earlier.len());
         self.samples += 1;
         let mut total = Footprint::default();
+        // A file may have several names, and takes its room once.
+        let mut inodes = foldhash::HashSet::default();
         walk(&self.dir, &mut |entry, is_dir| {
             if is_dir {
                 total.disk_bytes += entry.metadata().map_or(0, |dir| dir.blocks() * 512);
+                return;
+            }
+            if inodes.contains(&entry.ino()) {
                 return;
             }
             let key = (entry.ino(), entry.file_name());
@@ -75,6 +81,7 @@ impl Survey {
                 }
             };
             total.add(state.0);
+            inodes.insert(key.0);
             self.known.insert(key, state);
         });
         total
@@ -105,12 +112,19 @@ pub fn layer_copies(server_dir: &Path) -> Vec<(u128, PathBuf)> {
     listing.par_bridge().flat_map_iter(copies_in).collect()
 }
 
-/// The layer of a file named `TENANT.LAYERID.EXTENT.BYTES`.
+/// The layer of a file named `TENANT.LAYERID.EXTENT.BYTES`, perhaps with a place in a bundle.
 fn layer_of(name: &str) -> Option<u128> {
     let mut parts = name.split('.').skip(1);
     let (id, _extent, bytes) = (parts.next()?, parts.next()?, parts.next()?);
-    let holds_bytes = bytes.parse::<u64>().ok()? > 0 && parts.next().is_none();
+    let holds_bytes = bytes.parse::<u64>().ok()? > 0 && !name.ends_with(".tmp");
     u128::from_str_radix(id, 16).ok().filter(|_| holds_bytes)
+}
+
+/// The bytes that a name ending in `BYTES.BUNDLE-BUNDLEBYTES-OFFSET` stands for.
+fn slot_of(path: &Path) -> Option<Range<u64>> {
+    let mut parts = path.file_name()?.to_str()?.rsplit('.');
+    let offset: u64 = parts.next()?.rsplit_once('-')?.1.parse().ok()?;
+    Some(offset..offset + parts.next()?.parse::<u64>().ok()?)
 }
 
 /// How many layers have bytes in a server's directory.
@@ -118,10 +132,11 @@ pub fn local_layers(server_dir: &Path) -> usize {
     layer_copies(server_dir).into_iter().map(|(layer, _)| layer).collect::<HashSet<_>>().len()
 }
 
-/// Inverts one byte of a file on the disk itself, leaving nothing in the page cache.
+/// Inverts one byte of a copy on the disk itself, leaving nothing in the page cache.
 pub fn flip_a_byte(path: &Path, rng: &mut fastrand::Rng) -> io::Result<()> {
     let file = File::options().read(true).write(true).open(path)?;
-    let (offset, mut byte) = (rng.u64(..file.metadata()?.len().max(1)), [0]);
+    let whole = 0..file.metadata()?.len().max(1);
+    let (offset, mut byte) = (rng.u64(slot_of(path).unwrap_or(whole)), [0]);
     file.read_exact_at(&mut byte, offset)?;
     file.write_all_at(&[!byte[0]], offset)?;
     file.sync_data()?;
@@ -143,6 +158,21 @@ mod tests {
         assert_eq!(survey.sample().cached_bytes, 1 << 20);
         fs::remove_file(&path).unwrap();
         assert_eq!(survey.sample(), Footprint::default());
+    }
+
+    #[test]
+    fn layers_that_share_a_file_are_counted_and_damaged_apart_but_take_its_room_once() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = dir.path().join("layers/00");
+        let [first, second] =
+            ["t.0a.0.1.f-8192-0", "t.0b.0.1.f-8192-4096"].map(|it| folder.join(it));
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(&first, [1; 8192]).unwrap();
+        let alone = Survey::new(folder.clone()).sample();
+        fs::hard_link(&first, &second).unwrap();
+        assert_eq!((local_layers(dir.path()), Survey::new(folder).sample()), (2, alone));
+        flip_a_byte(&second, &mut fastrand::Rng::with_seed(1)).unwrap();
+        assert_eq!(fs::read(first).unwrap()[4096], !1);
     }
 
     #[test]

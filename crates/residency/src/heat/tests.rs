@@ -64,10 +64,13 @@ impl Cache {
     }
 
     fn write(&mut self, file: ExtentFile) {
-        while let Room::After(removal) = self.ledger.reserve(file.key) {
-            self.ledger.removed(removal);
+        loop {
+            match self.ledger.reserve(&file.tenant, file.key) {
+                Room::After(removal) => self.ledger.removed(removal),
+                Room::Reserved(site) => return self.ledger.written(site.file),
+                Room::Soon | Room::None => panic!("there is no room for {file}"),
+            }
         }
-        self.ledger.written(file);
     }
 
     fn read_among(&mut self, extents: Range<u64>, tally: &mut Tally) {
@@ -109,7 +112,7 @@ impl Cache {
 
 fn file(number: u64, bytes: u64) -> ExtentFile {
     let key = ExtentKey { layer: LayerId(u128::from(number).to_be_bytes()), number: 0 };
-    ExtentFile { tenant: "shop".parse().unwrap(), key, bytes }
+    ExtentFile::alone("shop".parse().unwrap(), key, bytes)
 }
 
 #[test]

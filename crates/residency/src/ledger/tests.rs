@@ -71,11 +71,15 @@ impl World {
             world.ledger.hold_new(CONTESTED, DATA, is_only_copy);
         }
         if matches!(start, Start::OnDisk | Start::PinnedOnDisk) {
-            assert!(matches!(world.ledger.reserve(CONTESTED), Room::Reserved));
+            assert!(matches!(world.reserve(CONTESTED), Room::Reserved(_)));
             world.write(CONTESTED);
             world.ledger.written(file(CONTESTED));
         }
         world
+    }
+
+    fn reserve(&mut self, key: ExtentKey) -> Room {
+        self.ledger.reserve(&file(key).tenant, key)
     }
 
     fn write(&mut self, key: ExtentKey) {
@@ -122,7 +126,7 @@ impl World {
 }
 
 fn file(key: ExtentKey) -> ExtentFile {
-    ExtentFile { tenant: "shop".parse().unwrap(), key, bytes: BYTES }
+    ExtentFile::alone("shop".parse().unwrap(), key, BYTES)
 }
 
 /// Only one thread runs at a time, so this lock is never contended and adds no interleavings.
@@ -208,8 +212,8 @@ impl Shared {
 
     fn keep(&self, key: ExtentKey, disk_works: bool) {
         let has_room = loop {
-            match self.at_once(|world| world.ledger.reserve(key)) {
-                Room::Reserved => break true,
+            match self.at_once(|world| world.reserve(key)) {
+                Room::Reserved(_) => break true,
                 Room::After(removal) => {
                     self.remove(Some(self.at_once(|world| world.duty(removal))));
                     thread::sleep(Duration::ZERO);
@@ -223,7 +227,7 @@ impl Shared {
             self.at_once(|world| world.write(key));
             self.step(|world| world.ledger.written(file(key)));
         } else if has_room {
-            self.step(|world| world.ledger.write_failed(key));
+            self.step(|world| world.ledger.write_failed(&file(key)));
         }
         self.step(|world| world.ledger.release(key));
     }
