@@ -1,7 +1,9 @@
 //! A cache, layers whose every page is known, and checks of the directory against the ledger.
 
+use std::collections::HashMap;
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -152,7 +154,8 @@ impl Rig {
 
     /// The size of the files. The ledger cannot move meanwhile, since it runs on this thread.
     pub fn file_bytes(&self) -> u64 {
-        self.files().iter().filter_map(|path| fs::metadata(path).ok()).map(|it| it.len()).sum()
+        let files = self.files().into_iter().filter_map(|path| fs::metadata(path).ok());
+        files.map(|file| (file.ino(), file.len())).collect::<HashMap<_, _>>().values().sum()
     }
 
     /// Fails unless evicting `layers` leaves no file, and no space that is counted.
