@@ -23,6 +23,21 @@ death: the network evidently works.
 An idle server cannot be a witness for the store, since it would not notice an outage. So while one server
 has lost the store, the others are asked to try it, and only those that succeed count.
 
+**A full link is not a death.** On separate machines, running servers were failed over as silent. We took it
+that heartbeats had starved for a processor. They had not: in the slow ones that we read, gathering took
+12 ms at most. The machine's queue for sending had overflowed and dropped about 7,000 packets a second, so
+a heartbeat took up to 2 s. Then it was given up, and the next went to another controller, which takes a new
+connection and a redirect. Now heartbeats go straight to the leader, and a server that has answered a
+question late keeps its tenants for 9 s from then, unless its connections are refused. Marking heartbeats
+as urgent was not tried, since the HTTP client cannot.
+
+**The fourth sign is the clients'.** Nothing that the controller can see shows a server that is cut off from
+clients alone. So a client that looks up a route names the owners that it cannot reach. That is a stranger's
+word, and the client may be the one that is cut off. It counts only against the owner of a tenant that it
+may read, only while that server's heartbeats say that no client at all has come, and only if another
+server does have clients. Inferring it from repeated lookups would have needed no change to clients, but
+a monitor that polls routes would then empty any idle server.
+
 **Load** is one number for each tenant: its shares of a server's design limits, added up. Each thread
 counts reads by itself and books 61 at a time to one tenant, so no cache line is shared on each read.
 
@@ -70,6 +85,11 @@ Two things could go wrong that the fence does not stop.
   the owner. Old records and a replaced owner agreed, and the history check caught three reads with wrong
   bytes. Now a route is `unconfirmed` until its server has read the index in this term. Having the server
   read the index for each such read would be simpler, but would stop those reads in every outage of the store.
+
+Recorded histories later found three more, none with a wrong byte. A record of an unfinished create denied
+a tenant that had been made since. A record of a living tenant that had been deleted since made a create
+fail for good. And a client took a route to an *earlier* tenant of the name for proof that its own was
+gone, and stopped its writer. Unchecked records now deny nothing, and clients order routes by incarnation first.
 
 ## What went wrong
 

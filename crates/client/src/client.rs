@@ -8,6 +8,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tidewell_protocol::http::{Compaction, CreateTenant, Migrate, Route, ServerInfo, ServerStatus};
 use tidewell_protocol::peers::Peers;
 use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
+use tokio::time::Instant;
 
 use crate::http::{Call, Http, network_for, parse_url};
 use crate::options::ClientOptions;
@@ -103,7 +104,8 @@ impl Client {
     pub async fn migrate(&self, name: &TenantName, migrate: &Migrate) -> Result<Route, Error> {
         let call = Call::new(Method::POST, format!("/v1/tenants/{name}/migrate"));
         self.ask_controller::<IgnoredAny>(call.with_body(migrate)).await?;
-        self.tenant(name).route().await
+        let deadline = Instant::now() + self.context.deadline;
+        Ok(self.tenant(name).look_up(deadline).await?.route.clone())
     }
 
     /// Every tenant's route.

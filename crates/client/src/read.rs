@@ -156,10 +156,7 @@ impl Tenant {
         if lsn.0 > self.whereabouts.written.load(SeqCst) {
             self.look_up(deadline).await?;
             if !self.whereabouts.is_confirmed.load(SeqCst) {
-                return Err(Error::unavailable(format!(
-                    "the controller is not yet sure who owns {}",
-                    self.name()
-                )));
+                return Err(self.unsure());
             }
         }
         self.accept(owner, generation)

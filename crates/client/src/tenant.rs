@@ -112,9 +112,19 @@ impl Tenant {
         Tenant { context, ..self.clone() }
     }
 
-    /// Asks the controller where the tenant is now, and caches the answer.
+    /// Asks the controller where the tenant is now, and caches the answer. From then on the handle
+    /// means that tenant, so one that means none yet waits until the controller is sure.
     pub async fn route(&self) -> Result<Route, Error> {
-        Ok(self.look_up(Instant::now() + self.context.deadline).await?.route.clone())
+        let Context { router, backoff, deadline, .. } = &self.context;
+        let attempt = || async {
+            let owner = self.ask_for_owner().await?;
+            self.incarnation.get().ok_or_else(|| self.unsure()).map(|_| owner.route.clone())
+        };
+        backoff.retry(&router.controllers.name, Instant::now() + *deadline, attempt).await
+    }
+
+    pub(crate) fn unsure(&self) -> Error {
+        Error::unavailable(format!("the controller is not yet sure who owns {}", self.name()))
     }
 
     /// The owner as far as is known, which is looked up only if nothing is.
@@ -128,14 +138,15 @@ impl Tenant {
 
     pub(crate) async fn look_up(&self, deadline: Instant) -> Result<Arc<Owner>, Error> {
         let Context { router, backoff, .. } = &self.context;
-        let attempt = || async {
-            let owner = router.look_up(&self.whereabouts).await?;
-            self.check(&owner).map(|()| owner)
-        };
-        let owner = backoff.retry(&router.controllers.name, deadline, attempt).await?;
+        backoff.retry(&router.controllers.name, deadline, || self.ask_for_owner()).await
+    }
+
+    async fn ask_for_owner(&self) -> Result<Arc<Owner>, Error> {
+        let owner = self.context.router.look_up(&self.whereabouts).await?;
         // An unconfirmed route may be to a tenant that was deleted long ago.
-        if self.whereabouts.is_confirmed.load(SeqCst) {
-            self.bind(&owner)?;
+        match self.whereabouts.is_confirmed.load(SeqCst) {
+            true => self.bind(&owner)?,
+            false => self.check(&owner)?,
         }
         Ok(owner)
     }

@@ -145,7 +145,7 @@ async fn routes(
     }
     let missed = query.map_err(Error::invalid)?.servers()?;
     let located = api.lifecycle.ledger.with(|placement| {
-        placement.note_misses(&missed, Instant::now());
+        placement.note_misses(&missed, &names, Instant::now());
         let locate = |name| match placement.knows_route(&name) {
             true => placement.answer(&name).map(Located::At),
             false => Some(Located::Undecided { undecided: name }),

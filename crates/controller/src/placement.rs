@@ -197,9 +197,16 @@ impl Placement {
         self.roster.probed(run, probed, now);
     }
 
-    /// Notes that a client cannot reach these servers.
-    pub(crate) fn note_misses(&mut self, servers: &[ServerId], now: Instant) {
-        servers.iter().for_each(|&server| self.roster.note_miss(server, now));
+    /// Notes that a client cannot reach these servers, if they own any of the tenants that it wants.
+    pub(crate) fn note_misses(
+        &mut self,
+        missed: &BTreeSet<ServerId>,
+        wanted: &[TenantName],
+        now: Instant,
+    ) {
+        let records = wanted.iter().filter_map(|name| self.tenants.get(name));
+        let owners = records.filter(|record| record.life.is_wanted()).map(|record| record.server);
+        owners.filter(|id| missed.contains(id)).for_each(|id| self.roster.note_miss(id, now));
     }
 
     /// Says what a name is waiting for.

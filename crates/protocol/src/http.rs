@@ -3,6 +3,8 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
     Change, Digest, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, PageNo, ServerId,
@@ -338,7 +340,7 @@ pub struct RoutesQuery {
 
 impl RoutesQuery {
     /// The servers that it names.
-    pub fn servers(&self) -> Result<Vec<ServerId>, Error> {
+    pub fn servers(&self) -> Result<BTreeSet<ServerId>, Error> {
         let numbers = self.unreachable.split_terminator(',');
         numbers.map(|number| number.parse().map_err(Error::invalid)).collect()
     }

@@ -46,8 +46,8 @@ impl Bundles {
         Bundles { all, owners, bundle_bytes, member_bytes, most_unused_bytes: budget_bytes / 8 }
     }
 
-    /// Where a new file would best go, if not by itself. A new bundle would be named `fresh()`.
-    pub fn slot_for(&self, file: &ExtentFile, fresh: impl FnOnce() -> u64) -> Option<Slot> {
+    /// Where a new file would best go, if not by itself. A new bundle gets a `random` name.
+    pub fn slot_for(&self, file: &ExtentFile, random: &mut fastrand::Rng) -> Option<Slot> {
         let owner = self.owners.get(&file.tenant).filter(|_| is_tiny(file))?;
         let fits = |slot: &Slot| slot.offset + padded(file.bytes) <= slot.bundle_bytes;
         if let Some(next) = owner.next.filter(|it| fits(it) && self.all.contains_key(&it.bundle)) {
@@ -55,8 +55,12 @@ impl Bundles {
         }
         let bundle_bytes = (GROWTH * owner.tiny_bytes).clamp(2 * padded(file.bytes), LARGEST_BYTES);
         let unused_bytes = (self.bundle_bytes + bundle_bytes).saturating_sub(self.member_bytes);
-        let slot = || Slot { bundle: fresh(), bundle_bytes, offset: 0 };
-        (unused_bytes <= self.most_unused_bytes).then(slot)
+        if unused_bytes > self.most_unused_bytes {
+            return None;
+        }
+        let mut names = std::iter::repeat_with(|| random.u64(..));
+        let bundle = names.find(|name| !self.all.contains_key(name))?;
+        Some(Slot { bundle, bundle_bytes, offset: 0 })
     }
 
     /// Those that are in a bundle, or on their way in or out, oldest first.

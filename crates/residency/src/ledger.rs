@@ -360,7 +360,7 @@ impl<A: Clone> Ledger<A> {
 
     /// A bundle cannot be joined while none of its members is on the disk.
     fn site_for(&mut self, file: ExtentFile) -> Site {
-        let slot = self.bundles.slot_for(&file, || self.random.u64(..));
+        let slot = self.bundles.slot_for(&file, &mut self.random);
         let members = slot.map_or(&[][..], |slot| self.bundles.members(slot.bundle));
         let neighbour = members.iter().rev().find_map(|member| match &self.entries[member].state {
             State::OnDisk(file) => Some(file.clone()),

@@ -41,8 +41,15 @@ async fn readers_after_a_restart_take_one_transfer_for_each_bundle_between_them(
     let used_bytes = rig.cache.disk_bytes();
     rig.restart().await;
     assert_eq!((rig.files().len(), rig.cache.disk_bytes()), (LAYERS.into(), used_bytes));
-    assert_eq!(tokio::join!(read_all(&rig, &layers), read_all(&rig, &layers)), (0, 0));
-    assert_eq!((inodes(&rig), rig.counter("disk_reads")), (6, 6));
+    let load = || rig.cache.load_bundled(layers.iter().collect());
+    tokio::join!(load(), load());
+    // The first layer has a file of its own.
+    assert_eq!((inodes(&rig), rig.counter("disk_reads")), (6, 5));
+    for layer in &layers[1..] {
+        let table = rig.cache.table_at_hand(layer).unwrap();
+        assert!(rig.cache.block_at_hand(layer, &table, 0).is_some());
+    }
+    assert_eq!(read_all(&rig, &layers).await, 0);
     rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
 }
 
@@ -79,7 +86,10 @@ async fn a_layer_whose_bundle_has_been_erased_is_written_elsewhere() {
     }
     rig.files().into_iter().for_each(|path| fs::remove_file(path).unwrap());
     let layer = rig.local(2, 1).await;
-    assert_eq!((rig.cache.local_bytes(&layer), rig.counter("failed_writes")), (layer.bytes, 0));
+    assert_eq!(
+        (rig.cache.local_bytes(&layer), rig.counter("failed_disk_writes")),
+        (layer.bytes, 0)
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -58,7 +58,8 @@ impl World {
             _ => Probed::Answered,
         };
         if matches!(seems, Missed | MissedBySome) {
-            self.placement.note_misses(&[ServerId(server)], self.now);
+            let wanted = name(&format!("{server}-0"));
+            self.placement.note_misses(&[ServerId(server)].into(), &[wanted], self.now);
         }
         let run = self.placement.roster.run(ServerId(server)).unwrap();
         self.placement.probed(&run, probed, self.now);
@@ -231,4 +232,14 @@ fn a_client_that_may_itself_be_cut_off_moves_nothing() {
         world.pass(20, &[Well, Visited]);
         assert_eq!(world.counts(), [2, 2]);
     }
+}
+
+#[test]
+fn a_client_is_not_heard_about_a_server_that_has_none_of_its_tenants() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    for _ in 0..30 {
+        world.placement.note_misses(&[ServerId(0)].into(), &[name("1-0")], world.now);
+        world.pass(1, &[Well, Visited]);
+    }
+    assert_eq!(world.counts(), [2, 2]);
 }
