@@ -90,6 +90,8 @@ Recorded histories later found three more, none with a wrong byte. A record of a
 a tenant that had been made since. A record of a living tenant that had been deleted since made a create
 fail for good. And a client took a route to an *earlier* tenant of the name for proof that its own was
 gone, and stopped its writer. Unchecked records now deny nothing, and clients order routes by incarnation first.
+Our first mend let a new handle tell an unconfirmed route without binding to it, and the history check caught
+it reading the next tenant of the name. A handle now waits with its first route until the controller is sure.
 
 ## What went wrong
 

@@ -203,13 +203,12 @@ async fn a_name_that_a_new_controller_cannot_look_up_is_not_denied_and_holds_up_
     rig.restart(Node::Controller).await;
 
     let client = rig.new_client();
-    let (known, unknown) =
-        (client.tenant(shop.tenant.name()), client.tenant(&"x".parse().unwrap()));
+    let unknown = client.tenant(&"x".parse().unwrap());
     let mut asking = std::pin::pin!(unknown.route());
     tokio::select! {
         biased;
         answer = &mut asking => panic!("the controller cannot know, yet said {answer:?}"),
-        route = known.route() => assert_eq!(route.unwrap().server, ServerId(0)),
+        route = client.route(shop.tenant.name()) => assert_eq!(route.unwrap().server, ServerId(0)),
     }
     rig.store().set_faults(&Default::default()).await.unwrap();
     assert_eq!(refusal(asking.await), ErrorCode::NoSuchTenant);
