@@ -104,6 +104,11 @@ impl Client {
     pub async fn migrate(&self, name: &TenantName, migrate: &Migrate) -> Result<Route, Error> {
         let call = Call::new(Method::POST, format!("/v1/tenants/{name}/migrate"));
         self.ask_controller::<IgnoredAny>(call.with_body(migrate)).await?;
+        self.route(name).await
+    }
+
+    /// Where the controller has the tenant of that name, even if it has yet to check its records.
+    pub async fn route(&self, name: &TenantName) -> Result<Route, Error> {
         let deadline = Instant::now() + self.context.deadline;
         Ok(self.tenant(name).look_up(deadline).await?.route.clone())
     }

@@ -8,6 +8,7 @@ const HEALTH = {
   silent: ["bad", "has fallen silent"],
   unreachable: ["bad", "does not answer"],
   storeless: ["bad", "cannot reach the store"],
+  clientless: ["bad", "is out of its clients' reach"],
 };
 
 /** By server: the last answer, with the last uptime that was known. */

@@ -156,7 +156,7 @@ async fn routes(
 }
 
 async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {
-    let Lifecycle { ledger, timing, .. } = &api.lifecycle;
+    let Lifecycle { ledger, timing, .. } = &*api.lifecycle;
     let route = ledger.wait_for(&name, Instant::now() + timing.hold, |placement| {
         Ok(placement.knows_route(&name).then(|| placement.answer(&name)))
     });

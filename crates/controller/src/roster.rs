@@ -25,6 +25,8 @@ pub(crate) struct Roster {
     servers: BTreeMap<ServerId, Server>,
     unsaved: BTreeSet<ServerId>,
     burdens: BTreeMap<ServerId, Burden>,
+    /// False while servers that lost records would not name may have yet to register.
+    pub(crate) is_complete: bool,
 }
 
 struct Server {
@@ -53,7 +55,7 @@ pub(crate) struct Run {
 impl Roster {
     pub(crate) fn new(saved: Vec<(ServerId, ServerRecord)>, timing: Timing, now: Instant) -> Self {
         let (servers, unsaved, burdens) = Default::default();
-        let mut roster = Roster { timing, servers, unsaved, burdens };
+        let mut roster = Roster { timing, servers, unsaved, burdens, is_complete: false };
         saved.into_iter().for_each(|(id, record)| roster.enter(id, record, false, now));
         roster
     }
@@ -173,6 +175,9 @@ impl Roster {
     pub(crate) fn check_known(&self, id: ServerId) -> Result<(), Error> {
         match self.duty(id) {
             Some(_) => Ok(()),
+            None if !self.is_complete && self.record(id).is_none() => {
+                Err(Error::unavailable(format!("server {id} has not registered yet")))
+            }
             None => Err(Error::invalid(format!("there is no server {id}"))),
         }
     }

@@ -1,10 +1,10 @@
 //! The JSON bodies and query strings of the public HTTP API.
 
+use std::collections::BTreeSet;
+
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
     Change, Digest, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, PageNo, ServerId,
@@ -331,7 +331,7 @@ pub struct RouteAnswer {
 }
 
 /// The query of `POST /v1/routes`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(default)]
 pub struct RoutesQuery {
     /// The servers that the client has just failed to reach, with commas between them.

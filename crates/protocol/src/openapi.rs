@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::http::{
     AppendLog, Compaction, CreateTenant, Deleted, ErrorBody, Explanation, Flush, LayerInfo,
     LayersQuery, Leader, Located, LsnAt, LsnAtQuery, Migrate, PageQuery, RaiseHorizon, Removed,
-    Route, RouteAnswer, ServerInfo, ServerStatus, TenantState,
+    Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -61,7 +61,8 @@ fn tenants(api: &mut Api) {
         .answers::<RouteAnswer>();
     let name = api.refer::<TenantName>();
     api.add(Post, "/v1/routes", "routes", "Where each of these tenants is")
-        .with_body(Array::new(name).into(), Required::True).lists::<Located>();
+        .query::<RoutesQuery>().with_body(Array::new(name).into(), Required::True)
+        .lists::<Located>();
     api.add(Get, "/v1/survey", "survey", "Searches the tenants, and tells their load")
         .query::<SurveyQuery>().answers::<Survey>();
     api.add(Get, "/v1/survey/{tenant}", "portrait", "A tenant's state and layers, with no redirect")

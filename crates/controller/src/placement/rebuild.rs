@@ -98,6 +98,6 @@ impl Placement {
             let record = self.record(name).cloned().unwrap_or(TenantRecord::blank(lister));
             self.put(name, TenantRecord { life: Life::Unknown, ..record });
         }
-        self.has_census = true;
+        (self.has_census, self.roster.is_complete) = (true, true);
     }
 }

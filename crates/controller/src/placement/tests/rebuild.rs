@@ -98,6 +98,17 @@ fn nobody_is_told_that_a_tenant_does_not_exist_before_the_bucket_is_listed() {
 }
 
 #[test]
+fn nor_is_anybody_told_that_a_server_does_not_exist() {
+    let mut world = World::new(1);
+    world.restore(Records::default());
+    let refusal =
+        |world: &mut World| world.placement.fill(ServerId(0), world.now).unwrap_err().code;
+    assert_eq!(refusal(&mut world), ErrorCode::Unavailable);
+    world.take_census(&Bucket::default());
+    assert_eq!(refusal(&mut world), ErrorCode::Invalid);
+}
+
+#[test]
 fn a_name_is_created_again_before_its_purges_and_both_are_still_made() {
     let (mut world, mut bucket, tenant) = (World::new(1), Bucket::default(), name("a"));
     world.create(&tenant, None);
