@@ -35,9 +35,14 @@ impl Block {
         frame::check(layer, offset, frame).map(|()| Block(frame.into()))
     }
 
-    /// Its size as it is stored.
-    pub fn bytes(&self) -> usize {
-        self.0.len()
+    /// From a copy of [`Block::frame`] that has never left memory.
+    pub fn from_checked(frame: &[u8]) -> Block {
+        Block(frame.into())
+    }
+
+    /// Its bytes as they are stored.
+    pub fn frame(&self) -> &[u8] {
+        &self.0
     }
 
     /// Its versions, decompressed into `scratch` if they have to be.

@@ -11,6 +11,8 @@
 //! The unit on disk is the [extent](extent), and [`ledger`] is the one state machine for them.
 
 mod bundle;
+mod cells;
+mod chunks;
 mod crowd;
 mod disk;
 mod error;
@@ -33,14 +35,16 @@ mod shelf;
 mod span;
 mod stage;
 mod window;
+mod worth;
 
+pub use chunks::{CHUNK_BYTES, Chunk, Chunks};
 pub use error::{Error, OnlyCopyLost};
 pub use extent::{EXTENT_BYTES, ExtentFile};
 pub use files::{FileSystem, LocalFiles, OpenFile};
 pub use location::Location;
-pub use memory::{OpenTable, PageSet};
+pub use memory::OpenTable;
 pub use meter::{Charge, Meter};
-pub use pages::{KeptPage, Pending};
+pub use pages::{PageSet, Pending};
 pub use prefetch::Prefetcher;
 pub use residency::{Config, Residency, Sourced};
 pub use ring::serve_disk_reads;

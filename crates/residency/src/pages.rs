@@ -1,67 +1,140 @@
-//! A finished page, as it is kept in memory.
+//! The finished pages of one attachment, as they are kept in memory.
+//!
+//! ```text
+//! item = page (length:u16 record{length})*
+//! ```
+//!
+//! The page is compressed if that makes it shorter. Most pages get one or two records between
+//! flushes, and noting those after it is ten times cheaper than compressing it again.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
-use tidewell_types::{Cursor, Lsn, PAGE_BYTES, Page, Redo};
+use parking_lot::RwLock;
+use tidewell_types::{Cursor, Lsn, PAGE_BYTES, Page, PageNo, Redo};
 
-/// Past this, applying a page's pending records at every read costs more than compressing it anew.
-const MAX_PENDING_BYTES: usize = 640;
-/// An `Arc`'s two counts.
-const ARC_BYTES: usize = 2 * size_of::<usize>();
+use crate::cells::{CELL_BYTES, MAX_ITEM_BYTES, Place};
+use crate::memory::{MemoryCache, Owner};
 
-/// A whole page, compressed, and perhaps a few records that came after. Cloning is cheap.
-///
-/// Most pages get one or two records between flushes. Noting those is ten times cheaper than
-/// unpacking the page and compressing it again.
-#[derive(Clone, Debug)]
-pub struct KeptPage {
-    changed_at: Lsn,
-    /// As much of the compressed page as fills one of the allocator's sizes exactly. Rounding the
-    /// whole of it up would waste up to a fifth of the cache.
-    head: Arc<[u8]>,
-    /// The other `overflow_bytes` of it, and then each pending record after its length.
-    rest: Arc<[u8]>,
-    overflow_bytes: u16,
+const INTACT: &str = "it has never left memory";
+
+thread_local! {
+    static SCRATCH: RefCell<Box<[u8; MAX_ITEM_BYTES]>> = RefCell::new(Box::new([0; _]));
 }
 
-/// Records on their way to a [`KeptPage`].
+/// The finished pages of one attachment. Any of them may be forgotten at any time.
+///
+/// It takes no page that was built at a position below its *floor*. Keeping the others current is
+/// its tenant's business. Clones are the same set.
+#[derive(Clone)]
+pub struct PageSet {
+    memory: Arc<MemoryCache>,
+    owner: Arc<Owner>,
+    floor: Arc<RwLock<Lsn>>,
+}
+
+/// Records on their way to a kept page.
 pub struct Pending {
-    bytes: [u8; MAX_PENDING_BYTES],
+    bytes: [u8; CELL_BYTES],
     length: usize,
     changed_at: Lsn,
 }
 
-impl KeptPage {
-    /// Compresses `page`, whose last change was at `changed_at`.
-    pub fn new(changed_at: Lsn, page: &Page) -> KeptPage {
-        let mut packed = [0; lz4_flex::block::get_maximum_output_size(PAGE_BYTES)];
-        let packed = match lz4_flex::compress_into(page, &mut packed) {
-            Ok(length) if length < PAGE_BYTES => &packed[..length],
-            _ => page,
-        };
-        let (head, rest) = packed.split_at(fitting(packed.len()));
-        KeptPage {
-            changed_at,
-            head: head.into(),
-            rest: rest.into(),
-            overflow_bytes: rest.len() as u16,
+impl PageSet {
+    pub(crate) fn new(memory: Arc<MemoryCache>, floor: Lsn) -> PageSet {
+        PageSet { owner: Arc::new(memory.new_owner()), memory, floor: Arc::new(RwLock::new(floor)) }
+    }
+
+    /// A set with no pages, whose floor moves with this one's.
+    #[must_use]
+    pub fn emptied(&self) -> PageSet {
+        PageSet { owner: Arc::new(self.memory.new_owner()), ..self.clone() }
+    }
+
+    /// The position of the last change that a page reflects, if it is kept.
+    pub fn changed_at(&self, page: PageNo) -> Option<Lsn> {
+        self.place(page).item().map(|(label, _)| label.lsn)
+    }
+
+    /// Writes a page to `out` for a reader, unless it has changes above `lsn`. Returns the position
+    /// of its last change.
+    pub fn read(&self, redo: &dyn Redo, page: PageNo, lsn: Lsn, out: &mut Page) -> Option<Lsn> {
+        let mut place = self.place(page);
+        place.item().filter(|(label, _)| label.lsn <= lsn)?;
+        place.note_hit();
+        unpack(place, redo, out)
+    }
+
+    /// As [`PageSet::read`] at any position, without counting that as a use.
+    pub fn peek(&self, redo: &dyn Redo, page: PageNo, out: &mut Page) -> Option<Lsn> {
+        unpack(self.place(page), redo, out)
+    }
+
+    /// Whether it would take a page that was built at `lsn` now.
+    pub fn takes(&self, lsn: Lsn) -> bool {
+        *self.floor.read() <= lsn
+    }
+
+    /// Keeps a page that was built at `lsn`, unless that is below the floor.
+    pub fn offer(&self, page: PageNo, lsn: Lsn, changed_at: Lsn, contents: &Page) {
+        if self.takes(lsn) {
+            pack(contents, |packed| {
+                let floor = self.floor.read();
+                if *floor <= lsn {
+                    self.place(page).put(changed_at, packed);
+                }
+            });
         }
     }
 
-    /// The position of the last change that it reflects.
-    pub fn changed_at(&self) -> Lsn {
-        self.changed_at
+    /// Once this returns, every page that was built below `lsn` is in the set or never will be.
+    pub fn raise_floor(&self, lsn: Lsn) {
+        *self.floor.write() = lsn;
     }
 
-    /// Writes the page to `out`.
-    pub fn unpack(&self, redo: &dyn Redo, out: &mut Page) {
-        const INTACT: &str = "it has never left memory";
-        // Copying first also lets the cache misses overlap, which decompression would take singly.
-        let (overflow, pending) = self.rest.split_at(self.overflow_bytes.into());
-        let mut packed = [0; PAGE_BYTES];
-        let packed = &mut packed[..self.head.len() + overflow.len()];
-        packed[..self.head.len()].copy_from_slice(&self.head);
-        packed[self.head.len()..].copy_from_slice(overflow);
+    /// Puts `contents` in the place of the page, if the set still has it. The old one never stays.
+    pub fn replace(&self, page: PageNo, changed_at: Lsn, contents: &Page) {
+        pack(contents, |packed| {
+            let place = self.place(page);
+            if place.item().is_some() {
+                place.put(changed_at, packed);
+            }
+        });
+    }
+
+    /// Notes the records that follow the page's last change, which was `after`. If this is false,
+    /// nothing has changed: the page has too many already, or is no longer that one.
+    #[must_use]
+    pub fn extend(&self, page: PageNo, after: Lsn, pending: &Pending) -> bool {
+        let place = self.place(page);
+        let fits = place.item().is_some_and(|(label, bytes)| {
+            // Past this, applying them at every read costs more than compressing the page anew.
+            label.lsn == after
+                && bytes - usize::from(label.first_bytes) + pending.length <= CELL_BYTES
+        });
+        if fits {
+            place.append(pending.changed_at, &pending.bytes[..pending.length]);
+        }
+        fits
+    }
+
+    fn place(&self, page: PageNo) -> Place<'_> {
+        self.memory.place(&self.owner, page.0)
+    }
+}
+
+fn pack(page: &Page, keep: impl FnOnce(&[u8])) {
+    SCRATCH.with_borrow_mut(|packed| match lz4_flex::compress_into(page, &mut packed[..]) {
+        Ok(length) if length < PAGE_BYTES => keep(&packed[..length]),
+        _ => keep(page),
+    });
+}
+
+fn unpack(place: Place, redo: &dyn Redo, out: &mut Page) -> Option<Lsn> {
+    let (label, _) = place.item()?;
+    SCRATCH.with_borrow_mut(|scratch| {
+        let (packed, pending) = place.copy_to(scratch).split_at(label.first_bytes.into());
+        drop(place);
         if packed.len() == PAGE_BYTES {
             out.copy_from_slice(packed);
         } else {
@@ -71,59 +144,23 @@ impl KeptPage {
         while let Ok(length) = pending.u16() {
             redo.apply(pending.take(length.into()).expect(INTACT), out).expect(INTACT);
         }
-    }
-
-    /// This page with the records that `add` gives it, unless they do not fit.
-    pub fn extended(&self, add: impl FnOnce(&mut Pending) -> Option<()>) -> Option<KeptPage> {
-        let (overflow, earlier) = self.rest.split_at(self.overflow_bytes.into());
-        let (bytes, changed_at) = ([0; MAX_PENDING_BYTES], self.changed_at);
-        let mut pending = Pending { bytes, length: 0, changed_at };
-        pending.put(earlier)?;
-        add(&mut pending)?;
-        let rest = [overflow, &pending.bytes[..pending.length]].concat().into();
-        let KeptPage { head, overflow_bytes, .. } = self;
-        Some(KeptPage {
-            changed_at: pending.changed_at,
-            head: head.clone(),
-            rest,
-            overflow_bytes: *overflow_bytes,
-        })
-    }
-
-    /// The memory that it takes.
-    pub(crate) fn memory_bytes(&self) -> usize {
-        allocated(self.head.len()) + allocated(self.rest.len())
-    }
+    });
+    Some(label.lsn)
 }
 
-/// The memory that an `Arc<[u8]>` of this length takes.
-pub(crate) fn allocated(length: usize) -> usize {
-    let wanted = length + ARC_BYTES;
-    wanted.next_multiple_of(size_step(wanted))
-}
-
-/// The longest `Arc<[u8]>`, up to `length`, that wastes nothing.
-fn fitting(length: usize) -> usize {
-    let wanted = length + ARC_BYTES;
-    wanted - wanted % size_step(wanted) - ARC_BYTES
-}
-
-/// Allocators have four sizes to each doubling.
-fn size_step(bytes: usize) -> usize {
-    1 << (bytes.ilog2() - 2)
+impl Default for Pending {
+    fn default() -> Pending {
+        Pending { bytes: [0; _], length: 0, changed_at: Lsn(0) }
+    }
 }
 
 impl Pending {
-    /// Adds a record that has been checked, unless it does not fit.
+    /// Adds a record that has been checked. If it does not fit, this is of no more use.
     pub fn push(&mut self, lsn: Lsn, record: &[u8]) -> Option<()> {
-        self.changed_at = lsn;
-        self.put(&u16::try_from(record.len()).ok()?.to_le_bytes())?;
-        self.put(record)
-    }
-
-    fn put(&mut self, bytes: &[u8]) -> Option<()> {
-        self.bytes.get_mut(self.length..self.length + bytes.len())?.copy_from_slice(bytes);
-        self.length += bytes.len();
+        let room = self.bytes.get_mut(self.length..self.length + 2 + record.len())?;
+        room[..2].copy_from_slice(&(record.len() as u16).to_le_bytes());
+        room[2..].copy_from_slice(record);
+        (self.length, self.changed_at) = (self.length + room.len(), lsn);
         Some(())
     }
 }

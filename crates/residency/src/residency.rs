@@ -18,6 +18,7 @@ use tidewell_remote::{Priority, Store};
 use tidewell_types::{Lsn, Malformed, TenantName};
 use tokio::runtime::Handle;
 
+use crate::chunks::Chunks;
 use crate::crowd::Place;
 use crate::disk::Disk;
 use crate::error::Error;
@@ -27,9 +28,10 @@ use crate::files::FileSystem;
 use crate::flight::Flights;
 use crate::ledger::{Ledger, Whereabouts};
 use crate::location::Location;
-use crate::memory::{MemoryCache, OpenTable, PageSet};
+use crate::memory::{MemoryCache, OpenTable};
 use crate::meter::Meter;
 use crate::metrics::Metrics;
+use crate::pages::PageSet;
 use crate::prefetch::Prefetcher;
 use crate::shelf::Shelf;
 use crate::stage::{Stage, Staging};
@@ -52,7 +54,7 @@ pub struct Config {
     pub directory: PathBuf,
     /// What its files may take.
     pub disk_bytes: u64,
-    /// What tables and blocks may take in memory.
+    /// The most that tables, blocks and pages may ever take in memory.
     pub cache_bytes: u64,
     /// What downloads on their way to the disk may take, and as much again for uploads from it.
     pub buffer_bytes: u64,
@@ -75,6 +77,7 @@ pub struct Sourced<T> {
 
 /// See the crate's description.
 pub struct Residency {
+    chunks: Chunks,
     memory: Arc<MemoryCache>,
     shelf: Arc<Shelf>,
     fetcher: Arc<Fetcher>,
@@ -105,7 +108,8 @@ impl Residency {
         }
 
         let metrics = Metrics::default();
-        let memory = Arc::new(MemoryCache::new(config.cache_bytes));
+        let chunks = Chunks::default();
+        let memory = Arc::new(MemoryCache::new(chunks.clone(), config.cache_bytes));
         let shelf = Arc::new(Shelf::new(ledger, disk, background.clone(), metrics.clone()));
         let (buffer_bytes, parts) = (config.buffer_bytes, config.download_parts);
         let (disk_bytes, counters) = (config.disk_bytes, metrics.clone());
@@ -126,6 +130,7 @@ impl Residency {
             spare_copy_bytes: buffer_bytes,
         };
         Ok(Arc::new(Residency {
+            chunks,
             memory,
             shelf,
             fetcher: Arc::new(fetcher),
@@ -209,7 +214,7 @@ impl Residency {
     ) -> Result<Sourced<Vec<Block>>, Error> {
         let blocks = self.read_blocks(layer, table, numbers.clone(), Priority::Reader).await?;
         for (number, block) in numbers.zip(&blocks.value).filter(|&(at, _)| at >= first_kept) {
-            self.memory.insert_block(table, number, block.clone());
+            self.memory.insert_block(table, number, block);
         }
         Ok(blocks)
     }
@@ -307,7 +312,17 @@ impl Residency {
 
     /// Memory that holds tables and blocks.
     pub fn cache_bytes(&self) -> u64 {
-        self.memory.bytes()
+        self.memory.used_and_taken_bytes().0
+    }
+
+    /// The same, with the room that is free among them.
+    pub fn cache_taken_bytes(&self) -> u64 {
+        self.memory.used_and_taken_bytes().1
+    }
+
+    /// The pool from which the cache takes its memory, and the log should too.
+    pub fn chunks(&self) -> &Chunks {
+        &self.chunks
     }
 
     /// Memory that holds layers until they are uploaded.
@@ -347,7 +362,7 @@ impl Residency {
             // A damaged block is left for the read that needs it to find.
             let blocks = check_blocks(&layer, &table, 0..table.blocks(), &bytes);
             for (number, block) in (0..).zip(blocks.unwrap_or_default()) {
-                self.memory.insert_block(&table, number, block);
+                self.memory.insert_block(&table, number, &block);
             }
         }
         Ok(Sourced { value: table, waited_on_store })

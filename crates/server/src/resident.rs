@@ -24,7 +24,7 @@ pub async fn watch_memory(host: Arc<Host>, budget_bytes: u64, resident_bytes: fn
 /// It acts a little before the budget is reached, and gives back more slowly than it takes.
 /// Freed memory shows only after a while, so each step is a fraction of the difference.
 fn next_withheld(withheld: u64, resident: u64, budget: u64) -> u64 {
-    let aim = budget / 8 * 7;
+    let aim = budget / 100 * 95;
     match resident.checked_sub(aim) {
         Some(excess) => withheld + excess / 6,
         None => withheld.saturating_sub((aim - resident) / 50),

@@ -34,7 +34,7 @@ pub fn cut_or_defer(attachment: &Attachment, layer: &OpenLayer, cuts: Vec<(PageN
 
 fn is_in_memory(view: &View, page: PageNo, lsn: Lsn) -> bool {
     let has_base = |layer: &OpenLayer| layer.chain(page, Lsn(0), lsn).is_some_and(|it| it.has_base);
-    view.kept.as_ref().is_some_and(|kept| kept.peek(page).is_some())
+    view.kept.as_ref().is_some_and(|kept| kept.changed_at(page).is_some())
         || view.open_layers().any(|layer| has_base(layer))
 }
 
@@ -76,7 +76,7 @@ async fn cut(attachment: &Attachment, layer: &OpenLayer, page: PageNo, lsn: Lsn)
     if view.open_layers().any(|open| std::ptr::eq(&**open, layer))
         && read_page(context, &view, page, lsn, &mut contents).await.is_ok()
     {
-        layer.cut(page, lsn, context.redo.base_of(&contents).into());
+        layer.cut(page, lsn, &context.redo.base_of(&contents));
         context.metrics.condensed_chains.inc();
     }
 }

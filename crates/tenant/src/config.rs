@@ -5,12 +5,14 @@ use std::time::Duration;
 /// Code, threads, connections to the store and the allocator's slack, as measured under load.
 const FIXED_MEMORY_BYTES: u64 = 300_000_000;
 /// Enough for thousands of slow tenants to be flushed by age alone. More does better in the cache.
-const MOST_LOG_MEMORY_BYTES: u64 = 2_800_000_000;
+const MOST_LOG_MEMORY_BYTES: u64 = 2_400_000_000;
 
 /// Limits and targets. [`Config::for_memory`] gives the defaults.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Memory for cached tables, blocks and pages.
+    /// Memory for the log and the cache together.
+    pub shared_memory_bytes: u64,
+    /// The most of it that cached tables, blocks and pages may take.
     pub cache_memory_bytes: u64,
     /// Ingest is held back while the log takes more memory than this.
     pub log_memory_bytes: u64,
@@ -40,12 +42,11 @@ impl Config {
     /// The defaults for a process that may use this much memory and this many background threads.
     pub fn for_memory(memory_bytes: u64, threads: usize, seed: u64) -> Config {
         let percent = |share: u64| memory_bytes / 100 * share;
-        // The cache does not borrow what the log leaves unused, because it could not give it back:
-        // what it evicts is scattered, and frees no whole page of the allocator's.
-        let divided = percent(78) - FIXED_MEMORY_BYTES.min(percent(48));
-        let log_memory_bytes = (divided / 20 * 11).min(MOST_LOG_MEMORY_BYTES);
+        let divided = percent(88) - FIXED_MEMORY_BYTES.min(percent(58));
+        let log_memory_bytes = (divided / 2).min(MOST_LOG_MEMORY_BYTES);
         Config {
-            cache_memory_bytes: divided - log_memory_bytes,
+            shared_memory_bytes: divided,
+            cache_memory_bytes: divided,
             log_memory_bytes,
             max_undurable_bytes: 3_500_000_000,
             max_undurable_age: Duration::from_secs(60),

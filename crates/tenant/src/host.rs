@@ -17,10 +17,11 @@ use tidewell_residency::Residency;
 use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SetOnce};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::attachment::Attachment;
+use crate::balance::Balance;
 use crate::config::Config;
 use crate::context::Context;
 use crate::flush::squeeze;
@@ -93,7 +94,7 @@ pub struct Host {
     context: Arc<Context>,
     slots: RwLock<HashMap<TenantName, Arc<Slot>>>,
     attach_turns: Semaphore,
-    cache_limit_bytes: AtomicU64,
+    withheld_bytes: AtomicU64,
     losses: Mutex<HashMap<TenantName, Loss>>,
     stopped: CancellationToken,
 }
@@ -108,7 +109,7 @@ impl Host {
         background: Handle,
     ) -> Arc<Host> {
         let host = Arc::new(Host {
-            cache_limit_bytes: AtomicU64::new(config.cache_memory_bytes),
+            withheld_bytes: AtomicU64::new(0),
             attach_turns: Semaphore::new(config.concurrent_attaches),
             context: Arc::new(Context::new(config, store, residency, redo, background.clone())),
             slots: RwLock::default(),
@@ -281,14 +282,14 @@ impl Host {
         self.context.residency.started_empty()
     }
 
-    /// Makes the cache do without `bytes` of its memory, but leaves it half. With less, tables
-    /// no longer fit, every read loads its own, and that takes more memory than was saved.
-    /// Returns how much it now does without.
+    /// Makes the cache do without `bytes` of its memory, but leaves it half of what a full log
+    /// would. With less, tables no longer fit, every read loads its own, and that takes more memory
+    /// than was saved. Returns how much it now does without.
     pub fn withhold_from_cache(&self, bytes: u64) -> u64 {
-        let whole = self.context.config.cache_memory_bytes;
-        let bytes = bytes.min(whole / 2);
-        self.cache_limit_bytes.store(whole - bytes, Ordering::Relaxed);
-        self.context.residency.set_cache_limit(whole - bytes);
+        let Config { shared_memory_bytes: whole, log_memory_bytes, .. } = self.context.config;
+        let least = whole.saturating_sub(log_memory_bytes) / 2;
+        let bytes = bytes.min(whole.saturating_sub(least + self.context.log_memory_bytes()));
+        self.withheld_bytes.store(bytes, Ordering::Relaxed);
         bytes
     }
 
@@ -375,13 +376,18 @@ impl Host {
         }
     }
 
-    /// Keeps the cache within its limit as its tables come and go, and flushes when the log takes
-    /// too much.
+    /// Keeps the cache within what the log leaves, and flushes when the log takes too much.
     async fn balance_memory(self: Arc<Self>) {
-        let Context { config, residency, .. } = &*self.context;
+        let (config, mut balance, mut last) =
+            (&self.context.config, Balance::default(), Instant::now());
         loop {
             let log_bytes = self.context.log_memory_bytes();
-            residency.set_cache_limit(self.cache_limit_bytes.load(Ordering::Relaxed));
+            balance.divide(
+                &self.context,
+                self.withheld_bytes.load(Ordering::Relaxed),
+                last.elapsed(),
+            );
+            last = Instant::now();
             if self.context.layer_memory.bytes() > config.open_bytes_target() {
                 self.freeze_largest();
             }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_types::{Digest, Error, LogRecord, Lsn, Mark, PageNo, Redo, scan_log};
+use tidewell_types::{Digest, Error, LogRecord, Lsn, Mark, Redo, scan_log};
 use tokio::time::{sleep, timeout};
 
 use crate::attachment::{Attachment, Progress};
 use crate::log::{Log, Stretch};
-use crate::open::{OpenLayer, Placed};
+use crate::open::OpenLayer;
+use crate::records::Parcels;
 use crate::{compact, condense, flush};
 
 /// How often an append that waits for room looks again.
@@ -38,11 +39,10 @@ pub async fn append(
         })?;
     }
 
-    let buffer = Box::from(entries);
     let mut log = attachment.log.lock();
     check_continues(attachment, previous, log.ingested)?;
     let stretch = open_stretch(attachment, &mut log);
-    let long_chains = stretch.layer.insert(buffer, &records);
+    let long_chains = stretch.layer.insert(&records);
     condense::cut_or_defer(attachment, &stretch.layer, long_chains);
     stretch.undurable.iter_mut().for_each(|charge| charge.add(entries.len() as u64));
     let is_full = stretch.undurable[0].bytes() >= flush_bytes(attachment);
@@ -57,20 +57,12 @@ pub async fn append(
     Ok(attachment.progress())
 }
 
-fn parse(
-    redo: &dyn Redo,
-    previous: Mark,
-    entries: &[u8],
-) -> Result<(Mark, Vec<(PageNo, Placed)>), Error> {
-    if u32::try_from(entries.len()).is_err() {
-        return Err(Error::invalid("an append must be smaller than 4 GiB"));
-    }
-    let mut records = Vec::with_capacity(entries.len() / 256);
-    let reached = scan_log(previous, entries, |LogRecord { lsn, page, offset, record }| {
+fn parse(redo: &dyn Redo, previous: Mark, entries: &[u8]) -> Result<(Mark, Parcels), Error> {
+    let mut records = Parcels::for_log(entries.len());
+    let reached = scan_log(previous, entries, |LogRecord { lsn, page, record }| {
         let invalid = |why| Error::invalid(format!("the change to page {page} at {lsn}: {why}"));
         redo.check(record).map_err(invalid)?;
-        let (offset, length, is_base) = (offset as u32, record.len() as u16, redo.is_base(record));
-        records.push((page, Placed { lsn, offset, length, is_base }));
+        records.push(page, lsn, record, redo.is_base(record));
         Ok(())
     })?;
     Ok((reached, records))
@@ -88,8 +80,8 @@ fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut Stretc
     let Log { open, chains, ingested, .. } = log;
     open.get_or_insert_with(|| {
         let context = &attachment.context;
-        let memory = context.layer_memory.charge(0);
-        let layer = Arc::new(OpenLayer::new(ingested.lsn, std::mem::take(chains), memory));
+        let (chunks, memory) = (context.residency.chunks().clone(), context.layer_memory.charge(0));
+        let layer = Arc::new(OpenLayer::new(ingested.lsn, std::mem::take(chains), chunks, memory));
         attachment.view.rcu(|view| view.with_open(layer.clone()));
         attachment.wake.flush_timer.notify_one();
         context.log_arrived.notify_one();

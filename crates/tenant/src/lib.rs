@@ -7,6 +7,7 @@
 //! all that. [`heat`] tells the next owner what to fetch first.
 
 mod attachment;
+mod balance;
 mod compact;
 mod condense;
 mod config;
@@ -23,6 +24,7 @@ mod open;
 mod output;
 mod pace;
 mod read;
+mod records;
 mod report;
 mod retention;
 mod sweep;

@@ -1,7 +1,7 @@
 //! An open layer: recent log in memory, arranged by page.
 //!
-//! Records stay in the buffers that they arrived in. A page's versions are only added at the end,
-//! or replaced by a base with the same effect, so a range of them never changes its meaning.
+//! A page's versions are only added at the end, or replaced by a base with the same effect, so a range
+//! of them never changes its meaning.
 //!
 //! An append's records become findable a few at a time. That is safe because no read is let in
 //! above the ingested position, which rises only when all of them are there.
@@ -13,32 +13,25 @@ use std::sync::OnceLock;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tidewell_layer::Version;
-use tidewell_residency::Charge;
+use tidewell_residency::{Charge, Chunks};
 use tidewell_types::{Lsn, Page, PageNo, Redo};
+
+use crate::records::{Parcel, Parcels, Place, Records};
 
 /// A chain of this many records is due to be cut by a base.
 pub const LONG_CHAIN: u32 = 112;
 /// Shorter chains are forgotten at a flush, because most pages have one.
 const REMEMBERED_CHAIN: u32 = 4;
 /// Readers wait for the insertion of at most this many records.
-const RECORDS_A_LOCK: usize = 64;
+const RECORDS_A_LOCK: usize = 32;
 
 /// For pages that are being written, how many records older layers have since their last base.
 pub type Chains = HashMap<PageNo, u32>;
 
-/// Where one record is in the buffer of its append.
-#[derive(Clone, Copy)]
-pub struct Placed {
-    pub lsn: Lsn,
-    pub offset: u32,
-    pub length: u16,
-    pub is_base: bool,
-}
-
 #[derive(Clone, Copy)]
 struct Slot {
-    buffer: u32,
-    placed: Placed,
+    lsn: Lsn,
+    place: Place,
 }
 
 struct History {
@@ -49,7 +42,7 @@ struct History {
 
 struct Contents {
     pages: HashMap<PageNo, History>,
-    buffers: Vec<Box<[u8]>>,
+    records: Records,
     inherited: Chains,
     memory: Charge,
 }
@@ -69,8 +62,12 @@ pub struct OpenChain {
 }
 
 impl OpenLayer {
-    pub fn new(start: Lsn, inherited: Chains, memory: Charge) -> OpenLayer {
-        let contents = Contents { pages: HashMap::default(), buffers: vec![], inherited, memory };
+    pub fn new(start: Lsn, inherited: Chains, chunks: Chunks, mut memory: Charge) -> OpenLayer {
+        // Readers wait while the map grows, so it starts near the size that the last one reached.
+        let pages = HashMap::with_capacity_and_hasher(inherited.len(), Default::default());
+        let inherited_bytes = inherited.capacity() * size_of::<(PageNo, u32)>();
+        memory.add((pages.capacity() * size_of::<(PageNo, History)>() + inherited_bytes) as u64);
+        let contents = Contents { pages, records: Records::new(chunks), inherited, memory };
         OpenLayer {
             start,
             end: OnceLock::new(),
@@ -97,29 +94,32 @@ impl OpenLayer {
         self.contents.read().memory.bytes()
     }
 
-    /// Adds the `records` that lie in `buffer`, and returns where chains have grown long.
-    pub fn insert(&self, buffer: Box<[u8]>, records: &[(PageNo, Placed)]) -> Vec<(PageNo, Lsn)> {
-        let buffer = self.contents.write().adopt(buffer);
+    /// Adds records, and returns where chains have grown long.
+    pub fn insert(&self, parcels: &Parcels) -> Vec<(PageNo, Lsn)> {
         let mut cuts = Vec::new();
-        for records in records.chunks(RECORDS_A_LOCK) {
-            let Contents { pages, inherited, memory, .. } = &mut *self.contents.write();
-            let (pages_before, mut grown) = (pages.capacity(), 0);
-            for &(page, placed) in records {
+        let mut parcels = parcels.iter().peekable();
+        while parcels.peek().is_some() {
+            // Waiting for memory is most of the work, and readers need not wait for that too.
+            self.contents.read().touch(parcels.clone().take(RECORDS_A_LOCK).map(|it| it.page));
+            let Contents { pages, records, inherited, memory } = &mut *self.contents.write();
+            let (pages_before, records_before) = (pages.capacity(), records.memory_bytes());
+            let mut grown = 0;
+            for parcel @ Parcel { page, lsn, .. } in parcels.by_ref().take(RECORDS_A_LOCK) {
                 let history = pages.entry(page).or_insert_with(|| History {
                     slots: Vec::new(),
                     chain: inherited.get(&page).copied().unwrap_or(0),
                 });
-                let slots_before = history.slots.capacity();
-                history.slots.push(Slot { buffer, placed });
+                let (slots_before, place) = (history.slots.capacity(), records.add(parcel));
+                history.slots.push(Slot { lsn, place });
                 grown += (history.slots.capacity() - slots_before) * size_of::<Slot>();
-                history.chain = if placed.is_base { 0 } else { history.chain + 1 };
+                history.chain = if place.is_base() { 0 } else { history.chain + 1 };
                 if history.chain >= LONG_CHAIN {
                     history.chain = 0;
-                    cuts.push((page, placed.lsn));
+                    cuts.push((page, lsn));
                 }
             }
             grown += (pages.capacity() - pages_before) * size_of::<(PageNo, History)>();
-            memory.add(grown as u64);
+            memory.add((grown + records.memory_bytes() - records_before) as u64);
         }
         cuts.dedup();
         cuts
@@ -127,27 +127,28 @@ impl OpenLayer {
 
     /// What this layer has of `page` above `after` and up to `lsn`, from its last base on.
     pub fn chain(&self, page: PageNo, after: Lsn, lsn: Lsn) -> Option<OpenChain> {
-        let contents = self.contents.read();
-        let slots = &contents.pages.get(&page)?.slots;
-        let end = slots.partition_point(|slot| slot.placed.lsn <= lsn);
-        let is_first = |slot: &Slot| slot.placed.is_base || slot.placed.lsn <= after;
-        let (start, has_base) = match slots[..end].iter().rposition(is_first) {
-            Some(base) if slots[base].placed.lsn > after => (base, true),
-            Some(known) => (known + 1, false),
-            None => (0, false),
-        };
-        (start < end).then_some(OpenChain { versions: start..end, has_base })
+        chain_in(&self.contents.read().pages.get(&page)?.slots, after, lsn)
     }
 
     /// Applies a chain to `out`, and returns the position of its last record.
     pub fn apply(&self, redo: &dyn Redo, page: PageNo, chain: &OpenChain, out: &mut Page) -> Lsn {
-        let mut last = self.start;
-        let applied = self.visit(page, chain.versions.clone(), |version| {
-            last = version.lsn;
-            redo.apply(version.record, out)
-        });
-        applied.expect("ingest checked these records");
-        last
+        let contents = self.contents.read();
+        contents.apply(redo, page, &contents.pages[&page].slots[chain.versions.clone()], out)
+    }
+
+    /// Finds a [chain](OpenLayer::chain) and [applies](OpenLayer::apply) it in one step.
+    pub fn advance(
+        &self,
+        redo: &dyn Redo,
+        page: PageNo,
+        Range { start: after, end: lsn }: Range<Lsn>,
+        out: &mut Page,
+    ) -> Option<(OpenChain, Lsn)> {
+        let contents = self.contents.read();
+        let slots = &contents.pages.get(&page)?.slots;
+        let chain = chain_in(slots, after, lsn)?;
+        let last = contents.apply(redo, page, &slots[chain.versions.clone()], out);
+        Some((chain, last))
     }
 
     /// Shows `visit` some of a page's versions, oldest first.
@@ -155,17 +156,10 @@ impl OpenLayer {
         &self,
         page: PageNo,
         versions: Range<usize>,
-        mut visit: impl FnMut(Version) -> Result<(), E>,
+        visit: impl FnMut(Version) -> Result<(), E>,
     ) -> Result<(), E> {
         let contents = self.contents.read();
-        let slots = &contents.pages[&page].slots[versions];
-        // Records lie all over memory. Touching them first lets their cache misses overlap.
-        let ends =
-            slots.iter().map(|&slot| contents.record(slot)).map(|it| it.first().zip(it.last()));
-        std::hint::black_box(ends.flatten().fold(0, |all, (first, last)| all | first | last));
-        slots.iter().try_for_each(|&slot| {
-            visit(Version { page, lsn: slot.placed.lsn, record: contents.record(slot) })
-        })
+        contents.visit(page, &contents.pages[&page].slots[versions], visit)
     }
 
     /// Every page in order, with its number of versions.
@@ -194,25 +188,57 @@ impl OpenLayer {
     }
 
     /// Replaces the last version of `page` at `lsn` by `base`, which must be the page as of `lsn`.
-    pub fn cut(&self, page: PageNo, lsn: Lsn, base: Box<[u8]>) {
-        let placed = Placed { lsn, offset: 0, length: base.len() as u16, is_base: true };
-        let mut contents = self.contents.write();
-        let buffer = contents.adopt(base);
-        let slots = &mut contents.pages.get_mut(&page).expect("the cut was asked for").slots;
-        let end = slots.partition_point(|slot| slot.placed.lsn <= lsn);
-        slots[end - 1] = Slot { buffer, placed };
+    pub fn cut(&self, page: PageNo, lsn: Lsn, base: &[u8]) {
+        let mut parcels = Parcels::default();
+        parcels.push(page, lsn, base, true);
+        let Contents { pages, records, memory, .. } = &mut *self.contents.write();
+        let before = records.memory_bytes();
+        let place = records.add(parcels.iter().next().expect("one was pushed"));
+        memory.add((records.memory_bytes() - before) as u64);
+        let slots = &mut pages.get_mut(&page).expect("the cut was asked for").slots;
+        let end = slots.partition_point(|slot| slot.lsn <= lsn);
+        slots[end - 1] = Slot { lsn, place };
     }
 }
 
+fn chain_in(slots: &[Slot], after: Lsn, lsn: Lsn) -> Option<OpenChain> {
+    let end = match slots.last() {
+        Some(last) if last.lsn <= lsn => slots.len(),
+        _ => slots.partition_point(|slot| slot.lsn <= lsn),
+    };
+    let is_first = |slot: &Slot| slot.place.is_base() || slot.lsn <= after;
+    let (start, has_base) = match slots[..end].iter().rposition(is_first) {
+        Some(base) if slots[base].lsn > after => (base, true),
+        Some(known) => (known + 1, false),
+        None => (0, false),
+    };
+    (start < end).then_some(OpenChain { versions: start..end, has_base })
+}
+
 impl Contents {
-    fn record(&self, Slot { buffer, placed }: Slot) -> &[u8] {
-        &self.buffers[buffer as usize][placed.offset as usize..][..placed.length.into()]
+    /// Brings into the processor's cache what adding a version to these pages will write.
+    fn touch(&self, pages: impl Iterator<Item = PageNo>) {
+        let mut histories = [None; RECORDS_A_LOCK];
+        histories.iter_mut().zip(pages).for_each(|(found, page)| *found = self.pages.get(&page));
+        let lasts = histories.into_iter().flatten().filter_map(|history| history.slots.last());
+        std::hint::black_box(lasts.fold(0, |all, last| all | last.lsn.0));
     }
 
-    fn adopt(&mut self, buffer: Box<[u8]>) -> u32 {
-        // Allocators round sizes up, by an eighth on average.
-        self.memory.add((buffer.len() + buffer.len() / 8 + 2 * size_of_val(&buffer)) as u64);
-        self.buffers.push(buffer);
-        self.buffers.len() as u32 - 1
+    fn apply(&self, redo: &dyn Redo, page: PageNo, slots: &[Slot], out: &mut Page) -> Lsn {
+        let applied = self.visit(page, slots, |version| redo.apply(version.record, out));
+        applied.expect("ingest checked these records");
+        slots.last().expect("a chain is not empty").lsn
+    }
+
+    fn visit<E>(
+        &self,
+        page: PageNo,
+        slots: &[Slot],
+        mut visit: impl FnMut(Version) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.records.touch(slots.iter().map(|slot| slot.place));
+        slots.iter().try_for_each(|&Slot { lsn, place }| {
+            self.records.with(place, |record| visit(Version { page, lsn, record }))
+        })
     }
 }

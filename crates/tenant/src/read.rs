@@ -18,7 +18,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use smallvec::SmallVec;
 use tidewell_layer::{Block, Chain, Layer, Version};
-use tidewell_residency::{Error, KeptPage, OpenTable};
+use tidewell_residency::{Error, OpenTable};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
 
 pub use self::trace::{Contribution, Trace, trace_page};
@@ -36,7 +36,6 @@ const KEPT_SAMPLE: u32 = 251;
 
 /// What one layer contributes.
 enum Step<'a> {
-    Kept(KeptPage),
     Open(&'a OpenLayer, OpenChain),
     File(FileStep<'a>),
 }
@@ -75,21 +74,47 @@ pub async fn read_page(
     lsn: Lsn,
     out: &mut Page,
 ) -> Result<Effort, Error> {
-    let kept = view.kept.as_ref().and_then(|kept| kept.get(page));
-    match kept.filter(|kept| kept.changed_at() <= lsn) {
-        Some(kept) => {
-            let (effort, changed_at) =
-                Read::from_kept(context, view, page, lsn, kept).apply(out)?;
-            if effort.records >= REFRESH_RECORDS {
-                keep(view, page, lsn, changed_at, out);
-            }
-            Ok(effort)
-        }
+    match read_kept(context, view, page, lsn, out) {
+        Some(effort) => Ok(effort),
         None => Box::pin(read_from_layers(context, view, page, lsn, out)).await,
     }
 }
 
-async fn read_from_layers(
+/// As [`read_page`], if the page is kept and has no change above `lsn`.
+pub fn read_kept(
+    context: &Context,
+    view: &View,
+    page: PageNo,
+    lsn: Lsn,
+    out: &mut Page,
+) -> Option<Effort> {
+    let (redo, kept) = (&*context.redo, view.kept.as_ref()?);
+    let mut changed_at = kept.read(redo, page, lsn, out)?;
+    let (mut effort, mut is_stale) =
+        (Effort { layers: 1, records: 1, waited_on_store: false }, false);
+    let is_news = |layer: &&Arc<OpenLayer>| layer.start() < lsn;
+    for layer in view.recent.iter().take_while(is_news) {
+        if let Some((chain, last)) = layer.advance(redo, page, changed_at..lsn, out) {
+            if chain.has_base {
+                (effort.layers, effort.records, is_stale) = (0, 0, true);
+            }
+            effort.layers += 1;
+            effort.records += chain.versions.len() as u32;
+            changed_at = last;
+        }
+    }
+    if is_stale || effort.records >= REFRESH_RECORDS {
+        kept.offer(page, lsn, changed_at, out);
+    }
+    thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
+    if READS.replace((READS.get() + 1) % KEPT_SAMPLE) == 0 {
+        Read::new(context, page, lsn).note_use_of_files(view);
+    }
+    Some(effort)
+}
+
+/// As [`read_page`], without a kept page.
+pub async fn read_from_layers(
     context: &Context,
     view: &View,
     page: PageNo,
@@ -105,10 +130,8 @@ async fn read_from_layers(
 
 /// Keeps a page that was built at `lsn`. One that no record made has no known last change.
 fn keep(view: &View, page: PageNo, lsn: Lsn, changed_at: Option<Lsn>, contents: &Page) {
-    if let (Some(kept), Some(changed_at)) = (&view.kept, changed_at)
-        && kept.takes(lsn)
-    {
-        kept.offer(page, lsn, KeptPage::new(changed_at, contents));
+    if let (Some(kept), Some(changed_at)) = (&view.kept, changed_at) {
+        kept.offer(page, lsn, changed_at, contents);
     }
 }
 
@@ -116,30 +139,6 @@ impl<'a> Read<'a> {
     fn new(context: &'a Context, page: PageNo, lsn: Lsn) -> Read<'a> {
         let steps = Vec::with_capacity(4);
         Read { context, page, lsn, steps, found_base: false, waited_on_store: false }
-    }
-
-    fn from_kept(
-        context: &'a Context,
-        view: &'a View,
-        page: PageNo,
-        lsn: Lsn,
-        kept: KeptPage,
-    ) -> Read<'a> {
-        thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
-        if READS.replace((READS.get() + 1) % KEPT_SAMPLE) == 0 {
-            Read::new(context, page, lsn).note_use_of_files(view);
-        }
-        let mut read = Read { found_base: true, ..Read::new(context, page, lsn) };
-        for layer in view.recent.iter().rev().filter(|layer| layer.start() < lsn) {
-            let Some(chain) = layer.chain(page, kept.changed_at(), lsn) else { continue };
-            let has_base = chain.has_base;
-            read.steps.push(Step::Open(layer, chain));
-            if has_base {
-                return read;
-            }
-        }
-        read.steps.push(Step::Kept(kept));
-        read
     }
 
     /// Tells the disk cache which files a kept page rests on, as far as that takes no waiting.
@@ -177,7 +176,6 @@ impl<'a> Read<'a> {
     /// At most how many records it would apply.
     pub fn records(&self) -> u32 {
         let records = self.steps.iter().map(|step| match step {
-            Step::Kept(_) => 1,
             Step::Open(_, chain) => chain.versions.len() as u32,
             Step::File(step) => step.chain.records,
         });
@@ -264,10 +262,6 @@ impl<'a> Read<'a> {
         let (redo, mut records, mut changed_at) = (&*self.context.redo, 0, None);
         for step in self.steps.iter().rev() {
             match step {
-                Step::Kept(kept) => {
-                    kept.unpack(redo, out);
-                    records += 1;
-                }
                 Step::Open(layer, chain) => {
                     changed_at = Some(layer.apply(redo, self.page, chain, out));
                     records += chain.versions.len() as u32;

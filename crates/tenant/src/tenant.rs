@@ -11,7 +11,7 @@ use tidewell_types::{Digest, Error, Generation, Lsn, Mark, Page, PageNo, TenantS
 use tokio::time::Instant;
 
 use crate::attachment::{Attachment, Progress};
-use crate::read::{Trace, read_page, trace_page};
+use crate::read::{Trace, read_from_layers, read_kept, trace_page};
 use crate::report::{self, LayerReport};
 use crate::tally::with_wait;
 use crate::traffic::Traffic;
@@ -76,9 +76,9 @@ impl Tenant {
     /// Whether a read of these pages is likely to need no waiting, and so to start no other work.
     pub fn has_at_hand(&self, lsn: Lsn, pages: &[PageNo]) -> bool {
         let view = self.0.view.load();
-        let kept = |&page| view.kept.as_ref().and_then(|kept| kept.peek(page));
+        let kept = |&page| view.kept.as_ref().and_then(|kept| kept.changed_at(page));
         self.0.has_ingested(lsn)
-            && pages.iter().all(|page| kept(page).is_some_and(|kept| kept.changed_at() <= lsn))
+            && pages.iter().all(|page| kept(page).is_some_and(|changed_at| changed_at <= lsn))
     }
 
     /// Builds each page as of `lsn` in the buffer that comes with it, and sets the flag beside that
@@ -96,12 +96,17 @@ impl Tenant {
         let view = self.view_at(lsn)?;
         attachment.traffic.note_reads(pages.len());
         heat::note_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
-        let read = match pages {
-            [only] => self.read_one(&view, lsn, only).await,
-            _ => {
-                let reads = pages.iter_mut().map(|page| self.read_one(&view, lsn, page));
-                try_join_all(reads).await.map(drop)
+        let (context, mut missing) = (&attachment.context, Vec::new());
+        for page in pages {
+            match read_kept(context, &view, page.0, lsn, page.1) {
+                Some(effort) => context.metrics.reads.note_read(&effort, None),
+                None => missing.push(Box::pin(self.read_missing(&view, lsn, page))),
             }
+        }
+        let read = match &mut missing[..] {
+            [] => Ok(()),
+            [only] => only.await,
+            several => try_join_all(several).await.map(drop),
         };
         match read {
             Ok(()) => Ok(()),
@@ -139,14 +144,14 @@ impl Tenant {
         Ok(view)
     }
 
-    async fn read_one(
+    async fn read_missing(
         &self,
         view: &View,
         lsn: Lsn,
         (page, out, waited_on_store): &mut (PageNo, &mut Page, bool),
     ) -> Result<(), tidewell_residency::Error> {
         let (effort, wait) =
-            with_wait(pin!(read_page(&self.0.context, view, *page, lsn, out))).await;
+            with_wait(pin!(read_from_layers(&self.0.context, view, *page, lsn, out))).await;
         let effort = effort?;
         self.0.context.metrics.reads.note_read(&effort, wait);
         *waited_on_store = effort.waited_on_store;

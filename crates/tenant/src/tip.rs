@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_layer::Version;
-use tidewell_residency::KeptPage;
+use tidewell_residency::{PageSet, Pending};
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo, Redo};
 
 use crate::attachment::Attachment;
@@ -23,6 +23,9 @@ use crate::open::OpenLayer;
 const LINGER: Duration = Duration::from_millis(300);
 /// Every read looks in each recent layer, so a tenant that flushes without pause keeps few.
 const MAX_LINGERING: usize = 4;
+/// Most reads that hold a view are over by then.
+const READ_TIME: Duration = Duration::from_millis(50);
+const LARGE_BYTES: u64 = 4 << 20;
 const PAGES_A_TURN: usize = 64;
 
 /// A job for each layer that is frozen. It retires the oldest, which is that one or is frozen too.
@@ -30,7 +33,7 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
     if attachment.view.load().recent.len() <= MAX_LINGERING {
         tokio::time::sleep(LINGER).await;
     }
-    let _alone = attachment.retiring.lock().await;
+    let alone = attachment.retiring.lock().await;
     let layer = attachment.view.load().recent[0].clone();
     let end = layer.end().expect("layers are frozen in order");
     let pages = || attachment.view.load().kept.clone().expect("an attachment's view keeps pages");
@@ -41,36 +44,35 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
     let (redo, mut scratch) = (&*attachment.context.redo, Box::new([0; PAGE_BYTES]));
     for turn in layer.pages().chunks(PAGES_A_TURN) {
         for &(page, _) in turn {
-            if let Some(old) = pages.peek(page)
-                && let Some(new) = advance(redo, &layer, page, &old, &mut scratch)
-            {
-                pages.replace(page, new);
-            }
+            advance(redo, &layer, &pages, page, &mut scratch);
         }
         tokio::task::yield_now().await;
     }
     attachment.view.rcu(|view| view.without_oldest_recent());
+    drop(alone);
+    // Freeing a large layer takes milliseconds, so a reader should not be the last to let go.
+    if layer.memory_bytes() > LARGE_BYTES {
+        tokio::time::sleep(READ_TIME).await;
+    }
     Ok(())
 }
 
-/// What `layer` makes of `kept`, if it changes it.
-fn advance(
-    redo: &dyn Redo,
-    layer: &OpenLayer,
-    page: PageNo,
-    kept: &KeptPage,
-    scratch: &mut Page,
-) -> Option<KeptPage> {
-    let chain = layer.chain(page, kept.changed_at(), Lsn(u64::MAX))?;
-    if !chain.has_base {
-        let extended = kept.extended(|pending| {
-            let push = |version: Version| pending.push(version.lsn, version.record).ok_or(());
-            layer.visit(page, chain.versions.clone(), push).ok()
-        });
-        if extended.is_some() {
-            return extended;
-        }
-        kept.unpack(redo, scratch);
+/// Gives `page`, if it is kept, the changes that `layer` has for it.
+fn advance(redo: &dyn Redo, layer: &OpenLayer, pages: &PageSet, page: PageNo, scratch: &mut Page) {
+    const END: Lsn = Lsn(u64::MAX);
+    let Some(changed_at) = pages.changed_at(page) else { return };
+    let Some(chain) = layer.chain(page, changed_at, END) else { return };
+    if chain.has_base {
+        return pages.replace(page, layer.apply(redo, page, &chain, scratch), scratch);
     }
-    Some(KeptPage::new(layer.apply(redo, page, &chain, scratch), scratch))
+    let mut pending = Pending::default();
+    let push = |version: Version| pending.push(version.lsn, version.record).ok_or(());
+    if layer.visit(page, chain.versions, push).is_ok() && pages.extend(page, changed_at, &pending) {
+        return;
+    }
+    if let Some(changed_at) = pages.peek(redo, page, scratch)
+        && let Some((_, last)) = layer.advance(redo, page, changed_at..END, scratch)
+    {
+        pages.replace(page, last, scratch);
+    }
 }

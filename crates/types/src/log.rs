@@ -51,8 +51,6 @@ pub struct LogRecord<'a> {
     pub lsn: Lsn,
     /// The page that it changes.
     pub page: PageNo,
-    /// Where `record` starts in the encoded log.
-    pub offset: usize,
     /// The record, which only a [`Redo`](crate::Redo) understands.
     pub record: &'a [u8],
 }
@@ -80,9 +78,8 @@ pub fn scan_log<'a>(
         for _ in 0..count {
             let page = PageNo(fields.u64().map_err(malformed)?);
             let length = fields.u16().map_err(malformed)?;
-            let offset = encoded.len() - fields.rest().len();
             let record = fields.take(length.into()).map_err(malformed)?;
-            visit(LogRecord { lsn, page, offset, record })?;
+            visit(LogRecord { lsn, page, record })?;
         }
         mark = Mark { lsn, digest: mark.digest.then(&entry[..entry.len() - fields.rest().len()]) };
     }

@@ -11,7 +11,7 @@ use tidewell_residency::{Error, Location};
 use tidewell_types::{Lsn, Page, PageNo};
 use tokio::time::Instant;
 
-use super::{FileStep, Read, Step, keep};
+use super::{FileStep, Read, Step, keep, read_kept};
 use crate::context::Context;
 use crate::view::{Source, View};
 
@@ -68,11 +68,15 @@ pub async fn trace_page(
     let tables: HashMap<_, _> = tables.collect();
 
     let began = Instant::now();
-    let kept = view.kept.as_ref().and_then(|kept| kept.get(page));
-    let mut read = match kept.filter(|kept| kept.changed_at() <= lsn) {
-        Some(kept) => Read::from_kept(context, view, page, lsn, kept),
-        None => Read::locate(context, view, page, lsn).await?,
-    };
+    let kept = view.kept.as_ref().and_then(|kept| kept.changed_at(page));
+    if let Some(changed_at) = kept
+        && let Some(effort) = read_kept(context, view, page, lsn, out)
+    {
+        let contributions = after_kept(view, page, changed_at, lsn);
+        let (records, redo_time) = (effort.records, began.elapsed());
+        return Ok(Trace { contributions, records, redo_time, ..trace });
+    }
+    let mut read = Read::locate(context, view, page, lsn).await?;
     trace.tables_time = began.elapsed();
 
     let stratum_of = |layer: &Layer| {
@@ -81,7 +85,6 @@ pub async fn trace_page(
         strata.filter(|it| it.layer_for(page).id == layer.id).last().expect("it is in the view")
     };
     let describe = |step: &Step| match step {
-        Step::Kept(kept) => Contribution::Kept { changed_at: kept.changed_at() },
         Step::Open(layer, chain) => {
             Contribution::Open { start: layer.start(), records: chain.versions.len() as u32 }
         }
@@ -109,4 +112,19 @@ pub async fn trace_page(
     (trace.redo_time, trace.records) = (began.elapsed(), effort.records);
     keep(view, page, lsn, changed_at, out);
     Ok(trace)
+}
+
+/// What a read of a kept page takes its records from, newest first.
+fn after_kept(view: &View, page: PageNo, changed_at: Lsn, lsn: Lsn) -> Vec<Contribution> {
+    let mut contributions = Vec::new();
+    for layer in view.recent.iter().rev() {
+        let Some(chain) = layer.chain(page, changed_at, lsn) else { continue };
+        let records = chain.versions.len() as u32;
+        contributions.push(Contribution::Open { start: layer.start(), records });
+        if chain.has_base {
+            return contributions;
+        }
+    }
+    contributions.push(Contribution::Kept { changed_at });
+    contributions
 }

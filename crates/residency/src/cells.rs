@@ -1,0 +1,324 @@
+//! A cache of byte strings that owns its memory.
+//!
+//! An item lies in *cells* of one size, anywhere in its shard's chunks. So any item's room suits any
+//! other, an item can grow where it is, and the cache can hand whole chunks back by moving a few cells.
+//! Items are copied in and out under their shard's lock, and nothing else ever points to them.
+
+#[cfg(test)]
+mod tests;
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+use parking_lot::{Mutex, MutexGuard};
+use tidewell_types::Lsn;
+
+use crate::chunks::{CHUNK_BYTES, Chunk, Chunks};
+use crate::worth::{Epoch, Family, Hits};
+
+pub const CELL_BYTES: usize = 512;
+/// Enough for a page that does not compress, and a few records.
+const MAX_CELLS: usize = 18;
+pub const MAX_ITEM_BYTES: usize = MAX_CELLS * CELL_BYTES;
+const CELLS_A_CHUNK: usize = CHUNK_BYTES / CELL_BYTES;
+/// The entries for a chunk of half-sized pages take about this much.
+const ENTRY_BYTES_A_CHUNK: usize = 2 << 10;
+const SHARD_BYTES: u64 = 8 << 20;
+/// Cells are numbered in 16 bits.
+const MAX_SHARD_CHUNKS: usize = (1 << 16) / CELLS_A_CHUNK;
+/// How many items are drawn for each choice of what to evict.
+const SAMPLE: usize = 12;
+/// A shard tells the clock of this many uses at a time.
+const USES_A_REPORT: u32 = 16;
+
+/// What an item's owner says about it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Label {
+    pub lsn: Lsn,
+    /// How long it was before anything was appended.
+    pub first_bytes: u16,
+}
+
+struct Entry {
+    family: Arc<Family>,
+    hits: Hits,
+    lsn: Lsn,
+    first_bytes: u16,
+    bytes: u16,
+    cells: [u16; MAX_CELLS],
+}
+
+impl Entry {
+    fn cell_count(&self) -> usize {
+        usize::from(self.bytes).div_ceil(CELL_BYTES)
+    }
+
+    fn label(&self) -> Label {
+        Label { lsn: self.lsn, first_bytes: self.first_bytes }
+    }
+}
+
+/// A family's serial number, and the item's own number in it.
+type Key = (u64, u64);
+
+#[repr(align(128))]
+struct Shard {
+    entries: IndexMap<Key, Entry, FixedState>,
+    chunks: Vec<Chunk>,
+    free: Vec<u16>,
+    uses: u32,
+    random: fastrand::Rng,
+}
+
+pub struct Cells {
+    shards: Box<[Mutex<Shard>]>,
+    pool: Chunks,
+    limit_chunks: AtomicUsize,
+    /// An epoch is about half as many uses as there is room for pages.
+    uses_an_epoch: u64,
+    clock: Clock,
+}
+
+#[repr(align(128))]
+#[derive(Default)]
+struct Clock {
+    uses: AtomicU64,
+}
+
+impl Cells {
+    /// It suits limits of up to `most_bytes`, and starts with that one.
+    pub fn new(pool: Chunks, most_bytes: u64) -> Cells {
+        let shard = |number| Shard {
+            entries: IndexMap::default(),
+            chunks: Vec::new(),
+            free: Vec::new(),
+            uses: 0,
+            random: fastrand::Rng::with_seed(number),
+        };
+        let cells = Cells {
+            shards: (0..most_bytes.div_ceil(SHARD_BYTES).max(1))
+                .map(shard)
+                .map(Mutex::new)
+                .collect(),
+            pool,
+            limit_chunks: AtomicUsize::new(0),
+            uses_an_epoch: (most_bytes >> 13).max(64),
+            clock: Clock::default(),
+        };
+        cells.set_limit(most_bytes);
+        cells
+    }
+
+    /// Evicts what no longer fits, and gives its chunks back to the pool.
+    pub fn set_limit(&self, bytes: u64) {
+        let chunks = (bytes / (CHUNK_BYTES + ENTRY_BYTES_A_CHUNK) as u64) as usize;
+        if self.limit_chunks.swap(chunks, Relaxed) > chunks {
+            for (number, shard) in self.shards.iter().enumerate() {
+                // A chunk at a time, so that readers get their turn.
+                while shard.lock().shed_above(self.quota(number), self.now()) {}
+            }
+        }
+    }
+
+    /// The memory that holds items, and all that it has taken.
+    pub fn used_and_taken_bytes(&self) -> (u64, u64) {
+        self.shards.iter().map(Mutex::lock).fold((0, 0), |(used, taken), shard| {
+            let cells = shard.chunks.len() * CELLS_A_CHUNK - shard.free.len();
+            let chunks = shard.chunks.len() * (CHUNK_BYTES + ENTRY_BYTES_A_CHUNK);
+            (used + (cells * CELL_BYTES) as u64, taken + chunks as u64)
+        })
+    }
+
+    /// Takes the item's place, whether or not there is one. Other threads wait until it is dropped.
+    pub fn place<'a>(&'a self, family: &'a Arc<Family>, number: u64) -> Place<'a> {
+        let key = (family.serial, number);
+        let hash = FixedState::with_seed(1).hash_one(key) >> 32;
+        let shard_number = ((hash * self.shards.len() as u64) >> 32) as usize;
+        let shard = self.shards[shard_number].lock();
+        Place {
+            index: shard.entries.get_index_of(&key),
+            cache: self,
+            shard,
+            shard_number,
+            family,
+            key,
+        }
+    }
+
+    fn quota(&self, shard_number: usize) -> usize {
+        let share = (self.limit_chunks.load(Relaxed) + shard_number) / self.shards.len();
+        share.min(MAX_SHARD_CHUNKS)
+    }
+
+    fn now(&self) -> Epoch {
+        Epoch((self.clock.uses.load(Relaxed) / self.uses_an_epoch) as u32)
+    }
+}
+
+/// The place of one item, locked.
+pub struct Place<'a> {
+    cache: &'a Cells,
+    shard: MutexGuard<'a, Shard>,
+    shard_number: usize,
+    family: &'a Arc<Family>,
+    key: Key,
+    index: Option<usize>,
+}
+
+impl Place<'_> {
+    /// The item's label and length, if it is there.
+    pub fn item(&self) -> Option<(Label, usize)> {
+        let entry = &self.shard.entries[self.index?];
+        Some((entry.label(), entry.bytes.into()))
+    }
+
+    /// Copies the item, which must be there, to the start of `out`.
+    pub fn copy_to<'out>(&self, out: &'out mut [u8; MAX_ITEM_BYTES]) -> &'out [u8] {
+        let entry = &self.shard.entries[self.index.expect("the item is there")];
+        let cells = entry.cells[..entry.cell_count()].iter().map(|&cell| self.shard.cell(cell));
+        // Touching every cell first lets their cache misses overlap.
+        std::hint::black_box(cells.clone().fold(0, |all, cell| all | cell[0] | cell[256]));
+        out.as_chunks_mut().0.iter_mut().zip(cells).for_each(|(out, cell)| *out = *cell);
+        &out[..entry.bytes.into()]
+    }
+
+    /// Counts a read of the item, which must be there.
+    pub fn note_hit(&mut self) {
+        let now = self.tick();
+        let entry = &mut self.shard.entries[self.index.expect("the item is there")];
+        entry.hits = entry.hits.and_one(now);
+        self.family.note_hit(now);
+    }
+
+    /// Makes the item `bytes`, or leaves none if there is no room. The old one never stays.
+    pub fn put(mut self, lsn: Lsn, bytes: &[u8]) {
+        self.tick();
+        let hits = self.index.map(|index| self.shard.remove(index)).unwrap_or_default();
+        if bytes.len() <= MAX_ITEM_BYTES && self.make_room(bytes.len().div_ceil(CELL_BYTES)) {
+            self.family.note_arrival();
+            let (family, first_bytes) = (self.family.clone(), bytes.len() as u16);
+            let entry = Entry { family, hits, lsn, first_bytes, bytes: 0, cells: [0; MAX_CELLS] };
+            let (index, _) = self.shard.entries.insert_full(self.key, entry);
+            self.shard.extend(index, bytes);
+        }
+    }
+
+    /// Appends `more` to the item, or leaves none if there is no room.
+    pub fn append(mut self, lsn: Lsn, more: &[u8]) {
+        let Some((_, bytes)) = self.item() else { return };
+        let cells = (bytes + more.len()).div_ceil(CELL_BYTES);
+        let fits = cells <= MAX_CELLS && self.make_room(cells - bytes.div_ceil(CELL_BYTES));
+        // Making room may have moved it, or evicted it.
+        let Some(index) = self.shard.entries.get_index_of(&self.key) else { return };
+        if fits {
+            self.shard.extend(index, more);
+            self.shard.entries[index].lsn = lsn;
+        } else {
+            self.shard.remove(index);
+        }
+    }
+
+    pub fn remove(mut self) {
+        self.index.map(|index| self.shard.remove(index));
+    }
+
+    fn make_room(&mut self, cells: usize) -> bool {
+        while self.shard.free.len() < cells {
+            if self.shard.chunks.len() < self.cache.quota(self.shard_number) {
+                self.shard.add_chunk(self.cache.pool.take());
+            } else if !self.shard.evict_one(self.cache.now()) {
+                return false;
+            }
+        }
+        true
+    }
+
+    fn tick(&mut self) -> Epoch {
+        self.shard.uses = (self.shard.uses + 1) % USES_A_REPORT;
+        if self.shard.uses == 0 {
+            self.cache.clock.uses.fetch_add(USES_A_REPORT.into(), Relaxed);
+        }
+        self.cache.now()
+    }
+}
+
+impl Shard {
+    fn cell(&self, cell: u16) -> &[u8; CELL_BYTES] {
+        let cell = usize::from(cell);
+        &self.chunks[cell / CELLS_A_CHUNK].as_chunks().0[cell % CELLS_A_CHUNK]
+    }
+
+    fn add_chunk(&mut self, chunk: Chunk) {
+        let first = self.chunks.len() * CELLS_A_CHUNK;
+        self.free.extend((first..first + CELLS_A_CHUNK).rev().map(|cell| cell as u16));
+        self.chunks.push(chunk);
+    }
+
+    /// There must be enough free cells.
+    fn extend(&mut self, index: usize, mut more: &[u8]) {
+        let entry = &mut self.entries[index];
+        while !more.is_empty() {
+            let (at, filled) =
+                (entry.bytes as usize / CELL_BYTES, entry.bytes as usize % CELL_BYTES);
+            if filled == 0 {
+                entry.cells[at] = self.free.pop().expect("room was made");
+            }
+            let piece = more.split_off(..more.len().min(CELL_BYTES - filled)).expect("it is there");
+            cell_mut(&mut self.chunks, entry.cells[at])[filled..][..piece.len()]
+                .copy_from_slice(piece);
+            entry.bytes += piece.len() as u16;
+        }
+    }
+
+    fn remove(&mut self, index: usize) -> Hits {
+        let (_, entry) = self.entries.swap_remove_index(index).expect("it has that index");
+        // Reversed, so that cells that lay in a row are used in a row again.
+        self.free.extend(entry.cells[..entry.cell_count()].iter().rev());
+        entry.family.note_departure();
+        entry.hits
+    }
+
+    /// False if there is nothing left to evict.
+    fn evict_one(&mut self, now: Epoch) -> bool {
+        if self.entries.is_empty() {
+            return false;
+        }
+        let sample: [_; SAMPLE] = std::array::from_fn(|_| self.random.usize(..self.entries.len()));
+        let sample =
+            sample.map(|index| (index, &self.entries[index], &*self.entries[index].family));
+        let worths = sample.map(|(index, entry, family)| {
+            (family.worth(entry.hits, now) / (entry.cell_count() as f32 + 0.2), index)
+        });
+        let (_, index) = worths.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).expect("a sample");
+        self.remove(index);
+        true
+    }
+
+    /// Gives up its last chunk if it has more than `quota`, and says whether it did.
+    fn shed_above(&mut self, quota: usize, now: Epoch) -> bool {
+        if self.chunks.len() <= quota {
+            return false;
+        }
+        while self.free.len() < CELLS_A_CHUNK && self.evict_one(now) {}
+        let last = self.chunks.pop().expect("it has more than none");
+        let end = self.chunks.len() * CELLS_A_CHUNK;
+        self.free.retain(|&cell| usize::from(cell) < end);
+        for entry in self.entries.values_mut() {
+            let count = entry.cell_count();
+            for cell in entry.cells[..count].iter_mut().filter(|cell| usize::from(**cell) >= end) {
+                let moved = last.as_chunks().0[usize::from(*cell) - end];
+                *cell = self.free.pop().expect("as many cells were free as the chunk has");
+                *cell_mut(&mut self.chunks, *cell) = moved;
+            }
+        }
+        true
+    }
+}
+
+fn cell_mut(chunks: &mut [Chunk], cell: u16) -> &mut [u8; CELL_BYTES] {
+    let cell = usize::from(cell);
+    &mut chunks[cell / CELLS_A_CHUNK].as_chunks_mut().0[cell % CELLS_A_CHUNK]
+}

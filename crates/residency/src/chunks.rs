@@ -1,0 +1,137 @@
+//! Memory in pieces of one size, which pass between the log and the cache with nothing lost.
+//!
+//! An allocator cannot do that. What a cache evicts is scattered over many sizes and threads, and
+//! frees nothing that the log could use. A chunk that has been used also stays mapped, so taking one
+//! costs no page fault.
+
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use bytes::{Buf, BytesMut};
+use parking_lot::Mutex;
+use rustix::mm::{Advice, madvise};
+
+/// The size of a chunk from the pool. It is a whole number of the system's pages.
+pub const CHUNK_BYTES: usize = 64 << 10;
+/// The pool grows by doubling, up to this many chunks at a time.
+const LARGEST_GROWTH: usize = 512;
+/// One call of [`Chunks::keep_spare`] changes at most this many, which takes a few milliseconds.
+const CHANGES_A_CALL: usize = 128;
+
+#[derive(Default)]
+struct Free {
+    /// These take memory.
+    warm: Vec<BytesMut>,
+    /// These are only addresses.
+    cold: Vec<BytesMut>,
+    made: usize,
+}
+
+/// A pool of chunks. It never refuses one: its users keep to their budgets. Clones are one pool.
+#[derive(Clone, Default)]
+pub struct Chunks(Arc<Mutex<Free>>);
+
+/// Bytes with no defined contents, which return to their pool when they are dropped.
+pub struct Chunk {
+    bytes: BytesMut,
+    pool: Option<Chunks>,
+}
+
+impl Chunks {
+    /// A chunk of [`CHUNK_BYTES`].
+    pub fn take(&self) -> Chunk {
+        let mut free = self.0.lock();
+        let bytes = free.warm.pop().unwrap_or_else(|| free.take_cold());
+        Chunk { bytes, pool: Some(self.clone()) }
+    }
+
+    /// Moves the memory of free chunks towards the range from `least_bytes` to `most_bytes`.
+    pub fn keep_spare(&self, least_bytes: u64, most_bytes: u64) {
+        for _ in 0..CHANGES_A_CALL {
+            let mut free = self.0.lock();
+            let spare = (free.warm.len() * CHUNK_BYTES) as u64;
+            if spare > most_bytes
+                && let Some(mut chunk) = free.warm.pop()
+            {
+                drop(free);
+                give_back(&mut chunk);
+                self.0.lock().cold.push(chunk);
+            } else if spare + CHUNK_BYTES as u64 <= least_bytes.min(most_bytes) {
+                let mut chunk = free.take_cold();
+                drop(free);
+                chunk.fill(1);
+                self.0.lock().warm.push(chunk);
+            } else {
+                break;
+            }
+        }
+    }
+}
+
+impl Free {
+    fn take_cold(&mut self) -> BytesMut {
+        if self.cold.is_empty() {
+            let count = self.made.clamp(1, LARGEST_GROWTH);
+            let mut slab = BytesMut::zeroed((count + 1) * CHUNK_BYTES);
+            slab.advance(slab.as_ptr().addr().wrapping_neg() % CHUNK_BYTES);
+            self.cold.extend((0..count).map(|_| slab.split_to(CHUNK_BYTES)));
+            self.made += count;
+        }
+        self.cold.pop().expect("it has just grown")
+    }
+}
+
+#[expect(unsafe_code, reason = "only the system can take back part of an allocation")]
+fn give_back(chunk: &mut [u8]) {
+    // SAFETY: the chunk is whole pages that nothing else refers to, and this only makes them zeros.
+    let _ = unsafe { madvise(chunk.as_mut_ptr().cast(), chunk.len(), Advice::LinuxDontNeed) };
+}
+
+impl Chunk {
+    /// One of any size from the allocator, for a user that would waste most of a whole one.
+    pub fn small(bytes: usize) -> Chunk {
+        Chunk { bytes: BytesMut::zeroed(bytes), pool: None }
+    }
+}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        if let Some(pool) = &self.pool {
+            pool.0.lock().warm.push(std::mem::take(&mut self.bytes));
+        }
+    }
+}
+
+impl Deref for Chunk {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl DerefMut for Chunk {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn giving_back_free_chunks_leaves_their_neighbours_alone() {
+        let pool = Chunks::default();
+        let mut chunks: Vec<_> = (0..40).map(|_| pool.take()).collect();
+        (1..).zip(&mut chunks).for_each(|(mark, chunk)| chunk.fill(mark));
+        chunks.retain(|chunk| chunk[0] % 2 == 0);
+        pool.keep_spare(0, 5 * CHUNK_BYTES as u64);
+        assert_eq!(pool.0.lock().warm.len(), 5);
+        for (half, chunk) in (1..).zip(&chunks) {
+            assert!(chunk.iter().all(|&byte| byte == 2 * half));
+        }
+        pool.keep_spare(9 * CHUNK_BYTES as u64, u64::MAX);
+        assert_eq!(pool.0.lock().warm.len(), 9);
+    }
+}

@@ -1,0 +1,56 @@
+//! Divides memory between the log and the cache. The log takes what it needs, up to its own limit,
+//! and the cache gets the rest.
+
+use std::time::Duration;
+
+use crate::config::Config;
+use crate::context::Context;
+
+/// What the log has needed stays free for it about this long. Flushes come in waves, and each wave
+/// would otherwise evict what the cache had just read from the disk.
+const MEMORY_OF_NEED: Duration = Duration::from_secs(20);
+/// Memory that is made ready before the log or the cache asks for it, as a share of the whole.
+const READY_SHARE: u64 = 128;
+/// Free chunks may pass the whole by this share before any is given back to the system.
+const LEEWAY_SHARE: u64 = 64;
+
+#[derive(Default)]
+pub struct Balance {
+    log_need_bytes: u64,
+}
+
+impl Balance {
+    /// Divides what is left once `withheld_bytes` are kept from both. It was last done `elapsed` ago.
+    pub fn divide(&mut self, context: &Context, withheld_bytes: u64, elapsed: Duration) {
+        let Context { config, residency, .. } = context;
+        let (whole, log) = (config.shared_memory_bytes, context.log_memory_bytes());
+        let limit = self.cache_limit(config, log, withheld_bytes, elapsed);
+        residency.set_cache_limit(limit);
+        let free = whole.saturating_sub(withheld_bytes + log + residency.cache_taken_bytes());
+        let ready = if log == 0 { 0 } else { whole / READY_SHARE };
+        residency.chunks().keep_spare(ready, free + whole / LEEWAY_SHARE);
+    }
+
+    fn cache_limit(&mut self, config: &Config, log: u64, withheld: u64, elapsed: Duration) -> u64 {
+        let forgotten = self.log_need_bytes as f64 * elapsed.div_duration_f64(MEMORY_OF_NEED);
+        self.log_need_bytes = self.log_need_bytes.saturating_sub(forgotten as u64).max(log);
+        let whole = config.shared_memory_bytes;
+        let left = whole.saturating_sub(whole / READY_SHARE + self.log_need_bytes + withheld);
+        left.min(config.cache_memory_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_gives_way_to_the_log_at_once_and_grows_back_slowly() {
+        let (config, mut balance) = (Config::for_memory(8_000_000_000, 2, 1), Balance::default());
+        let mut limit = |log| balance.cache_limit(&config, log, 0, Duration::from_millis(100));
+        let alone = limit(0);
+        assert_eq!(limit(2_000_000_000), alone - 2_000_000_000);
+        assert!(limit(0) < alone - 1_900_000_000);
+        assert!((0..2000).map(|_| limit(0)).last() > Some(alone - 1_000_000));
+    }
+}
