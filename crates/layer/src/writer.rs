@@ -11,6 +11,8 @@ use crate::{Layer, LayerId, ObjectName, PageMask, Table, Version, frame};
 
 /// Room for one whole page and a little more, so that reading a page decompresses little else.
 const BLOCK_BYTES: usize = PAGE_BYTES + 256;
+/// Bytes are taken now and then, and not as soon as they are ready.
+const SPARE_BYTES: usize = 512 << 10;
 
 /// Takes versions in order of page and then of position.
 pub struct LayerWriter {
@@ -53,6 +55,11 @@ impl LayerWriter {
         }
     }
 
+    /// Makes room for this many bytes to be ready at once, which saves copying them as they grow.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.ready.reserve_exact(bytes + SPARE_BYTES);
+    }
+
     /// Adds a version. Those at one position of one page are applied in the order they are added.
     ///
     /// # Panics
@@ -83,7 +90,7 @@ impl LayerWriter {
     /// Takes the next `count` bytes of the file, if that many are ready.
     pub fn take(&mut self, count: usize) -> Option<Bytes> {
         let beyond = self.ready.get(count..)?;
-        let mut next = Vec::with_capacity(count + 16 * BLOCK_BYTES);
+        let mut next = Vec::with_capacity(count + SPARE_BYTES);
         next.extend_from_slice(beyond);
         let mut taken = mem::replace(&mut self.ready, next);
         taken.truncate(count);

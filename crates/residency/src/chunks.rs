@@ -45,6 +45,11 @@ impl Chunks {
         Chunk { bytes, pool: Some(self.clone()) }
     }
 
+    /// The memory that free chunks take.
+    pub fn spare_bytes(&self) -> u64 {
+        (self.0.lock().warm.len() * CHUNK_BYTES) as u64
+    }
+
     /// Moves the memory of free chunks towards the range from `least_bytes` to `most_bytes`.
     pub fn keep_spare(&self, least_bytes: u64, most_bytes: u64) {
         for _ in 0..CHANGES_A_CALL {

@@ -78,14 +78,14 @@ impl Disk {
         let (inode, range) = locate(file, range);
         let descriptor =
             self.descriptors.get_or_insert_with(&inode, || self.files.open(&self.path(file)))?;
-        let (mut span, mut filled) = (Span::around(range), 0);
+        let (mut span, mut filled) = (Span::around(range, self.files.sector_bytes()), 0);
         for transfer in span.buffer[span.target.clone()].chunks_mut(TRANSFER_BYTES) {
             filled += descriptor.read(transfer, span.offset + filled as u64)?;
         }
         span.into_wanted(filled)
     }
 
-    /// Starts a small read of a file that is open already, if this thread has a ring with room.
+    /// Starts a small read if this thread has a ring with room, and the file opens without waiting.
     pub fn read_on_ring(
         &self,
         file: &Arc<ExtentFile>,
@@ -95,8 +95,13 @@ impl Disk {
             return None;
         }
         let (inode, range) = locate(file, range);
-        let descriptor = self.descriptors.get(&inode)?.descriptor()?;
-        let filled = ring::read(Transfer { descriptor, _file: file.clone(), range });
+        let descriptor = self.descriptors.get(&inode).or_else(|| {
+            let opened = self.files.open_at_once(&self.path(file))?;
+            self.descriptors.insert(inode, opened.clone());
+            Some(opened)
+        });
+        let (descriptor, sector_bytes) = (descriptor?.descriptor()?, self.files.sector_bytes());
+        let filled = ring::read(Transfer { descriptor, file: file.clone(), range, sector_bytes });
         Some(async move { filled.await.map_err(|_| Errno::CANCELED)? })
     }
 
@@ -146,7 +151,7 @@ impl Disk {
         data: &[u8],
         bytes: usize,
     ) -> io::Result<()> {
-        let (mut buffer, aligned) = aligned_buffer(bytes.min(TRANSFER_BYTES));
+        let (mut buffer, aligned) = aligned_buffer(bytes.min(TRANSFER_BYTES), ALIGNMENT);
         let buffer = &mut buffer[aligned];
         for (number, transfer) in data.chunks(TRANSFER_BYTES).enumerate() {
             // The last block is padded. The file's name has its true length.

@@ -9,9 +9,11 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
+
+use crate::span::ALIGNMENT;
 
 /// A file system.
 pub trait FileSystem: Debug + Send + Sync {
@@ -23,6 +25,16 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Opens a file for reading.
     fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
+
+    /// As [`FileSystem::open`], if that is sure not to block. It may be called from anywhere.
+    fn open_at_once(&self, _path: &Path) -> Option<Arc<dyn OpenFile>> {
+        None
+    }
+
+    /// What reads must be aligned to.
+    fn sector_bytes(&self) -> usize {
+        ALIGNMENT
+    }
 
     /// Makes an empty file for writing, and its directory if somebody has erased that.
     fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
@@ -62,6 +74,7 @@ pub trait OpenFile: Send + Sync {
 #[derive(Debug)]
 pub struct LocalFiles {
     direct: OFlags,
+    sector_bytes: usize,
 }
 
 impl LocalFiles {
@@ -69,8 +82,13 @@ impl LocalFiles {
     pub fn under(directory: &Path) -> io::Result<Arc<LocalFiles>> {
         fs::create_dir_all(directory)?;
         let probe = directory.join("probe.tmp");
-        let mut files = LocalFiles { direct: OFlags::DIRECT };
+        let mut files = LocalFiles { direct: OFlags::DIRECT, sector_bytes: ALIGNMENT };
         let opened = files.options().append(true).create(true).open(&probe);
+        if let Ok(status) = statx(CWD, &probe, AtFlags::empty(), StatxFlags::DIOALIGN)
+            && status.stx_dio_offset_align > 0
+        {
+            files.sector_bytes = status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize;
+        }
         let _ = fs::remove_file(probe);
         if opened.is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::INVAL)) {
             tracing::warn!(
@@ -110,6 +128,16 @@ impl FileSystem for LocalFiles {
 
     fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
         Ok(Arc::new(self.options().read(true).open(path)?))
+    }
+
+    fn open_at_once(&self, path: &Path) -> Option<Arc<dyn OpenFile>> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | self.direct;
+        let opened = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+        Some(Arc::new(File::from(opened)))
+    }
+
+    fn sector_bytes(&self) -> usize {
+        self.sector_bytes
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {

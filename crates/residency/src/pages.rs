@@ -1,20 +1,21 @@
 //! The finished pages of one attachment, as they are kept in memory.
 //!
 //! ```text
-//! item = page (length:u16 record{length})*
+//! item = packed (length:u16 record{length})*
 //! ```
 //!
-//! The page is compressed if that makes it shorter. Most pages get one or two records between
-//! flushes, and noting those after it is ten times cheaper than compressing it again.
+//! Most pages get one or two records between flushes, and noting those after the page is cheaper
+//! than packing it again.
 
 use std::cell::RefCell;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tidewell_types::{Cursor, Lsn, PAGE_BYTES, Page, PageNo, Redo};
+use tidewell_types::{Cursor, Lsn, Page, PageNo, Redo};
 
 use crate::cells::{CELL_BYTES, MAX_ITEM_BYTES, Place};
 use crate::memory::{MemoryCache, Owner};
+use crate::pack::{pack, unpack};
 
 const INTACT: &str = "it has never left memory";
 
@@ -62,12 +63,12 @@ impl PageSet {
         let mut place = self.place(page);
         place.item().filter(|(label, _)| label.lsn <= lsn)?;
         place.note_hit();
-        unpack(place, redo, out)
+        restore(place, redo, out)
     }
 
     /// As [`PageSet::read`] at any position, without counting that as a use.
     pub fn peek(&self, redo: &dyn Redo, page: PageNo, out: &mut Page) -> Option<Lsn> {
-        unpack(self.place(page), redo, out)
+        restore(self.place(page), redo, out)
     }
 
     /// Whether it would take a page that was built at `lsn` now.
@@ -78,7 +79,7 @@ impl PageSet {
     /// Keeps a page that was built at `lsn`, unless that is below the floor.
     pub fn offer(&self, page: PageNo, lsn: Lsn, changed_at: Lsn, contents: &Page) {
         if self.takes(lsn) {
-            pack(contents, |packed| {
+            with_packed(contents, |packed| {
                 let floor = self.floor.read();
                 if *floor <= lsn {
                     self.place(page).put(changed_at, packed);
@@ -94,7 +95,7 @@ impl PageSet {
 
     /// Puts `contents` in the place of the page, if the set still has it. The old one never stays.
     pub fn replace(&self, page: PageNo, changed_at: Lsn, contents: &Page) {
-        pack(contents, |packed| {
+        with_packed(contents, |packed| {
             let place = self.place(page);
             if place.item().is_some() {
                 place.put(changed_at, packed);
@@ -108,7 +109,7 @@ impl PageSet {
     pub fn extend(&self, page: PageNo, after: Lsn, pending: &Pending) -> bool {
         let place = self.place(page);
         let fits = place.item().is_some_and(|(label, bytes)| {
-            // Past this, applying them at every read costs more than compressing the page anew.
+            // Past this, applying them at every read costs more than packing the page anew.
             label.lsn == after
                 && bytes - usize::from(label.first_bytes) + pending.length <= CELL_BYTES
         });
@@ -123,23 +124,21 @@ impl PageSet {
     }
 }
 
-fn pack(page: &Page, keep: impl FnOnce(&[u8])) {
-    SCRATCH.with_borrow_mut(|packed| match lz4_flex::compress_into(page, &mut packed[..]) {
-        Ok(length) if length < PAGE_BYTES => keep(&packed[..length]),
-        _ => keep(page),
+fn with_packed(page: &Page, keep: impl FnOnce(&[u8])) {
+    thread_local!(static PACKED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    PACKED.with_borrow_mut(|packed| {
+        packed.clear();
+        pack(page, packed);
+        keep(packed);
     });
 }
 
-fn unpack(place: Place, redo: &dyn Redo, out: &mut Page) -> Option<Lsn> {
+fn restore(place: Place, redo: &dyn Redo, out: &mut Page) -> Option<Lsn> {
     let (label, _) = place.item()?;
     SCRATCH.with_borrow_mut(|scratch| {
         let (packed, pending) = place.copy_to(scratch).split_at(label.first_bytes.into());
         drop(place);
-        if packed.len() == PAGE_BYTES {
-            out.copy_from_slice(packed);
-        } else {
-            lz4_flex::decompress_into(packed, out).expect(INTACT);
-        }
+        unpack(packed, out);
         let mut pending = Cursor::new(pending);
         while let Ok(length) = pending.u16() {
             redo.apply(pending.take(length.into()).expect(INTACT), out).expect(INTACT);

@@ -5,7 +5,6 @@
 //! sockets' events. A thread with no ring, as where the kernel forbids them, uses the pool.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -22,9 +21,10 @@ use tokio::sync::Notify;
 
 use crate::extent::ExtentFile;
 use crate::span::Span;
+use crate::turns::Turns;
 
 /// More reads in the device would finish no sooner, and would leave flushes no room to write.
-const DEPTH: usize = 32;
+const DEPTH: usize = 12;
 const MAX_QUEUED: usize = 16_384;
 
 thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) });
@@ -33,8 +33,9 @@ thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) })
 pub struct Transfer {
     pub descriptor: Arc<File>,
     /// Keeps the file from being removed.
-    pub _file: Arc<ExtentFile>,
+    pub file: Arc<ExtentFile>,
     pub range: Range<u64>,
+    pub sector_bytes: usize,
 }
 
 type Filled = io::Result<Bytes>;
@@ -42,7 +43,7 @@ type Filled = io::Result<Bytes>;
 struct Ring {
     uring: IoUring,
     /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
-    queue: VecDeque<(Transfer, oneshot::Sender<Filled>)>,
+    queue: Turns<(Transfer, oneshot::Sender<Filled>)>,
     queued: Arc<Notify>,
     in_flight: Slab<(Transfer, Span, oneshot::Sender<Filled>)>,
 }
@@ -73,7 +74,7 @@ pub async fn serve_disk_reads() -> io::Result<()> {
     let queued = Arc::new(Notify::new());
     RING.set(Some(Ring {
         uring,
-        queue: VecDeque::new(),
+        queue: Turns::new(),
         queued: queued.clone(),
         in_flight: Slab::new(),
     }));
@@ -99,7 +100,7 @@ pub fn has_room() -> bool {
 pub fn read(transfer: Transfer) -> oneshot::Receiver<Filled> {
     RING.with_borrow_mut(|ring| {
         let (ring, (reply, filled)) = (ring.as_mut().expect("it has room"), oneshot::channel());
-        ring.queue.push_back((transfer, reply));
+        ring.queue.push(transfer.file.tenant.clone(), (transfer, reply));
         ring.queued.notify_one();
         filled
     })
@@ -110,13 +111,13 @@ impl Ring {
     #[expect(unsafe_code, reason = "the kernel writes to a buffer after the call has returned")]
     fn turn(&mut self) -> bool {
         while self.in_flight.len() < DEPTH
-            && let Some((transfer, reply)) = self.queue.pop_front()
+            && let Some((transfer, reply)) = self.queue.pop()
         {
             if reply.is_canceled() {
                 continue;
             }
             let descriptor = types::Fd(transfer.descriptor.as_raw_fd());
-            let mut span = Span::around(transfer.range.clone());
+            let mut span = Span::around(transfer.range.clone(), transfer.sector_bytes);
             let target = &mut span.buffer[span.target.clone()];
             let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
             let read = read.offset(span.offset).build();
@@ -137,7 +138,7 @@ impl Ring {
             });
         }
         !self.uring.submission().is_empty()
-            || (self.in_flight.len() < DEPTH && !self.queue.is_empty())
+            || (self.in_flight.len() < DEPTH && self.queue.len() > 0)
     }
 }
 

@@ -1,14 +1,14 @@
-//! What direct I/O asks for: whole blocks of a file, read into memory that is aligned alike.
+//! What direct I/O asks for: whole sectors of a file, read into memory that is aligned alike.
 
 use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
 
-/// What direct I/O requires of addresses, offsets and lengths.
+/// What any disk accepts for the addresses, offsets and lengths of direct I/O.
 pub const ALIGNMENT: usize = 4096;
 
-/// The whole blocks of a file that hold a range, and a buffer for them.
+/// The whole sectors of a file that hold a range, and a buffer for them.
 pub struct Span {
     pub offset: u64,
     pub buffer: Vec<u8>,
@@ -19,10 +19,10 @@ pub struct Span {
 }
 
 impl Span {
-    pub fn around(range: Range<u64>) -> Span {
-        let offset = range.start - range.start % ALIGNMENT as u64;
+    pub fn around(range: Range<u64>, sector_bytes: usize) -> Span {
+        let offset = range.start - range.start % sector_bytes as u64;
         let wanted = (range.start - offset) as usize..(range.end - offset) as usize;
-        let (buffer, target) = aligned_buffer(wanted.end);
+        let (buffer, target) = aligned_buffer(wanted.end, sector_bytes);
         Span { offset, buffer, target, wanted }
     }
 
@@ -36,9 +36,9 @@ impl Span {
 }
 
 /// A buffer, and a part of it that suits direct I/O and is at least `bytes` long.
-pub fn aligned_buffer(bytes: usize) -> (Vec<u8>, Range<usize>) {
-    let length = bytes.next_multiple_of(ALIGNMENT);
-    let buffer = vec![0; length + ALIGNMENT];
-    let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT;
+pub fn aligned_buffer(bytes: usize, alignment: usize) -> (Vec<u8>, Range<usize>) {
+    let length = bytes.next_multiple_of(alignment);
+    let buffer = vec![0; length + alignment];
+    let start = buffer.as_ptr().addr().wrapping_neg() % alignment;
     (buffer, start..start + length)
 }

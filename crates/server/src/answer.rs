@@ -1,12 +1,18 @@
 //! Turns one request of the binary protocol into its response.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::poll;
+use smallvec::SmallVec;
 use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
 use tidewell_tenant::{Progress, Tenant};
 use tidewell_types::{Error, ErrorCode, Lsn, PageNo};
 
+use crate::buffer::Buffer;
 use crate::server::Server;
 
 /// Unless it `may_wait`, a read that would have to is refused before it has started any fetch.
@@ -23,11 +29,22 @@ pub async fn answer(
         Err(error) => return refusal(error),
     };
     let progress = match operation {
-        Operation::Read { lsn, pages } if !may_wait && !tenant.has_at_hand(lsn, &pages) => {
-            return too_many_waiting();
-        }
         Operation::Read { lsn, pages } => {
-            return read(&tenant, lsn, &pages, wait).await.map_or_else(refusal, Response::Pages);
+            // As for callers: a tenant whose log is late must leave room for the others' reads.
+            let free = server.config.waiting_bytes().saturating_sub(server.waiting_reads.bytes());
+            let may_wait = may_wait && tenant.waiting().bytes() <= free;
+            if !may_wait && !tenant.has_at_hand(lsn, &pages) {
+                return too_many_waiting();
+            }
+            let mut read = pin!(read(&tenant, lsn, &pages, wait));
+            let read = match poll!(&mut read) {
+                Poll::Ready(read) => read,
+                Poll::Pending => {
+                    let _held = tenant.waiting().charge((pages.len() * Pages::SLOT_BYTES) as u64);
+                    read.await
+                }
+            };
+            return read.map_or_else(refusal, Response::Pages);
         }
         Operation::Append { previous, entries } => {
             tenant.append(previous.lsn, Some(previous.digest), &entries, wait).await
@@ -58,11 +75,9 @@ pub fn refusal(error: Error) -> Response {
 
 /// Builds the pages in the very buffer that is sent.
 async fn read(tenant: &Tenant, lsn: Lsn, pages: &[PageNo], wait: Duration) -> Result<Pages, Error> {
-    let mut slots = vec![0; pages.len() * Pages::SLOT_BYTES];
-    let (mut flags, mut reads) = (Vec::with_capacity(pages.len()), Vec::with_capacity(pages.len()));
-    for (&page, [flag, out @ ..]) in
-        pages.iter().zip(slots.as_chunks_mut::<{ Pages::SLOT_BYTES }>().0)
-    {
+    let mut buffer = Buffer::of_slots(pages.len());
+    let (mut flags, mut reads) = (SmallVec::<[_; 8]>::new(), SmallVec::<[_; 8]>::new());
+    for (&page, [flag, out @ ..]) in pages.iter().zip(buffer.slots()) {
         flags.push(flag);
         reads.push((page, out, false));
     }
@@ -71,7 +86,7 @@ async fn read(tenant: &Tenant, lsn: Lsn, pages: &[PageNo], wait: Duration) -> Re
     for (flag, (_, _, waited_on_store)) in flags.into_iter().zip(reads) {
         *flag = durability | if waited_on_store { Pages::WAITED_ON_STORE } else { 0 };
     }
-    Ok(Pages::new(tenant.generation(), slots.into()).expect("they are whole slots"))
+    Ok(Pages::new(tenant.generation(), Bytes::from_owner(buffer)).expect("they are whole slots"))
 }
 
 fn marks(tenant: &Tenant, Progress { ingested, durable, horizon }: Progress) -> Marks {

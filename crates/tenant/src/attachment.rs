@@ -5,7 +5,6 @@
 //! - The durable position and the horizon come only from an index whose commit is confirmed.
 //! - An attachment ends once and for good. Its jobs stop, and it answers everything with `moved`.
 
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
@@ -20,6 +19,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::context::Context;
 use crate::damage::Damage;
+use crate::ending::Ending;
+use crate::frontier::Frontier;
 use crate::heat::Heat;
 use crate::lag::Lag;
 use crate::log::Log;
@@ -53,6 +54,8 @@ pub struct Attachment {
     pub log: Mutex<Log>,
     /// This tenant's share of [`Context::undurable`].
     pub undurable: Meter,
+    /// Memory that its waiting reads hold.
+    pub waiting: Meter,
     pub committer: tokio::sync::Mutex<Committer>,
     /// Held by the one compaction that may touch the bottom of the history.
     pub compacting: tokio::sync::Mutex<()>,
@@ -70,9 +73,10 @@ pub struct Attachment {
     pub ended: CancellationToken,
     /// The highest generation seen in the index, if the attachment ended without being asked to.
     pub lost_to: OnceLock<Generation>,
+    ending: Ending,
+    /// Its receivers are woken by commits alone.
     progress: watch::Sender<Progress>,
-    /// A copy of the ingested position that reads can check without a lock.
-    ingested_lsn: AtomicU64,
+    frontier: Frontier,
     /// When the last successful look at the stored index began.
     owner_checked: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -103,6 +107,7 @@ impl Attachment {
             view: ArcSwap::from_pointee(View { kept, ..View::of_saved(index) }),
             log: Mutex::new(Log { ingested: durable, ..Log::default() }),
             undurable: Meter::default(),
+            waiting: Meter::default(),
             committer: tokio::sync::Mutex::new(committer),
             compacting: tokio::sync::Mutex::default(),
             damage: Damage::default(),
@@ -112,10 +117,11 @@ impl Attachment {
             traffic: TrafficCounter::default(),
             lag: Lag::default(),
             leaving: Leaving::default(),
+            ending: Ending::of(&ended),
             ended,
             lost_to: OnceLock::new(),
             progress: watch::Sender::new(Progress { ingested: durable, durable, horizon }),
-            ingested_lsn: AtomicU64::new(durable.lsn.0),
+            frontier: Frontier::new(durable.lsn),
             owner_checked: tokio::sync::Mutex::default(),
         }
     }
@@ -125,26 +131,36 @@ impl Attachment {
     }
 
     pub fn has_ingested(&self, lsn: Lsn) -> bool {
-        lsn.0 <= self.ingested_lsn.load(Ordering::Acquire)
+        self.frontier.has_reached(lsn)
     }
 
     /// Lets reads in up to `ingested`, all of which the view must hold.
     pub fn publish_ingested(&self, ingested: Mark) {
         self.lag.note_ingested(ingested.lsn);
-        self.progress.send_modify(|progress| {
-            self.ingested_lsn.store(ingested.lsn.0, Ordering::Release);
+        self.progress.send_if_modified(|progress| {
             progress.ingested = ingested;
+            self.frontier.raise(ingested.lsn);
+            false
         });
     }
 
-    /// Waits until `reached` holds or the deadline passes, and returns the progress either way.
-    pub async fn wait_until(
+    /// Waits until `lsn` is ingested or the deadline passes, and returns the progress either way.
+    pub async fn wait_for_log(&self, deadline: Instant, lsn: Lsn) -> Result<Progress, Error> {
+        self.wait(deadline, self.frontier.wait_for(lsn)).await
+    }
+
+    /// Waits until the durable position is above `lsn` or the deadline passes, and returns the progress either way.
+    pub async fn wait_for_commit(&self, deadline: Instant, lsn: Lsn) -> Result<Progress, Error> {
+        let mut progress = self.progress.subscribe();
+        self.wait(deadline, async { drop(progress.wait_for(|now| now.durable.lsn > lsn).await) })
+            .await
+    }
+
+    async fn wait(
         &self,
         deadline: Instant,
-        reached: impl FnMut(&Progress) -> bool,
+        wait: impl Future<Output = ()>,
     ) -> Result<Progress, Error> {
-        let mut progress = self.progress.subscribe();
-        let wait = async { drop(progress.wait_for(reached).await) };
         let _ = tokio::time::timeout_at(deadline, self.ended.run_until_cancelled(wait)).await;
         self.check_live().map(|()| self.progress())
     }
@@ -270,6 +286,11 @@ impl Attachment {
 
     pub fn check_live(&self) -> Result<(), Error> {
         if self.ended.is_cancelled() { Err(self.moved()) } else { Ok(()) }
+    }
+
+    /// As [`Attachment::check_live`], with no lock. It may pass while the end is still being told.
+    pub fn check_live_for_read(&self) -> Result<(), Error> {
+        if self.ending.has_come() { Err(self.moved()) } else { Ok(()) }
     }
 
     /// Gives up what is not durable. The controller attaches the tenant again, and the writer

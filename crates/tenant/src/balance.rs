@@ -6,17 +6,17 @@ use std::time::Duration;
 use crate::config::Config;
 use crate::context::Context;
 
-/// What the log has needed stays free for it about this long. Flushes come in waves, and each wave
+/// What the log and the rest of the process have needed stays free for it about this long. Flushes come in waves, and each wave
 /// would otherwise evict what the cache had just read from the disk.
 const MEMORY_OF_NEED: Duration = Duration::from_secs(20);
 /// Memory that is made ready before the log or the cache asks for it, as a share of the whole.
 const READY_SHARE: u64 = 128;
 /// Free chunks may pass the whole by this share before any is given back to the system.
-const LEEWAY_SHARE: u64 = 64;
+const LEEWAY_SHARE: u64 = 128;
 
 #[derive(Default)]
 pub struct Balance {
-    log_need_bytes: u64,
+    need_bytes: u64,
 }
 
 impl Balance {
@@ -32,11 +32,13 @@ impl Balance {
     }
 
     fn cache_limit(&mut self, config: &Config, log: u64, withheld: u64, elapsed: Duration) -> u64 {
-        let forgotten = self.log_need_bytes as f64 * elapsed.div_duration_f64(MEMORY_OF_NEED);
-        self.log_need_bytes = self.log_need_bytes.saturating_sub(forgotten as u64).max(log);
+        let forgotten = self.need_bytes as f64 * elapsed.div_duration_f64(MEMORY_OF_NEED);
+        self.need_bytes = self.need_bytes.saturating_sub(forgotten as u64).max(log + withheld);
         let whole = config.shared_memory_bytes;
-        let left = whole.saturating_sub(whole / READY_SHARE + self.log_need_bytes + withheld);
-        left.min(config.cache_memory_bytes)
+        let left = whole.saturating_sub(whole / READY_SHARE + self.need_bytes);
+        // With less, tables no longer fit, every read loads its own, and that takes more than it saved.
+        let least = whole.saturating_sub(config.log_memory_bytes) / 2;
+        left.max(least).min(config.cache_memory_bytes)
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// Code, threads, connections to the store and the allocator's slack, as measured under load.
 const FIXED_MEMORY_BYTES: u64 = 300_000_000;
 /// Enough for thousands of slow tenants to be flushed by age alone. More does better in the cache.
-const MOST_LOG_MEMORY_BYTES: u64 = 2_400_000_000;
+const MOST_LOG_MEMORY_BYTES: u64 = 2_800_000_000;
 
 /// Limits and targets. [`Config::for_memory`] gives the defaults.
 #[derive(Clone, Debug)]
@@ -43,7 +43,7 @@ impl Config {
     pub fn for_memory(memory_bytes: u64, threads: usize, seed: u64) -> Config {
         let percent = |share: u64| memory_bytes / 100 * share;
         let divided = percent(88) - FIXED_MEMORY_BYTES.min(percent(58));
-        let log_memory_bytes = (divided / 2).min(MOST_LOG_MEMORY_BYTES);
+        let log_memory_bytes = (divided / 5 * 3).min(MOST_LOG_MEMORY_BYTES);
         Config {
             shared_memory_bytes: divided,
             cache_memory_bytes: divided,
@@ -61,10 +61,15 @@ impl Config {
         }
     }
 
-    /// Above this much memory in open layers, the largest are flushed. What remains below the two
-    /// hard limits is for flushes in progress.
-    pub(crate) fn open_bytes_target(&self) -> u64 {
-        self.log_memory_bytes.min(self.max_undurable_bytes) / 5 * 4
+    /// Above this much memory in open layers, the largest are flushed. What remains below the limit is
+    /// for flushes in progress, and the cache has the use of it while they keep up.
+    pub(crate) fn open_memory_target(&self) -> u64 {
+        self.log_memory_bytes / 3 * 2
+    }
+
+    /// The same for the log that they hold, as it arrived.
+    pub(crate) fn open_log_target(&self) -> u64 {
+        self.max_undurable_bytes / 5 * 4
     }
 
     /// A quarter of the age that is allowed is left for the upload and the commit.

@@ -91,7 +91,7 @@ impl Context {
     /// Whether flushes in progress have used up half of the room that is kept for them.
     pub fn flushes_are_behind(&self) -> bool {
         let Config { log_memory_bytes, .. } = self.config;
-        self.log_memory_bytes() > log_memory_bytes.midpoint(self.config.open_bytes_target())
+        self.log_memory_bytes() > log_memory_bytes.midpoint(self.config.open_memory_target())
     }
 
     /// A number from 0 up to 1.

@@ -59,7 +59,7 @@ pub async fn flush_through(
                 freeze(attachment, &mut log);
             }
         }
-        let progress = attachment.wait_until(deadline, |now| now.durable.lsn > durable).await?;
+        let progress = attachment.wait_for_commit(deadline, durable).await?;
         if progress.durable.lsn == durable {
             let message = format!("the log is durable up to {durable}, and is still being saved");
             return Err(Error::unavailable(message));
@@ -117,7 +117,7 @@ async fn flush(attachment: Arc<Attachment>, stretch: Stretch, end: Lsn) -> Resul
 
 async fn write(attachment: &Attachment, layer: &OpenLayer, end: Lsn) -> Written {
     let _turn = attachment.context.flush_turns.acquire().await;
-    let mut output = Output::new(attachment, Destination::Disk);
+    let mut output = Output::new(attachment, Destination::Disk, layer.memory_bytes());
     output.reach(PageNo(0)).await;
     for (page, versions) in layer.pages() {
         output.reach(page).await;

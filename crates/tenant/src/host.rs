@@ -26,10 +26,11 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::flush::squeeze;
 use crate::heat;
+use crate::log::Stretch;
 use crate::tenant::Tenant;
 
 /// How often memory is divided anew while there is log in it.
-const BALANCE_PERIOD: Duration = Duration::from_millis(10);
+const BALANCE_PERIOD: Duration = Duration::from_millis(20);
 /// A tenant whose index cannot be read answers `corrupt` for this long, and is then tried again.
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(30);
 const CONFIRM_RETRY: Duration = Duration::from_millis(100);
@@ -282,15 +283,15 @@ impl Host {
         self.context.residency.started_empty()
     }
 
-    /// Makes the cache do without `bytes` of its memory, but leaves it half of what a full log
-    /// would. With less, tables no longer fit, every read loads its own, and that takes more memory
-    /// than was saved. Returns how much it now does without.
-    pub fn withhold_from_cache(&self, bytes: u64) -> u64 {
-        let Config { shared_memory_bytes: whole, log_memory_bytes, .. } = self.context.config;
-        let least = whole.saturating_sub(log_memory_bytes) / 2;
-        let bytes = bytes.min(whole.saturating_sub(least + self.context.log_memory_bytes()));
-        self.withheld_bytes.store(bytes, Ordering::Relaxed);
-        bytes
+    /// Makes the cache give way if a process that takes `resident_bytes` has too much else.
+    pub fn fit_process(&self, resident_bytes: u64, aim_bytes: u64) {
+        let Context { config, residency, .. } = &*self.context;
+        let shared = self.context.log_memory_bytes()
+            + residency.cache_taken_bytes()
+            + residency.chunks().spare_bytes();
+        let others = resident_bytes.saturating_sub(shared);
+        let excess = (others + config.shared_memory_bytes).saturating_sub(aim_bytes);
+        self.withheld_bytes.store(excess, Ordering::Relaxed);
     }
 
     /// Stops or resumes starting compactions that nobody asked for.
@@ -388,8 +389,11 @@ impl Host {
                 last.elapsed(),
             );
             last = Instant::now();
-            if self.context.layer_memory.bytes() > config.open_bytes_target() {
-                self.freeze_largest();
+            if self.context.layer_memory.bytes() > config.open_memory_target() {
+                self.freeze_largest(config.open_memory_target(), |open| open.layer.memory_bytes());
+            }
+            if self.context.undurable.bytes() > config.open_log_target() {
+                self.freeze_largest(config.open_log_target(), |open| open.undurable[0].bytes());
             }
             if log_bytes == 0 {
                 let _ = timeout(100 * BALANCE_PERIOD, self.context.log_arrived.notified()).await;
@@ -399,15 +403,15 @@ impl Host {
     }
 
     /// Largest first, because that frees the most memory for each request to the store.
-    fn freeze_largest(&self) {
+    fn freeze_largest(&self, target_bytes: u64, size: fn(&Stretch) -> u64) {
         let open_bytes = |tenant: Tenant| {
-            let bytes = tenant.0.log.lock().open.as_ref()?.layer.memory_bytes();
+            let bytes = size(tenant.0.log.lock().open.as_ref()?);
             Some((bytes, tenant))
         };
         let mut open: Vec<_> = self.tenants().into_iter().filter_map(open_bytes).collect();
         open.sort_unstable_by_key(|&(bytes, _)| bytes);
         let mut total: u64 = open.iter().map(|&(bytes, _)| bytes).sum();
-        while total > self.context.config.open_bytes_target() / 32 * 31
+        while total > target_bytes / 32 * 31
             && let Some((bytes, Tenant(attachment))) = open.pop()
         {
             squeeze(&attachment);

@@ -91,7 +91,8 @@ fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut Stretc
 
 /// Always below the tenant's own limit, or a tenant could wait for a flush that never starts.
 fn flush_bytes(attachment: &Attachment) -> u64 {
-    attachment.layer_bytes().min(attachment.context.config.open_bytes_target() / 2)
+    let config = &attachment.context.config;
+    attachment.layer_bytes().min(config.open_memory_target().min(config.open_log_target()) / 2)
 }
 
 /// Any room is enough, since the append's bytes are in memory already. So one of any size gets in.

@@ -45,6 +45,7 @@ pub struct Output<'a> {
     attachment: &'a Attachment,
     destination: Destination,
     layer_bytes: u64,
+    expected_bytes: u64,
     current: Option<Current>,
     bytes_this_turn: usize,
     tiles: Vec<Tile>,
@@ -53,11 +54,12 @@ pub struct Output<'a> {
 }
 
 impl<'a> Output<'a> {
-    pub fn new(attachment: &'a Attachment, destination: Destination) -> Self {
+    pub fn new(attachment: &'a Attachment, destination: Destination, expected_bytes: u64) -> Self {
         Output {
             attachment,
             destination,
             layer_bytes: attachment.layer_bytes(),
+            expected_bytes,
             current: None,
             bytes_this_turn: 0,
             tiles: Vec::new(),
@@ -79,9 +81,13 @@ impl<'a> Output<'a> {
             let Attachment { context, names, namespace, .. } = self.attachment;
             let (object, pinned) = (names.next(), self.destination == Destination::Disk);
             let stage = || context.residency.stage(namespace.tenant.clone(), object.id(), pinned);
+            let mut writer = LayerWriter::new(object.name().clone(), object.id());
+            if self.expected_bytes.min(self.layer_bytes) >= EXTENT_BYTES / 2 {
+                writer.reserve(EXTENT_BYTES as usize);
+            }
             Current {
                 first_page: page,
-                writer: LayerWriter::new(object.name().clone(), object.id()),
+                writer,
                 staging: (self.destination != Destination::Store).then(stage),
                 upload: context.store.upload(object),
             }

@@ -4,12 +4,13 @@
 //! cache gets.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
-use tidewell_residency::{CHUNK_BYTES, Chunk, Chunks};
+use tidewell_residency::{CHUNK_BYTES, Chunk, Chunks, MAX_GROWTH_BYTES, pack, unpack};
 use tidewell_types::{Lsn, PageNo};
 
 /// A shorter record gains too little from being compressed by itself.
-const PACKED_FROM_BYTES: usize = 1 << 10;
+const PACKED_BYTES: Range<usize> = 1 << 10..u16::MAX as usize - MAX_GROWTH_BYTES;
 const SMALLEST_CHUNK_BYTES: usize = 512;
 const IS_BASE: u32 = 1;
 const IS_PACKED: u32 = 2;
@@ -40,16 +41,10 @@ impl Parcels {
     /// The length of `record` must fit 16 bits, as it does in the log.
     pub fn push(&mut self, page: PageNo, lsn: Lsn, record: &[u8], is_base: bool) {
         let (start, mut flags) = (self.bytes.len(), if is_base { IS_BASE } else { 0 });
-        if record.len() >= PACKED_FROM_BYTES {
-            with_scratch(|scratch| match lz4_flex::compress_into(record, scratch) {
-                Ok(length) if length < record.len() - record.len() / 8 => {
-                    self.bytes.extend_from_slice(&scratch[..length]);
-                    flags |= IS_PACKED;
-                }
-                _ => {}
-            });
-        }
-        if flags & IS_PACKED == 0 {
+        if PACKED_BYTES.contains(&record.len()) {
+            pack(record, &mut self.bytes);
+            flags |= IS_PACKED;
+        } else {
             self.bytes.extend_from_slice(record);
         }
         self.labels.push((page, lsn, (self.bytes.len() - start) as u16, flags));
@@ -126,19 +121,11 @@ impl Records {
         if place.chunk_and_flags & IS_PACKED == 0 {
             return look(self.stored(place));
         }
-        with_scratch(|scratch| {
-            let length = lz4_flex::decompress_into(self.stored(place), scratch);
-            look(&scratch[..length.expect("it has never left memory")])
-        })
+        thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; PACKED_BYTES.end]));
+        SCRATCH.with_borrow_mut(|scratch| look(unpack(self.stored(place), scratch)))
     }
 
     fn stored(&self, Place { chunk_and_flags, offset, length }: Place) -> &[u8] {
         &self.chunks[(chunk_and_flags >> FLAG_BITS) as usize][offset.into()..][..length.into()]
     }
-}
-
-fn with_scratch<T>(work: impl FnOnce(&mut [u8]) -> T) -> T {
-    const BYTES: usize = lz4_flex::block::get_maximum_output_size(u16::MAX as usize);
-    thread_local!(static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; BYTES]));
-    SCRATCH.with_borrow_mut(|scratch| work(scratch))
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use tidewell_layer::Namespace;
 use tidewell_remote::{Edit, Index, Swept};
+use tidewell_residency::Meter;
 use tidewell_types::{Digest, Error, Generation, Lsn, Mark, Page, PageNo, TenantSettings};
 use tokio::time::Instant;
 
@@ -66,6 +67,11 @@ impl Tenant {
     /// The size of its log that is not durable.
     pub fn undurable_bytes(&self) -> u64 {
         self.0.undurable.bytes()
+    }
+
+    /// For its server to count the memory that its waiting reads hold.
+    pub fn waiting(&self) -> &Meter {
+        &self.0.waiting
     }
 
     /// Its traffic since the last call.
@@ -135,7 +141,7 @@ impl Tenant {
 
     /// The view for a read at `lsn`, which has been ingested.
     fn view_at(&self, lsn: Lsn) -> Result<Arc<View>, Error> {
-        self.0.check_live()?;
+        self.0.check_live_for_read()?;
         let view = self.0.view.load_full();
         let horizon = view.index.horizon();
         if lsn < horizon {
@@ -160,7 +166,7 @@ impl Tenant {
 
     async fn wait_for_log(&self, lsn: Lsn, wait: Duration) -> Result<(), Error> {
         let began = Instant::now();
-        let reached = self.0.wait_until(began + wait, |now| now.ingested.lsn >= lsn).await;
+        let reached = self.0.wait_for_log(began + wait, lsn).await;
         self.0.context.metrics.reads.note_wait_for_log(began.elapsed());
         let ingested = reached?.ingested;
         if ingested.lsn < lsn {
@@ -208,7 +214,7 @@ impl Tenant {
         if wait.is_zero() {
             return self.0.check_live().map(|()| self.progress());
         }
-        self.0.wait_until(Instant::now() + wait, |now| now.durable.lsn > durable_above).await
+        self.0.wait_for_commit(Instant::now() + wait, durable_above).await
     }
 
     /// Raises the horizon to `lsn`, first waiting up to `wait` for it to become durable.

@@ -18,7 +18,7 @@ use tidewell_types::{Entry, Error, Generation, Lsn, Mark};
 use crate::read::Position;
 
 /// The most log in one append, unless a single entry is larger.
-pub(super) const APPEND_BYTES: usize = 1 << 20;
+pub(super) const APPEND_BYTES: usize = 4 << 20;
 /// The open segment's buffer is used again unless it has grown beyond this.
 const KEPT_BUFFER_BYTES: usize = 16 << 10;
 

@@ -25,7 +25,7 @@ pub async fn write_images(
         None => vec![(PageNo(0)..=PageNo(u64::MAX), None)],
     };
     let mut changes = Scan::open(reading, layers_of(deltas)).await?;
-    let mut output = Output::new(attachment, destination);
+    let mut output = Output::new(attachment, destination, base.unwrap_or(&deltas[0]).bytes());
     let mut contents = Box::new([0; PAGE_BYTES]);
 
     for (pages, old_layer) in spans {

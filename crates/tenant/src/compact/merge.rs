@@ -28,7 +28,7 @@ pub async fn write_merged(
 ) -> Result<Written, Error> {
     let (start, end) = (deltas[0].start(), deltas[deltas.len() - 1].end());
     let mut scan = Scan::open(reading, layers_of(deltas.iter().copied())).await?;
-    let mut output = Output::new(attachment, destination);
+    let mut output = Output::new(attachment, destination, deltas.iter().map(|it| it.bytes()).sum());
     let mut beneath = Beneath { context: &attachment.context, view, start, damaged: Vec::new() };
     output.reach(PageNo(0)).await;
     while let Some(page) = scan.next_page() {

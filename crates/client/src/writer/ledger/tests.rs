@@ -34,9 +34,11 @@ fn ingest(ledger: &mut Ledger, lsn: u64) -> Mark {
 }
 
 #[test]
-fn appends_are_filled_to_a_megabyte_and_a_larger_entry_goes_alone() {
+fn appends_are_filled_to_their_size_and_a_larger_entry_goes_alone() {
     let mut ledger = empty();
-    ledger.push(&[entry(1, 60), entry(2, 60), entry(3, 60), entry(4, 200), entry(5, 0)]).unwrap();
+    ledger
+        .push(&[entry(1, 240), entry(2, 240), entry(3, 240), entry(4, 800), entry(5, 0)])
+        .unwrap();
     let mut ends = Vec::new();
     while let Some((_, end, _)) = next(&mut ledger) {
         ledger.observe(marks(1, end, Mark::default())).unwrap();

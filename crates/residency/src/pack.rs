@@ -1,0 +1,142 @@
+//! Compression for bytes that never leave memory, and are unpacked at every read.
+//!
+//! ```text
+//! packed = rest run{runs} runs:u16 length:u16 codec:u8
+//! run    = first_word:u16 words:u16
+//! ```
+//!
+//! Runs of zeros, such as the free space in a page, are left out, and each `run` says where some of the
+//! `rest` belongs. LZ4 could do that too, but takes three to five times as long each way. So it gets
+//! only the rest, and is undone at reads only if it makes that a good deal shorter.
+
+use std::cell::RefCell;
+
+/// Packing makes bytes longer by at most this much.
+pub const MAX_GROWTH_BYTES: usize = RUN_BYTES + TRAILER_BYTES;
+
+const WORD_BYTES: usize = 8;
+const RUN_BYTES: usize = 4;
+const TRAILER_BYTES: usize = 5;
+const PLAIN: u8 = 0;
+const LZ4: u8 = 1;
+const INTACT: &str = "it has never left memory";
+
+thread_local! {
+    static SCRATCH: RefCell<(Vec<u8>, Vec<[u16; 2]>)> = RefCell::new((
+        vec![0; lz4_flex::block::get_maximum_output_size(u16::MAX.into())],
+        Vec::new(),
+    ));
+}
+
+/// Appends the packed form of `plain`, which must be shorter than 64 KiB.
+pub fn pack(plain: &[u8], out: &mut Vec<u8>) {
+    let (start, (words, tail)) = (out.len(), plain.as_chunks::<WORD_BYTES>());
+    let length = u16::try_from(plain.len()).expect("it is shorter than 64 KiB");
+    SCRATCH.with_borrow_mut(|(compressed, runs)| {
+        find_runs(words, runs);
+        for &[first, count] in &*runs {
+            out.extend_from_slice(words[first.into()..][..count.into()].as_flattened());
+        }
+        out.extend_from_slice(tail);
+        let rest_bytes = out.len() - start;
+        let codec = match lz4_flex::compress_into(&out[start..], compressed) {
+            Ok(bytes) if bytes < rest_bytes - rest_bytes / 8 => {
+                out.truncate(start);
+                out.extend_from_slice(&compressed[..bytes]);
+                LZ4
+            }
+            _ => PLAIN,
+        };
+        let numbers = runs.as_flattened().iter().copied().chain([runs.len() as u16, length]);
+        numbers.for_each(|number| out.extend_from_slice(&number.to_le_bytes()));
+        out.push(codec);
+    });
+}
+
+/// Writes what was packed to the start of `out`, and returns that part.
+///
+/// # Panics
+/// Unless `packed` is what [`pack`] made, and `out` has room.
+pub fn unpack<'a>(packed: &[u8], out: &'a mut [u8]) -> &'a [u8] {
+    let number = |low, high| usize::from(u16::from_le_bytes([low, high]));
+    let (body, &[r0, r1, l0, l1, codec]) = packed.split_last_chunk().expect(INTACT);
+    let (rest, runs) = body.split_at(body.len() - number(r0, r1) * RUN_BYTES);
+    let out = &mut out[..number(l0, l1)];
+    let mut spread = |mut rest: &[u8]| {
+        let (words, tail) = out.as_chunks_mut::<WORD_BYTES>();
+        let mut end = 0;
+        for &[f0, f1, c0, c1] in runs.as_chunks().0 {
+            let first = number(f0, f1);
+            words[end..first].as_flattened_mut().fill(0);
+            end = first + number(c0, c1);
+            let run = words[first..end].as_flattened_mut();
+            run.copy_from_slice(rest.split_off(..run.len()).expect(INTACT));
+        }
+        words[end..].as_flattened_mut().fill(0);
+        tail.copy_from_slice(rest);
+    };
+    match codec {
+        PLAIN => spread(rest),
+        _ => SCRATCH.with_borrow_mut(|(scratch, _)| {
+            let bytes = lz4_flex::decompress_into(rest, scratch).expect(INTACT);
+            spread(&scratch[..bytes]);
+        }),
+    }
+    out
+}
+
+/// Finds the runs of words that are kept. One or two zero words are not worth ending a run for.
+fn find_runs(words: &[[u8; WORD_BYTES]], runs: &mut Vec<[u16; 2]>) {
+    runs.clear();
+    for (group, words) in words.chunks(64).enumerate() {
+        let bit = |mask, word: &[u8; WORD_BYTES]| mask << 1 | u64::from(*word != [0; WORD_BYTES]);
+        let mut kept: u64 = words.iter().rev().fold(0, bit);
+        while kept != 0 {
+            let skipped = kept.trailing_zeros();
+            let count = (kept >> skipped).trailing_ones();
+            kept &= u64::MAX.unbounded_shl(skipped + count);
+            let (first, count) = (group as u16 * 64 + skipped as u16, count as u16);
+            match runs.last_mut() {
+                Some([start, length]) if *start + *length + 2 >= first => {
+                    *length = first + count - *start;
+                }
+                _ => runs.push([first, count]),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn packed_bytes(plain: &[u8]) -> usize {
+        let mut packed = vec![9];
+        pack(plain, &mut packed);
+        assert!(unpack(&packed[1..], &mut vec![7; plain.len() + 3]) == plain);
+        packed.len() - 1
+    }
+
+    #[test]
+    fn any_mixture_of_zeros_noise_and_repeats_comes_back_and_barely_grows() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for round in 0..3000 {
+            let length = [random.usize(..40), 8192, random.usize(..65_536)][round % 3];
+            let (mut plain, longest) = (Vec::new(), 1 << random.u8(1..13));
+            while plain.len() < length {
+                let (kind, count) = (random.u8(..3), random.usize(1..longest));
+                plain.extend((0..count).map(|_| if kind < 2 { kind } else { random.u8(..) }));
+            }
+            assert!(packed_bytes(&plain[..length]) <= length + MAX_GROWTH_BYTES);
+        }
+    }
+
+    #[test]
+    fn both_a_hole_and_text_shrink() {
+        let mut page = [0; 8192];
+        fastrand::Rng::with_seed(1).fill(&mut page[..3000]);
+        assert!(packed_bytes(&page) < 3020);
+        page[..6000].copy_from_slice(&b"a row of text. ".repeat(400));
+        assert!(packed_bytes(&page) < 100);
+    }
+}
