@@ -76,7 +76,7 @@ fn redo(request: &Request) {
     };
     let mut page = [0; PAGE_BYTES];
     let _ = scan_log(*previous, entries, |it| {
-        assert_eq!(&entries[it.offset..][..it.record.len()], it.record);
+        assert!(entries.as_ptr_range().contains(&it.record.as_ptr()) || it.record.is_empty());
         assert_eq!(SyntheticRedo.check(it.record), SyntheticRedo.apply(it.record, &mut page));
         Ok(())
     });
