@@ -96,7 +96,8 @@ impl Disk {
         }
         let (inode, range) = locate(file, range);
         let descriptor = self.descriptors.get(&inode).or_else(|| {
-            let opened = self.files.open_at_once(&self.path(file))?;
+            // A queued read keeps its file open, and descriptors are counted.
+            let opened = ring::is_idle().then(|| self.files.open_at_once(&self.path(file)))??;
             self.descriptors.insert(inode, opened.clone());
             Some(opened)
         });

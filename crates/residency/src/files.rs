@@ -73,7 +73,7 @@ pub trait OpenFile: Send + Sync {
 /// own to budget.
 #[derive(Debug)]
 pub struct LocalFiles {
-    direct: OFlags,
+    flags: OFlags,
     sector_bytes: usize,
 }
 
@@ -82,7 +82,8 @@ impl LocalFiles {
     pub fn under(directory: &Path) -> io::Result<Arc<LocalFiles>> {
         fs::create_dir_all(directory)?;
         let probe = directory.join("probe.tmp");
-        let mut files = LocalFiles { direct: OFlags::DIRECT, sector_bytes: ALIGNMENT };
+        let mut files =
+            LocalFiles { flags: OFlags::DIRECT | OFlags::NOATIME, sector_bytes: ALIGNMENT };
         let opened = files.options().append(true).create(true).open(&probe);
         if let Ok(status) = statx(CWD, &probe, AtFlags::empty(), StatxFlags::DIOALIGN)
             && status.stx_dio_offset_align > 0
@@ -95,14 +96,14 @@ impl LocalFiles {
                 ?directory,
                 "no direct I/O here, so the page cache will hold layers too"
             );
-            files.direct = OFlags::empty();
+            files.flags.remove(OFlags::DIRECT);
         }
         Ok(Arc::new(files))
     }
 
     fn options(&self) -> fs::OpenOptions {
         let mut options = File::options();
-        options.custom_flags(self.direct.bits() as i32);
+        options.custom_flags(self.flags.bits() as i32);
         options
     }
 }
@@ -127,11 +128,16 @@ impl FileSystem for LocalFiles {
     }
 
     fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        Ok(Arc::new(self.options().read(true).open(path)?))
+        // Only a file's owner may spare it the note of when it was read.
+        let plainly = |_| {
+            let flags = self.flags.difference(OFlags::NOATIME);
+            File::options().read(true).custom_flags(flags.bits() as i32).open(path)
+        };
+        Ok(Arc::new(self.options().read(true).open(path).or_else(plainly)?))
     }
 
     fn open_at_once(&self, path: &Path) -> Option<Arc<dyn OpenFile>> {
-        let flags = OFlags::RDONLY | OFlags::CLOEXEC | self.direct;
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | self.flags;
         let opened = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
         Some(Arc::new(File::from(opened)))
     }

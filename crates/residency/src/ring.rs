@@ -24,7 +24,7 @@ use crate::span::Span;
 use crate::turns::Turns;
 
 /// More reads in the device would finish no sooner, and would leave flushes no room to write.
-const DEPTH: usize = 12;
+const DEPTH: usize = 24;
 const MAX_QUEUED: usize = 16_384;
 
 thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) });
@@ -94,6 +94,11 @@ pub async fn serve_disk_reads() -> io::Result<()> {
 /// Whether [`read`] would take a transfer now.
 pub fn has_room() -> bool {
     RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.queue.len() < MAX_QUEUED))
+}
+
+/// Whether few reads are waiting for their turn.
+pub fn is_idle() -> bool {
+    RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.queue.len() < 16))
 }
 
 /// Queues a read, straight after [`has_room`]. Dropping the receiver is safe.

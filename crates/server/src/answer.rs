@@ -30,9 +30,6 @@ pub async fn answer(
     };
     let progress = match operation {
         Operation::Read { lsn, pages } => {
-            // As for callers: a tenant whose log is late must leave room for the others' reads.
-            let free = server.config.waiting_bytes().saturating_sub(server.waiting_reads.bytes());
-            let may_wait = may_wait && tenant.waiting().bytes() <= free;
             if !may_wait && !tenant.has_at_hand(lsn, &pages) {
                 return too_many_waiting();
             }

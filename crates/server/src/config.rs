@@ -77,7 +77,7 @@ impl Config {
 
     /// Memory for requests that wait, and for their answers.
     pub(crate) fn waiting_bytes(&self) -> u64 {
-        (self.memory_bytes() / 64).max(64 * MB)
+        (self.memory_bytes() / 16).clamp(64 * MB, 200 * MB)
     }
 
     /// Memory for requests that are still arriving. The largest must fit in one caller's half.

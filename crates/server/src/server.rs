@@ -51,6 +51,15 @@ impl Server {
         self.host.find(name, incarnation, generation, wait).await
     }
 
+    /// A tenant whose log is late fills the budget of every caller that it shares with others. Those
+    /// that hold little may pass the budget by a little, so that their reads of the disk go on.
+    pub fn is_modest(&self, name: &TenantName, more_bytes: u64) -> bool {
+        let budget = self.config.waiting_bytes();
+        let holds_little = |it: Tenant| it.waiting().bytes() + more_bytes <= budget / 256;
+        self.waiting_reads.bytes() <= budget + budget / 16
+            && self.host.attached(name).is_some_and(holds_little)
+    }
+
     pub async fn wait_until_registered(&self, wait: Duration) -> Result<(), Error> {
         let starting = |_| Error::unavailable("the server is waiting for the store or controller");
         timeout(wait, self.registered.wait()).await.map(drop).map_err(starting)

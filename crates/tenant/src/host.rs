@@ -208,6 +208,11 @@ impl Host {
         Ok(tenant.clone())
     }
 
+    /// The tenant of that name, if it is attached already.
+    pub fn attached(&self, name: &TenantName) -> Option<Tenant> {
+        self.slots.read().get(name)?.outcome.get()?.as_ref().ok().cloned()
+    }
+
     /// Every tenant that is attached, in no order.
     pub fn tenants(&self) -> Vec<Tenant> {
         let slots = self.slots.read();

@@ -62,7 +62,7 @@ impl Residency {
             let table = self.memory.insert_table(layer.id, table);
             let blocks = check_blocks(layer, &table, 0..table.blocks(), bytes);
             for (number, block) in (0..).zip(blocks.unwrap_or_default()) {
-                self.memory.insert_block(&table, number, block);
+                self.memory.insert_block(&table, number, &block);
             }
         }
         let mut ledger = self.shelf.ledger();
