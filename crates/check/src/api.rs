@@ -10,15 +10,20 @@ use fastrand::Rng;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use tidewell_client::Credentials;
+use tidewell_net::{Http, HttpError, HttpOptions};
 use tidewell_protocol::http::ErrorBody;
 use tidewell_types::Error;
 
+use crate::door::Door;
+
 /// Longer than a controller waits for an operation.
-pub(crate) const OPERATION: Duration = Duration::from_secs(25);
+const OPERATION: Duration = Duration::from_secs(25);
 const A_GLANCE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Api {
-    http: reqwest::Client,
+    http: Http,
+    credentials: Credentials,
     controllers: Vec<String>,
     rng: Rng,
     /// Set when a request that changes something got no answer, and so may take effect at any time.
@@ -26,17 +31,16 @@ pub(crate) struct Api {
 }
 
 impl Api {
-    pub fn new(urls: &str, rng: Rng) -> Api {
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build();
-        let http = http.expect("a client with no certificates has nothing to load");
-        let controllers = urls.split(',').map(|url| url.trim_end_matches('/').into()).collect();
-        Api { http, controllers, rng, is_in_doubt: false }
+    pub fn new(door: &Door, rng: Rng) -> Api {
+        let http = door.network.http(&HttpOptions::default()).expect("the door has worked before");
+        let controllers = door.url.split(',').map(|url| url.trim_end_matches('/').into()).collect();
+        Api { http, credentials: door.credentials.clone(), controllers, rng, is_in_doubt: false }
     }
 
     /// Asks any controller, whether it leads or not.
     pub async fn get(&mut self, path: &str, patience: Duration) -> Result<Bytes, Error> {
         let url = format!("{}{path}", self.controllers[self.rng.usize(..self.controllers.len())]);
-        send(self.http.get(url).timeout(patience)).await.map_err(unanswered)?
+        self.send(Method::GET, &url, None, patience).await.map_err(unanswered)?
     }
 
     /// The base URL of the controller that some controller takes to lead.
@@ -59,13 +63,30 @@ impl Api {
             [only] => only.clone(),
             _ => self.leader().await?,
         };
-        let mut request = self.http.request(method, format!("{url}{path}")).timeout(OPERATION);
-        if let Some(body) = body {
-            request = request.json(&body);
-        }
-        let outcome = send(request).await;
-        self.is_in_doubt |= outcome.as_ref().is_err_and(|why| !why.is_connect());
+        let outcome = self.send(method, &format!("{url}{path}"), body, OPERATION).await;
+        self.is_in_doubt |= outcome.as_ref().is_err_and(|why| !why.is_refusal());
         outcome.map_err(unanswered)?
+    }
+
+    /// The outer error is the lack of an answer, and the inner one a refusal.
+    async fn send(
+        &self,
+        method: Method,
+        url: &str,
+        body: Option<Value>,
+        patience: Duration,
+    ) -> Result<Result<Bytes, Error>, HttpError> {
+        let request = |url: &str| {
+            let request = self.http.request(method.clone(), url).timeout(patience);
+            body.iter().fold(self.credentials.authorize(request, None), |it, body| it.json(body))
+        };
+        let answer = self.http.follow(url, request).await?;
+        let (is_success, body) = (answer.status().is_success(), answer.bytes().await?);
+        Ok(if is_success {
+            Ok(body)
+        } else {
+            parse::<ErrorBody>(&body).and_then(|it| Err(it.into()))
+        })
     }
 }
 
@@ -75,12 +96,6 @@ pub(crate) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
     })
 }
 
-async fn send(request: reqwest::RequestBuilder) -> reqwest::Result<Result<Bytes, Error>> {
-    let answer = request.send().await?;
-    let (is_success, body) = (answer.status().is_success(), answer.bytes().await?);
-    Ok(if is_success { Ok(body) } else { parse::<ErrorBody>(&body).and_then(|it| Err(it.into())) })
-}
-
-fn unanswered(why: reqwest::Error) -> Error {
+fn unanswered(why: HttpError) -> Error {
     Error::unavailable(format!("no answer: {why}"))
 }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tidewell_client::{LogWriter, Position, Progress, Tenant, WriterOptions};
 use tidewell_protocol::http::RouteAnswer;
 use tidewell_protocol::wire::{MAX_READ_PAGES, Marks};
-use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PageNo};
+use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PageNo, TenantName};
 use tokio::task::JoinSet;
 
 use crate::api::{Api, parse};
@@ -38,6 +38,9 @@ pub(crate) fn start(stage: &Arc<Stage>, subject: &Arc<Subject>, rng: &mut Rng) -
     }
     if subject.part.is_hot {
         cast.add(Actor::read_in_bursts);
+    }
+    if stage.door.keyring.is_some() {
+        cast.add(Actor::intrude);
     }
     cast.add(Actor::read_stubbornly);
     cast.add(Actor::read_bare_positions);
@@ -192,7 +195,7 @@ impl Actor {
 
     /// Asks any controller for the route, or for a page.
     async fn ask_controllers(mut self) {
-        let mut api = Api::new(&self.stage.url, self.rng.fork());
+        let mut api = Api::new(&self.stage.door, self.rng.fork());
         let path = format!("/v1/tenants/{}", self.subject.name);
         while self.goes_on(200).await {
             let asked = self.subject.now();
@@ -219,6 +222,25 @@ impl Actor {
                 }
             };
             self.subject.note(asked, fact);
+        }
+    }
+
+    /// Tries what would succeed, but with the token of a tenant whose name begins with this one's.
+    async fn intrude(mut self) {
+        let holder = format!("{}0", self.subject.name).parse().expect("the name is valid");
+        while self.goes_on(4000).await
+            && let Some(line) = self.connect_as(&holder).await
+        {
+            for _ in 0..8 {
+                let (asked, tip) = (self.subject.now(), self.subject.newest().ingested);
+                let outcome = match self.rng.u8(..4) {
+                    0 => line.marks().await.map(drop),
+                    1 => line.flush(tip).await.map(drop),
+                    2 => line.append(tip, &self.author.entries(tip.lsn, 1)).await.map(drop),
+                    _ => line.read(tip.lsn, &self.subject.last_sent().1).await.map(drop),
+                };
+                self.subject.note(asked, Fact::Intrusion(outcome));
+            }
         }
     }
 
@@ -307,11 +329,17 @@ impl Actor {
 
     /// A line to the tenant's owner, or `None` if the run ends first.
     async fn connect(&mut self) -> Option<Direct> {
+        self.connect_as(&self.subject.name.clone()).await
+    }
+
+    async fn connect_as(&mut self, holder: &TenantName) -> Option<Direct> {
         while self.goes_on(50).await {
             let asked = self.subject.now();
             match self.tenant.route().await {
                 Ok(route) => {
-                    let mut line = Direct::new(route).waiting(DEADLINE / 10);
+                    let door = &self.stage.door;
+                    let line = Direct::on(&door.network, route, door.token_for(holder));
+                    let mut line = line.waiting(DEADLINE / 10);
                     line.patience = DEADLINE;
                     return Some(line);
                 }

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tidewell_client::Connection;
+use tidewell_client::{Connection, Token};
+use tidewell_net::Network;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Pages, Request, Response, Target};
-use tidewell_types::{Entry, Error, Lsn, Mark, PageNo};
+use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PageNo};
 use tokio::time::Instant;
 
 /// A line to the server that a route named, whether or not it still owns the tenant.
@@ -20,13 +21,20 @@ pub struct Direct {
     /// How much longer than that its answer may take.
     pub patience: Duration,
     connection: Connection,
+    token: Option<Token>,
 }
 
 impl Direct {
     /// Connects when first used. A request may be held for a minute.
     pub fn new(route: Route) -> Self {
-        let (connection, minute) = (Connection::open(&route.address), Duration::from_secs(60));
-        Direct { route, wait: minute, patience: minute, connection }
+        Direct::on(&Network::default(), route, None)
+    }
+
+    /// The same over another network, and with a token to present when a request is refused.
+    pub(crate) fn on(network: &Network, route: Route, token: Option<Token>) -> Self {
+        let connection = Connection::open_on(network, &route.address);
+        let minute = Duration::from_secs(60);
+        Direct { route, wait: minute, patience: minute, connection, token }
     }
 
     /// The same line with another wait.
@@ -73,7 +81,14 @@ impl Direct {
         let Route { tenant, incarnation, generation, .. } = self.route.clone();
         let target = Target { tenant, incarnation, generation };
         let request = Request::Tenant { target, wait_ms: self.wait.as_millis() as u32, operation };
-        match self.connection.call(&request, Instant::now() + self.wait + self.patience).await {
+        let deadline = Instant::now() + self.wait + self.patience;
+        let mut outcome = self.connection.call(&request, deadline).await;
+        if let (Ok(Response::Refused { error, .. }), Some(token)) = (&outcome, &self.token)
+            && error.code == ErrorCode::Unauthorized
+        {
+            outcome = self.connection.call_with(token.clone(), &request, deadline).await;
+        }
+        match outcome {
             Ok(Response::Refused { error, .. }) => Err(error),
             Ok(Response::Pages(Pages { generation: given, .. }))
             | Ok(Response::Marks(Marks { generation: given, .. }))

@@ -9,6 +9,7 @@ mod api;
 mod author;
 mod clients;
 mod direct;
+mod door;
 mod faults;
 mod judge;
 mod life;
@@ -25,6 +26,7 @@ mod subject;
 
 pub use author::Author;
 pub use direct::Direct;
+pub use door::Door;
 pub use judge::{Promise, Verdict, Violation, judge};
 pub use model::Model;
 pub use record::{Asked, Event, Fact, Flags, Record, Setting, TenantRecord, fingerprint};

@@ -58,7 +58,7 @@ pub(crate) async fn play(stage: Arc<Stage>, part: Part, prefix: String, mut rng:
 }
 
 async fn create(stage: &Stage, part: &Part, name: TenantName, rng: &mut Rng) -> Arc<Subject> {
-    let (mut api, path) = (Api::new(&stage.url, rng.fork()), format!("/v1/tenants/{name}"));
+    let (mut api, path) = (Api::new(&stage.door, rng.fork()), format!("/v1/tenants/{name}"));
     let body = serde_json::to_value(CreateTenant { server: None, settings: part.settings }).ok();
     loop {
         let answer = api.change(Method::PUT, &path, body.clone()).await;
@@ -81,7 +81,7 @@ async fn create(stage: &Stage, part: &Part, name: TenantName, rng: &mut Rng) -> 
 /// Returns once the deletion is confirmed, and says whether every request for it was answered.
 async fn delete(stage: &Stage, subject: &Subject, rng: &mut Rng) -> bool {
     let (mut api, path) =
-        (Api::new(&stage.url, rng.fork()), format!("/v1/tenants/{}", subject.name));
+        (Api::new(&stage.door, rng.fork()), format!("/v1/tenants/{}", subject.name));
     subject.doom.cancel();
     subject.note(subject.now(), Fact::Deleting);
     let mut is_repeat = false;

@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Parser;
 use futures::future::try_join_all;
-use tidewell_check::{Layout, Outcome, run, visit};
+use tidewell_access::{read_token, trusting};
+use tidewell_check::{Door, Layout, Outcome, run, visit};
 
 /// Records what clients see while a cluster fails, and checks it against docs/promises.md
 #[derive(Parser)]
@@ -21,6 +22,12 @@ struct Args {
     /// Checks the running cluster of these controllers, whose faults are up to you. It drains servers
     #[arg(long, value_name = "URL[,URL…]", conflicts_with_all = ["layout", "executable"])]
     url: Option<String>,
+    /// Holds a token for administration of that cluster
+    #[arg(long, requires = "url")]
+    token_file: Option<PathBuf>,
+    /// The authority that certified it
+    #[arg(long, requires = "url")]
+    tls_ca: Option<PathBuf>,
     /// The clusters to start, side by side
     #[arg(long, value_delimiter = ',', default_value = "lone,etcd")]
     layout: Vec<Layout>,
@@ -45,7 +52,16 @@ async fn main() -> Result<ExitCode> {
     };
     let passed = if let Some(url) = &args.url {
         let dir = scratch()?;
-        report(url, &visit(url, seed, length).await?, dir)?
+        let mut door = Door { url: url.clone(), ..Door::default() };
+        if let Some(path) = &args.token_file {
+            door.credentials.add(read_token(path)?)?;
+        }
+        if let Some(path) = &args.tls_ca {
+            door.network = trusting(path)?;
+        } else if url.starts_with("https:") {
+            door.network = door.network.with_tls(None)?;
+        }
+        report(url, &visit(door, seed, length).await?, dir)?
     } else {
         let beside = env::current_exe()?.with_file_name("tidewell");
         let executable = args.executable.as_ref().unwrap_or(&beside);

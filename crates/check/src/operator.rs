@@ -48,7 +48,7 @@ async fn move_tenants(stage: &Stage, mut rng: Rng) {
 
 async fn drain_servers(stage: &Stage, mut rng: Rng) {
     let client = stage.client(rng.u64(..), Duration::from_secs(1));
-    let (mut api, mut doubted) = (Api::new(&stage.url, rng.fork()), HashMap::new());
+    let (mut api, mut doubted) = (Api::new(&stage.door, rng.fork()), HashMap::new());
     let mut rest_ms = 5000;
     loop {
         dawdle(&mut rng, rest_ms).await;

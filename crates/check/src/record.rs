@@ -77,6 +77,8 @@ pub enum Fact {
     },
     /// A controller vouched for a route: it did not call it unconfirmed.
     Route(Incarnation, Generation, ServerId),
+    /// How a request went that had only another tenant's token.
+    Intrusion(Result<(), Error>),
     /// The tenant's deletion is about to be asked for.
     Deleting,
     /// Its deletion was confirmed.

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use fastrand::Rng;
-use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::Faults;
 use tidewell_local::Node;
 use tidewell_types::{Error, ServerId};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::door::Door;
 use crate::faults::inject;
 use crate::judge::{Verdict, Violation, judge};
 use crate::life::{finish, play};
@@ -57,7 +57,7 @@ pub async fn run(
 ) -> Result<Outcome, SiteError> {
     let (site, mut etcd) = Site::launch(executable, dir, layout, seed).await?;
     let id = |node| if let Node::Server(id) = node { Some(ServerId(id)) } else { None };
-    let stage = Stage::new(site.cluster.url(), site.cluster.nodes().filter_map(id).collect());
+    let stage = Stage::new(site.door(), site.cluster.nodes().filter_map(id).collect());
     let mut rng = Rng::with_seed(seed);
     perform(&stage, "tenant", rng.fork(), async {
         inject(&stage, &site, etcd.as_mut(), &mut rng, Instant::now() + length).await;
@@ -75,12 +75,12 @@ pub async fn run(
 /// caller. By the end of `length`, every server that it had at the start must be back.
 ///
 /// It drains and fills servers, which moves other tenants too. Its own are named for the seed.
-pub async fn visit(url: &str, seed: u64, length: Duration) -> Result<Outcome, Error> {
-    let servers = Client::new(url, ClientOptions::default())?.servers().await?;
+pub async fn visit(door: Door, seed: u64, length: Duration) -> Result<Outcome, Error> {
+    let servers = door.client(seed)?.servers().await?;
     if servers.is_empty() {
-        return Err(Error::unavailable(format!("the cluster at {url} has no servers")));
+        return Err(Error::unavailable(format!("the cluster at {} has no servers", door.url)));
     }
-    let stage = Stage::new(url.into(), servers.iter().map(|it| it.server).collect());
+    let stage = Stage::new(door, servers.iter().map(|it| it.server).collect());
     perform(&stage, &format!("check-{seed}"), Rng::with_seed(seed), sleep(length)).await;
     recover_as_a_guest(&stage, seed).await;
     Ok(conclude(&stage))

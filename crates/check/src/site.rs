@@ -9,6 +9,7 @@ use tidewell_emulator::{Control, ControlError};
 use tidewell_local::{Cluster, Etcd, LaunchError, Node, Options};
 use tokio::time::{sleep, timeout};
 
+use crate::door::Door;
 use crate::network::{Network, Party};
 use crate::stage::PATIENCE;
 
@@ -32,7 +33,7 @@ const SECOND_PURGE: &str = "--second-purge-ms 30000";
 pub enum Layout {
     /// One controller, on its own disk.
     Lone,
-    /// Three controllers and three members of etcd.
+    /// Three controllers and three members of etcd, with tokens and TLS.
     Etcd,
 }
 
@@ -73,11 +74,18 @@ impl Site {
             let url = |at| Ok(format!("http://{}", network.relay(Party::Etcd, at)?));
             let urls = members.into_iter().map(url).collect::<io::Result<Vec<_>>>()?;
             (options.etcd, options.controllers) = (Some(urls.join(",")), 3);
+            options.secure = true;
         }
         let cluster = Arc::new(Cluster::launch(options).await?);
         network.serve(&cluster);
         let store = Control::new(&cluster.url_of(Node::Emulator));
         Ok((Site { cluster, store: store.expect("the launch made a client too"), network }, etcd))
+    }
+
+    pub fn door(&self) -> Door {
+        let cluster = &self.cluster;
+        let (url, network, credentials) = (cluster.url(), cluster.network(), cluster.credentials());
+        Door { url, network, credentials, keyring: cluster.keys().map(|it| it.keyring.clone()) }
     }
 }
 

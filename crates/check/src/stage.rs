@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use tidewell_client::{Client, ClientOptions};
+use tidewell_client::Client;
 use tidewell_types::ServerId;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use crate::door::Door;
 use crate::judge::Verdict;
 use crate::record::Record;
 use crate::subject::Subject;
@@ -19,8 +20,7 @@ use crate::subject::Subject;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
 
 pub(crate) struct Stage {
-    /// The controllers' URLs, with commas between them.
-    pub url: String,
+    pub door: Door,
     pub servers: Vec<ServerId>,
     /// The tenant that plays each part, unless the part is between two.
     pub living: Mutex<BTreeMap<usize, Arc<Subject>>>,
@@ -36,16 +36,15 @@ pub(crate) struct Stage {
 }
 
 impl Stage {
-    pub fn new(url: String, servers: Vec<ServerId>) -> Arc<Stage> {
+    pub fn new(door: Door, servers: Vec<ServerId>) -> Arc<Stage> {
         let (living, buried, verdict, calm, record) = Default::default();
         let start = Instant::now();
-        Arc::new(Stage { url, servers, living, buried, verdict, calm, record, start })
+        Arc::new(Stage { door, servers, living, buried, verdict, calm, record, start })
     }
 
     /// A client that shares no routes and no generations with any other.
     pub fn client(&self, seed: u64, deadline: Duration) -> Client {
-        let client = Client::new(&self.url, ClientOptions { seed, ..ClientOptions::default() });
-        client.expect("the URL has worked before").with_deadline(deadline)
+        self.door.client(seed).expect("the URL has worked before").with_deadline(deadline)
     }
 
     pub fn subjects(&self) -> Vec<Arc<Subject>> {

@@ -117,7 +117,7 @@ impl Lane<'_> {
     async fn choose_controller(&mut self) -> Node {
         let cluster = &self.site.cluster;
         let all: Vec<_> = cluster.nodes().filter(|node| node.is_controller()).collect();
-        let url = Api::new(&self.stage.url, self.rng.fork()).leader().await.unwrap_or_default();
+        let url = Api::new(&self.stage.door, self.rng.fork()).leader().await.unwrap_or_default();
         let leader = all.iter().copied().find(|node| cluster.url_of(*node) == url);
         leader.filter(|_| self.rng.u8(..4) > 0).unwrap_or(all[self.rng.usize(..all.len())])
     }

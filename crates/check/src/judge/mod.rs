@@ -45,6 +45,7 @@ pub(crate) fn judge_tenant(name: &str, tenant: &TenantRecord, setting: &Setting)
             Fact::Sending(..) => case.verdict.count("sent, entries", 1),
             Fact::RaisingHorizon(_) | Fact::Deleting => {}
             Fact::Deleted => case.verdict.count("checked, deletions", 1),
+            Fact::Intrusion(outcome) => case.intrusion(outcome),
             Fact::Succeeded(next) => case.succession(*next),
             Fact::Route(incarnation, generation, at) => case.route(*incarnation, *generation, *at),
             Fact::Marks(asked, marks) => case.marks(*asked, *marks),
@@ -188,6 +189,14 @@ impl Case<'_> {
                 self.verdict.count("checked, routes during a drain", 1);
                 self.demand(server != *drained, Promise::Drains, "its server is drained");
             }
+        }
+    }
+
+    fn intrusion(&mut self, outcome: &Result<(), Error>) {
+        match outcome.as_ref().map_err(|error| error.code) {
+            Err(ErrorCode::Unauthorized) => self.verdict.count("checked, intruders turned away", 1),
+            Err(ErrorCode::Unavailable | ErrorCode::Overloaded) => {}
+            _ => _ = self.demand(false, Promise::Access, "an intruder was let in"),
         }
     }
 

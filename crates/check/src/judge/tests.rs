@@ -228,6 +228,13 @@ fn an_honest_drain_and_deletion_pass() {
 }
 
 #[test]
+fn an_intruder_who_is_served_or_told_about_the_tenant_is_caught() {
+    for outcome in [Ok(()), Err(Error::conflict("its log is longer"))] {
+        assert_caught(Promise::Access, "let in", |it| it.add(Fact::Intrusion(outcome)));
+    }
+}
+
+#[test]
 fn a_stale_route_is_caught() {
     assert_caught(Promise::Routes, "vouched for", |it| it.route(1, 1, 0));
 }

@@ -22,6 +22,8 @@ pub enum Promise {
     Routes,
     /// A drained server has no tenant until it is filled.
     Drains,
+    /// Another tenant's token gets nothing, and learns nothing.
+    Access,
     /// Faults cause only refusals that can be retried.
     RetryableRefusals,
     /// Nothing crashes, and when the faults end everything works again.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewell_check::{Fact, Layout, Outcome, Promise, Record, judge, run, visit};
+use tidewell_check::{Door, Fact, Layout, Outcome, Promise, Record, judge, run, visit};
 use tidewell_local::Node;
 
 use crate::rig::{Rig, TIDEWELL, eventually, scratch};
@@ -17,20 +17,20 @@ async fn what_clients_see_under_faults_keeps_every_promise() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn so_it_does_with_several_controllers_and_etcd() {
+async fn so_it_does_with_several_controllers_etcd_tokens_and_tls() {
     check(Layout::Etcd).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_cluster_is_checked_by_its_address_alone() {
     let rig = Rig::start(2).await;
-    let url = rig.cluster.url();
+    let door = Door { url: rig.cluster.url(), ..Door::default() };
     let trouble = async {
         let has_tenants = async || !rig.client.list_tenants().await.unwrap().is_empty();
         eventually("the check has begun", has_tenants).await;
         rig.wipe(Node::Server(0)).await;
     };
-    let (outcome, ()) = tokio::join!(visit(&url, SEED, LENGTH / 3), trouble);
+    let (outcome, ()) = tokio::join!(visit(door, SEED, LENGTH / 3), trouble);
     assert_kept(outcome.unwrap(), scratch(), &["checked, pages at durable positions"]);
     assert_eq!(rig.client.list_tenants().await.unwrap(), []);
 }
