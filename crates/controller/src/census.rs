@@ -7,7 +7,7 @@ use tidewell_types::Error;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ledger::Ledger;
-use crate::roster::Run;
+use crate::roster::{Roster, Run};
 use crate::servers::Servers;
 
 const RETRY: Duration = Duration::from_millis(50);
@@ -41,10 +41,15 @@ pub(crate) async fn take_census(
     Ok(())
 }
 
-/// A large bucket takes long to list, so it is the lister's health that ends the wait.
+/// A large bucket takes long to list, so it is the lister's health that ends the wait, or its
+/// restart: a machine that loses power closes no connection, and may be back before it seems ill.
 async fn list(ledger: &Ledger, servers: &Servers, lister: &Run) -> Result<Option<Census>, Error> {
     let unwell = async {
-        while ledger.with(|it| it.roster().is_well(lister.server, Instant::now())).await? {
+        let is_listing = |roster: &Roster| {
+            roster.is_well(lister.server, Instant::now())
+                && roster.run(lister.server).as_ref() == Some(lister)
+        };
+        while ledger.with(|placement| is_listing(placement.roster())).await? {
             sleep(RETRY).await;
         }
         Ok(None)

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{
-    ATTACH_PATH, DELETE_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
+    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
 };
 
 use super::rig::{BRIEF, Rig, TIMELESS, attached, state};
@@ -196,4 +196,14 @@ async fn a_delete_that_finds_a_later_tenant_spares_it_and_says_so() {
     raised.answer(json!({"outcome": "found", "incarnation": 4, "stored": 6}));
     assert_eq!(deleting.await.unwrap().body["code"], "conflict");
     assert_eq!(server.expect(ATTACH_PATH, Some(7)).await.body["intent"], json!({"existing": 4}));
+}
+
+#[tokio::test]
+async fn a_listing_of_the_bucket_is_asked_for_again_when_its_server_restarts_without_a_word() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server_with(0, axum::Router::new()).await;
+    let _unanswered = server.expect(CENSUS_PATH, None).await;
+    assert_eq!(rig.register(&server, 2).await.unwrap().status, 200);
+    server.expect(CENSUS_PATH, None).await.answer(json!({"living": [], "deleted": []}));
+    assert_eq!(rig.get("/v1/tenants/a/route").await.status, 404);
 }

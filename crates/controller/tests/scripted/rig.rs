@@ -170,19 +170,22 @@ impl Rig {
     }
 
     pub async fn add_server(&self, id: u32) -> Server {
+        let routes = Router::new().route(CENSUS_PATH, post(Json(Census::default())));
+        let server = self.add_server_with(id, routes).await;
+        // No name is created or denied until a server has listed the bucket.
+        while self.get("/v1/tenants/nobody/route").await.status != 404 {}
+        server
+    }
+
+    /// A server that answers probes and `routes` by itself.
+    pub async fn add_server_with(&self, id: u32, routes: Router<mpsc::Sender<Request>>) -> Server {
         let (sender, requests) = mpsc::channel(1024);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let router = Router::new()
-            .route("/healthz", get("ok"))
-            .route(CENSUS_PATH, post(Json(Census::default())))
-            .fallback(pass_to_test)
-            .with_state(sender);
+        let router = routes.route("/healthz", get("ok")).fallback(pass_to_test).with_state(sender);
         tokio::spawn(axum::serve(listener, router).into_future());
         let server = Server { id, url, requests };
         assert_eq!(self.register(&server, 1).await.unwrap().status, 200);
-        // No name is created or denied until a server has listed the bucket.
-        while self.get("/v1/tenants/nobody/route").await.status != 404 {}
         server
     }
 
