@@ -71,6 +71,8 @@ impl Membership {
         let mut last_sure = Instant::now();
         let mut owner_check: Option<JoinHandle<()>> = None;
         let mut complained = false;
+        // An attach that was under way at the registration may be one that the controller forgot.
+        let mut has_told_all = true;
         loop {
             let began = Instant::now();
             // This comes first, so that the losses include all that the check has found.
@@ -82,12 +84,16 @@ impl Membership {
                 Some(_) => {
                     self.beat(lost.values().cloned().collect(), is_sure, store, &mut meter).await
                 }
-                None => self.register().await.map(|()| true),
+                None => {
+                    has_told_all = self.server.host.is_settled();
+                    self.register().await.map(|()| true)
+                }
             };
             match contact {
                 Ok(true) if known.is_some() => {
                     lost.clear();
                     (last_sure, complained) = (Instant::now(), false);
+                    known.take_if(|_| is_sure && !has_told_all);
                 }
                 Ok(true) => {
                     // The controller may have old records, or have taken this server's word.

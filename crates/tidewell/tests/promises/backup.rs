@@ -3,10 +3,12 @@
 use std::path::Path;
 use std::process::Command;
 
+use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
-use tidewell_types::PageNo;
+use tidewell_protocol::http::{Migrate, RouteAnswer};
+use tidewell_types::{PageNo, ServerId};
 
-use crate::rig::{A_MOMENT, Rig, durable, outage, refusal};
+use crate::rig::{A_MOMENT, Rig, durable, eventually, outage, refusal};
 
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
@@ -156,4 +158,36 @@ async fn a_route_to_an_earlier_tenant_of_its_name_does_not_end_a_handle() {
     for handle in [&shop.tenant, &stranger] {
         assert_eq!(handle.state().await.unwrap().incarnation.0, generation.0);
     }
+}
+
+#[tokio::test]
+async fn a_restored_controller_learns_of_an_attach_that_was_still_under_way() {
+    let rig = Rig::start(2).await;
+    let shop = rig.create("shop", 0).await;
+    let (name, target) = (shop.tenant.name(), ServerId(1));
+    back_up(&rig).await;
+    let fence = rig.store().hold(Hold::before(Method::Put, "indexes/shop")).await.unwrap();
+    let (hasty, away) =
+        (rig.client.with_deadline(A_MOMENT), Migrate { server: target, force: true });
+    tokio::select! {
+        () = async { loop { _ = hasty.migrate(name, &away).await } } => {}
+        held = async { rig.store().wait_until_held(fence, 1).await } => drop(held.unwrap()),
+    }
+
+    restore(&rig).await;
+    let metrics = format!("{}/metrics", rig.cluster.url_of(Node::Controller));
+    eventually("both servers register again", async || {
+        let text = reqwest::get(&metrics).await.unwrap().text().await.unwrap();
+        let count = text
+            .lines()
+            .find_map(|line| line.strip_prefix("tidewell_controller_registrations_total "));
+        count.unwrap().parse::<u32>().unwrap() >= 2
+    })
+    .await;
+    // The first owner has by then found its own generation in the index, and will not look again.
+    let route = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
+    let route = async || reqwest::get(&route).await.unwrap().json::<RouteAnswer>().await.unwrap();
+    eventually("the old route is confirmed", async || !route().await.unconfirmed).await;
+    rig.store().release(fence).await.unwrap();
+    eventually("the route follows the index", async || route().await.route.server == target).await;
 }
