@@ -9,8 +9,10 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tidewell_layer::Namespace;
-use tidewell_remote::{CommitError, Committer, Edit, Names, Ownership, Sweeper, check_owner};
+use tidewell_layer::{Namespace, ObjectName};
+use tidewell_remote::{
+    CommitError, Committer, Edit, Names, Ownership, Priority, ReadError, Sweeper, check_owner,
+};
 use tidewell_residency::{self as residency, Meter};
 use tidewell_types::{Error, Generation, Lsn, Mark, Retention};
 use tokio::sync::{Notify, watch};
@@ -276,12 +278,20 @@ impl Attachment {
             // The view keeps this owner from deleting it, but not a later one.
             residency::Error::Missing(object) => match self.check_owner().await {
                 Err(verdict) => verdict,
-                Ok(()) if view.has_saved(object) => Error::corrupt(error),
+                Ok(()) if view.has_saved(object) && self.is_missing(object).await => {
+                    Error::corrupt(error)
+                }
                 Ok(()) => Error::unavailable(error),
             },
         };
         self.context.metrics.note_failed_read(refusal.code);
         refusal
+    }
+
+    /// Asks anew, since a reader may have joined a fetch that was made before the upload.
+    async fn is_missing(&self, object: &ObjectName) -> bool {
+        let read = self.context.store.read(object, 0..1, Priority::Reader).await;
+        matches!(read, Err(ReadError::Missing { .. }))
     }
 
     pub fn check_live(&self) -> Result<(), Error> {

@@ -1,11 +1,13 @@
 //! A layer that is damaged in the store costs the reads that need it, and nothing else.
 
+use tidewell_remote::keys;
+use tidewell_remote::testing::Logged;
 use tidewell_types::{ErrorCode, PageNo};
 use tokio::time::sleep;
 
 use crate::checked::{Checked, refusal};
 use crate::compaction::depth;
-use crate::server::{HOUR, MINUTE, Server, Setup, settle, simulate};
+use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, settle, simulate};
 
 /// Spoils the one layer that has page 0's base, which lies under `deltas` flushes, and writes on.
 async fn assert_life_goes_on(is_image: bool, is_lost: bool, deltas: usize) {
@@ -87,5 +89,35 @@ fn deltas_under_a_damaged_one_hold_no_ingest_back_and_are_compacted_once_it_is_p
         sleep(HOUR).await;
         assert_eq!(depth(&checked), 0);
         checked.check_history().await;
+    });
+}
+
+#[test]
+fn a_fetch_from_before_a_layers_upload_does_not_make_it_corrupt_for_later_readers() {
+    simulate(async {
+        let server = Server::new(Setup { buffer_bytes: 0, ..Setup::manual() }.without_cache());
+        let mut checked = Checked::create(&server, "a").await;
+        let is_layer = |request: &Logged| request.key.starts_with(keys::OBJECTS);
+        let uploads = server.bucket.hold(move |request| is_layer(request) && request.is_write());
+        checked.fill(0..4).await;
+        assert_eq!(refusal(checked.tenant.flush(None, SECOND).await), ErrorCode::Unavailable);
+        server.local_files().into_iter().for_each(|file| std::fs::write(file, []).unwrap());
+
+        let fetches = server.bucket.hold_replies(move |it| is_layer(it) && !it.is_write());
+        let read = || checked.try_check(PageNo(0), checked.tip());
+        let later = async {
+            fetches.caught(1).await;
+            uploads.release();
+            checked.tenant.flush(None, MINUTE).await.unwrap();
+            let release = async {
+                sleep(SECOND / 10).await;
+                fetches.release();
+            };
+            tokio::join!(read(), release).0
+        };
+        for outcome in <[_; 2]>::from(tokio::join!(read(), later)) {
+            assert!(outcome.as_ref().err().is_none_or(|it| it.code.is_retryable()), "{outcome:?}");
+        }
+        read().await.unwrap();
     });
 }
