@@ -43,4 +43,5 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [An emulator that tests can steer and that the benchmark does not wait for](emulator.md)
 - [Launching child processes](launching-child-processes.md)
 - [A model of the index protocol](index-model.md)
+- [The deterministic simulation](simulation.md)
 - [Bugs](bugs.md)

@@ -9,8 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, UnitWeighter};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
 
@@ -36,7 +38,7 @@ enum Inode {
 pub struct Disk {
     root: PathBuf,
     files: Arc<dyn FileSystem>,
-    descriptors: Cache<Inode, Arc<dyn OpenFile>>,
+    descriptors: Cache<Inode, Arc<dyn OpenFile>, UnitWeighter, FixedState>,
     /// Lets one large write reach the device at a time, while that keeps up.
     write_turn: Mutex<()>,
 }
@@ -64,7 +66,12 @@ impl Disk {
                 }
             }
         }
-        let descriptors = Cache::new(open_files);
+        // The defaults depend on the machine and on addresses, which a simulation cannot replay.
+        let mut options = OptionsBuilder::new();
+        options.shards(64).estimated_items_capacity(open_files).weight_capacity(open_files as u64);
+        let options = options.build().expect("every required option is set");
+        let descriptors =
+            Cache::with_options(options, UnitWeighter, FixedState::default(), Default::default());
         Ok((Disk { root: root.to_owned(), files, descriptors, write_turn: Mutex::new(()) }, found))
     }
 

@@ -3,11 +3,12 @@
 //! A name has at most one slot, and a slot is for one generation. A higher generation ends the
 //! slot before it; a lower one is refused.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use foldhash::HashMap;
+use foldhash::fast::FixedState;
 use futures::{StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
@@ -93,7 +94,8 @@ struct Slot {
 /// See the module's description.
 pub struct Host {
     context: Arc<Context>,
-    slots: RwLock<HashMap<TenantName, Arc<Slot>>>,
+    /// With a fixed hash, the order of tenants is the same in every run of a simulation.
+    slots: RwLock<HashMap<TenantName, Arc<Slot>, FixedState>>,
     attach_turns: Semaphore,
     withheld_bytes: AtomicU64,
     losses: Mutex<HashMap<TenantName, Loss>>,

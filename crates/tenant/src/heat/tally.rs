@@ -3,9 +3,9 @@
 //! Counts halve every [`HALF_LIFE`], here and in the store alike. So an idle tenant's map stays
 //! right without being touched, and a steady tenant's needs replacing every two half-lives.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use tidewell_remote::{HeatMap, MOST_ZONES, Zone};
 use tokio::time::Instant;
 

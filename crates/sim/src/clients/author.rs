@@ -1,0 +1,57 @@
+//! Makes up log. No two entries are alike, so a lost, repeated or misplaced one changes some page.
+
+use bytes::Bytes;
+use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo};
+
+use crate::dice::{self, chance, index, number, one_of, scale};
+use crate::plan::{Build, TenantPlan};
+
+/// A few entries that follow `last`.
+pub fn compose(plan: &TenantPlan, mut last: Lsn) -> Vec<Entry> {
+    let entry = |_| {
+        let changes = changes(plan, last);
+        last.0 += scale(40);
+        Entry { lsn: last, changes }
+    };
+    (0..scale(4)).map(entry).collect()
+}
+
+fn changes(plan: &TenantPlan, last: Lsn) -> Vec<(PageNo, Change)> {
+    let every_page =
+        |change: &dyn Fn() -> Change| plan.pages.iter().map(|&page| (page, change())).collect();
+    match plan.build {
+        Build::Bulky(_) if last.0 == 0 => {
+            every_page(&|| Change::Image { data: data(PAGE_BYTES, PAGE_BYTES) })
+        }
+        Build::Fragmented if last.0 == 0 || chance(0.04) => every_page(&small_change),
+        // Enough for the server to cut the page's chain.
+        _ if chance(0.02) => {
+            (0..number(50..150)).map(|_| (plan.pages[0], small_change())).collect()
+        }
+        _ => (0..scale(5)).map(|_| (one_of(&plan.pages), any_change())).collect(),
+    }
+}
+
+fn any_change() -> Change {
+    match chance(0.15) {
+        true => Change::Image { data: data(PAGE_BYTES, one_of(&[0, 100, PAGE_BYTES, PAGE_BYTES])) },
+        false => small_change(),
+    }
+}
+
+fn small_change() -> Change {
+    let length = scale(if chance(0.05) { 4000 } else { 60 }) as usize;
+    let offset = |length| one_of(&[0, PAGE_BYTES - length, index(..=PAGE_BYTES - length)]) as u16;
+    match number(0..3) {
+        0 => Change::Patch { offset: offset(length), data: data(length, length) },
+        1 => Change::Shift { offset: offset(length), data: data(length, length) },
+        _ => Change::Add { offset: offset(8), value: number(..) },
+    }
+}
+
+/// Only the start is random, so that some of it compresses.
+fn data(length: usize, random: usize) -> Bytes {
+    let mut data = vec![0; length];
+    dice::fill(&mut data[..random]);
+    data.into()
+}

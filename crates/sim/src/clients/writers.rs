@@ -1,0 +1,128 @@
+//! The two kinds of writer: the library's, which keeps one history, and rivals, who fork it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_client::{Connection, Progress, WriterOptions};
+use tidewell_protocol::http::Route;
+use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
+use tidewell_types::{Error, ErrorCode, Generation, Lsn};
+use tokio::time::Instant;
+
+use super::author::compose;
+use super::{Job, rest};
+use crate::dice::{chance, one_of, scale};
+use crate::model;
+use crate::tally::{count, demand};
+
+pub async fn library(job: Job) {
+    if let Err(error) = write_and_save(&job).await {
+        job.id.refused(&error);
+    }
+}
+
+async fn write_and_save(Job { plan, tenant, id, .. }: &Job) -> Result<(), Error> {
+    let judged = id.clone();
+    let judge = move |now: Progress| judged.acknowledged(now.generation, now.ingested, now.durable);
+    let capacity_bytes = one_of(&[30_000, 1 << 20, 256 << 20]);
+    let options =
+        WriterOptions { capacity_bytes, on_progress: Some(Arc::new(judge)), ..Default::default() };
+    let writer = tenant.open_writer(options).await?;
+    let mut end = writer.progress().appended;
+    let saved = async {
+        while rest(plan.pace).await {
+            let entries = compose(plan, end.lsn);
+            end = model::tenant(id, |tenant| tenant.sending(end, &entries));
+            writer.append_all(&entries).await?;
+            if chance(0.03) {
+                writer.flush().await?;
+                id.flushed(end);
+            }
+        }
+        // Log must also become durable unasked.
+        if chance(0.2) { writer.wait_durable(end.lsn).await } else { writer.flush().await }
+    };
+    match saved.await {
+        Ok(_) => id.flushed(end),
+        Err(error) => {
+            demand!(!id.refused(&error), "Recovery", "the writer of {id} gave up: {error}")
+        }
+    }
+    Ok(())
+}
+
+/// One server, spoken to directly.
+pub struct Line {
+    route: Route,
+    connection: Connection,
+}
+
+impl Line {
+    pub fn open(job: &Job, route: Route) -> Line {
+        Line { connection: Connection::open_on(&job.user.network, &route.address), route }
+    }
+
+    /// `None` if the connection has failed, or the server is silent.
+    pub async fn call(&self, generation: Generation, operation: Operation) -> Option<Response> {
+        let Route { tenant, incarnation, .. } = self.route.clone();
+        let (target, wait) = (Target { tenant, incarnation, generation }, scale(2000) - 1);
+        let request = Request::Tenant { target, wait_ms: wait as u32, operation };
+        self.connection
+            .call(&request, Instant::now() + Duration::from_millis(wait + 2000))
+            .await
+            .ok()
+    }
+}
+
+/// Continues whatever log it finds, and never sends an entry twice. One that `is_stubborn` stays
+/// with an owner for as long as that will have it.
+pub async fn rival(job: Job, is_stubborn: bool) {
+    let Some(route) = model::tenant(&job.id, |tenant| tenant.routes.last().cloned()) else {
+        return;
+    };
+    let (Job { plan, id, .. }, line) = (&job, Line::open(&job, route));
+    let ask = async |operation| -> Option<(Marks, bool)> {
+        let (marks, is_done) = match line.call(line.route.generation, operation).await? {
+            Response::Marks(marks) => (marks, true),
+            Response::Refused { error, marks: Some(marks) }
+                if error.code == ErrorCode::Conflict =>
+            {
+                (marks, false)
+            }
+            Response::Refused { error, .. } => {
+                id.refused(&error);
+                return None;
+            }
+            other => panic!("{other:?} is no answer for a writer"),
+        };
+        id.reported(marks);
+        Some((marks, is_done))
+    };
+    let write = async {
+        let mut known = ask(Operation::Watch { durable_above: Lsn(0) }).await?.0;
+        while rest(2 * plan.pace).await
+            && (is_stubborn || model::tenant(id, |it| it.reach(0).0) == known.generation)
+        {
+            let (previous, mut encoded) = (known.ingested, Vec::new());
+            let entries = compose(plan, previous.lsn);
+            entries.iter().for_each(|entry| entry.encode(&mut encoded).expect("it is valid"));
+            let end = model::tenant(id, |tenant| tenant.sending(previous, &entries));
+            let is_done;
+            (known, is_done) = ask(Operation::Append { previous, entries: encoded.into() }).await?;
+            demand!(
+                !is_done || known.ingested == end,
+                "HonestMarks",
+                "{id} took {end}, and reported {known:?}"
+            );
+            if !is_done {
+                count("reached: an append to another history was refused");
+            }
+            // That includes asking for a history which the server refused.
+            if chance(0.1) && ask(Operation::Flush { through: end }).await?.1 {
+                id.flushed(end);
+            }
+        }
+        Some(())
+    };
+    write.await;
+}

@@ -1,0 +1,206 @@
+//! Starts the real servers and controllers on simulated machines, and starts again those that end.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::time::Duration;
+
+use clap::{Args, Command, FromArgMatches};
+use tidewell_access::serving::Guard;
+use tidewell_controller::{Etcd, Timing};
+use tidewell_remote::{Store, StoreOptions};
+use tidewell_server::{StartError, Surroundings, Threads};
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use crate::dice::{self, chance, one_of, scale};
+use crate::disk::{Disk, Health};
+use crate::machines::Machines;
+use crate::network::{self, network_of};
+use crate::plan::Plan;
+use crate::tally::{count, fail, trace};
+use crate::world::{self, Host, Life};
+use crate::{etcd, store};
+
+const CONTROLLER_PORT: u16 = 7400;
+/// How often ended processes are looked for.
+const TICK: u64 = 100;
+
+pub struct Cluster {
+    pub plan: Plan,
+    pub machines: Machines,
+    nodes: BTreeMap<Host, Node>,
+}
+
+/// What outlasts a machine's processes.
+#[derive(Default)]
+pub struct Node {
+    pub disk: Disk,
+    /// How many seconds its wall clock is ahead.
+    pub clock_skew: Arc<AtomicI64>,
+    pub down_until: u64,
+    /// Asks its process to stop.
+    pub shutdown: CancellationToken,
+}
+
+impl Cluster {
+    pub fn new(plan: Plan) -> Cluster {
+        network::set_quality(plan.network);
+        store::with(|store| store.climate = plan.climate);
+        let node = |host| (host, Node { down_until: dice::number(0..300), ..Node::default() });
+        let nodes = plan.nodes().into_iter().map(node).collect();
+        Cluster { machines: Machines::new(plan.stride), plan, nodes }
+    }
+
+    pub fn node(&mut self, host: Host) -> &mut Node {
+        self.nodes.get_mut(&host).expect("it is in the plan")
+    }
+
+    pub fn run_for(&mut self, duration: u64) {
+        let end = world::now() + duration;
+        while world::now() < end {
+            for host in self.plan.nodes() {
+                match self.machines.life(host) {
+                    Some(life) if life.is_over() => self.crash(host, scale(8000), chance(0.5)),
+                    None if self.nodes[&host].down_until <= world::now() => self.start(host),
+                    _ => {}
+                }
+            }
+            self.machines.run_for(TICK.min(end - world::now()));
+        }
+    }
+
+    pub fn crash(&mut self, host: Host, downtime: u64, loses_power: bool) {
+        trace!("{host:?} is down for {downtime} ms; power lost: {loses_power}");
+        if loses_power {
+            network::power_off(host);
+            self.node(host).disk.cut_power(chance(0.3));
+        }
+        self.machines.kill(host);
+        let node = self.node(host);
+        node.disk.set_health(Health::default());
+        node.down_until = node.down_until.max(world::now() + downtime);
+    }
+
+    fn start(&mut self, host: Host) {
+        trace!("{host:?} starts");
+        let (life, shutdown) = (self.machines.start(host), CancellationToken::new());
+        self.node(host).shutdown = shutdown.clone();
+        match host {
+            Host::Server(id) => {
+                let Node { disk, clock_skew, .. } = &self.nodes[&host];
+                let config = server_config(id, &self.plan);
+                let server = server(life, config, disk.clone(), clock_skew.clone(), shutdown);
+                self.machines.spawn(host, server);
+            }
+            Host::Controller(_) => self.machines.spawn(host, controller(life, shutdown)),
+            _ => self.machines.spawn(host, etcd::serve(life)),
+        }
+    }
+}
+
+pub fn controller_urls(plan: &Plan) -> Vec<String> {
+    (0..plan.controllers).map(|it| url(Host::Controller(it), CONTROLLER_PORT)).collect()
+}
+
+fn url(host: Host, port: u16) -> String {
+    format!("http://{}", SocketAddr::from((host.ip(), port)))
+}
+
+/// Settings as a command line would give them, so that the rest have their real defaults.
+fn settings<T: Args + FromArgMatches>(line: &str) -> T {
+    let matches = T::augment_args(Command::new("").no_binary_name(true))
+        .get_matches_from(line.split_whitespace());
+    T::from_arg_matches(&matches).expect("they have just been parsed")
+}
+
+/// Each run of a server has other budgets, as if somebody kept changing them.
+fn server_config(id: u8, plan: &Plan) -> tidewell_server::Config {
+    let address = SocketAddr::from((Host::Server(id).ip(), 0));
+    let controllers = controller_urls(plan).join(",");
+    tidewell_server::Config {
+        memory_mb: one_of(&[1, 4, 64, 1000]),
+        disk_mb: one_of(&[0, 1, 1, 2, 1000, 1000]),
+        max_undurable_seconds: one_of(&[1, 3, 8, 20]),
+        download_parts: one_of(&[1, 3, 12]),
+        ..settings(&format!(
+            "--id {id} --dir /cache --store s3://simulated --controller {controllers} --listen {address} --http-listen {address}"
+        ))
+    }
+}
+
+async fn server(
+    life: Life,
+    config: tidewell_server::Config,
+    disk: Disk,
+    clock_skew: Arc<AtomicI64>,
+    shutdown: CancellationToken,
+) {
+    let boot = dice::number(..);
+    let options = StoreOptions {
+        wall_clock: Arc::new(move || world::wall_seconds(clock_skew.load(Relaxed))),
+        part_bytes: one_of(&[16 << 10, 8 << 20, 8 << 20]),
+        ..StoreOptions::new(boot)
+    };
+    let options = if chance(0.1) { options.one_at_a_time() } else { options };
+    let usual = config.tenants(1, boot);
+    let tenants = tidewell_tenant::Config {
+        max_undurable_bytes: one_of(&[
+            100_000,
+            usual.max_undurable_bytes,
+            usual.max_undurable_bytes,
+        ]),
+        concurrent_flushes: one_of(&[1, usual.concurrent_flushes]),
+        concurrent_attaches: one_of(&[1, usual.concurrent_attaches]),
+        compaction_delay: Duration::from_millis(scale(5000)),
+        ..usual
+    };
+    trace!("{config:?} {tenants:?}; {} connections to the store", options.connections);
+    let surroundings = Surroundings {
+        boot,
+        guard: Guard::default(),
+        threads: Threads::only(Handle::current()),
+        network: network_of(&life),
+        files: disk.mount(&life, u64::from(config.disk_mb) * 1_000_000),
+        store: Store::new(store::bucket_of(&life), options),
+        tenants,
+        open_files: one_of(&[128, 1024]),
+        resident_bytes: || Some(scale(1 << 24)),
+    };
+    match tidewell_server::serve(config, surroundings, |_| {}, shutdown.clone()).await {
+        _ if life.is_over() => {}
+        Ok(()) if shutdown.is_cancelled() => {}
+        Err(StartError::Unfit(_)) if store::with(|store| store.ever_ignored_conditions) => {
+            count("reached: a server refused a store that ignores conditions");
+        }
+        Err(StartError::Directory(..)) if disk.is_failing() => {}
+        ended => fail("Recovery", format!("a server ended by itself: {ended:?}")),
+    }
+    life.end();
+}
+
+async fn controller(life: Life, shutdown: CancellationToken) {
+    let timing: Timing =
+        settings(&format!("--rebalance-ms {} --second-purge-ms 5000", one_of(&[0, 2000])));
+    let (network, members) = (network_of(&life), url(Host::Etcd, etcd::PORT));
+    let storage = Etcd::new(&network, members.parse().expect("it is a URL"), "/tidewell", 3);
+    let storage = Box::new(storage.expect("it needs no certificates"));
+    let listener =
+        network.listen((life.host.ip(), CONTROLLER_PORT).into()).expect("the port is free");
+    let url = url(life.host, CONTROLLER_PORT);
+    match tidewell_controller::serve(
+        storage,
+        network,
+        Guard::default(),
+        listener,
+        url,
+        timing,
+        shutdown.clone(),
+    )
+    .await
+    {
+        Ok(()) if shutdown.is_cancelled() => life.end(),
+        ended => fail("Recovery", format!("a controller ended by itself: {ended:?}")),
+    }
+}

@@ -1,0 +1,285 @@
+//! A server's file system, which can lose, tear, rot and refuse.
+//!
+//! The server never syncs a directory, so a power cut may undo any recent change of a name, in any
+//! combination. It tears every file that was not synced, and on a disk that lies, recent ones that were.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use tidewell_residency::{FileSystem, OpenFile};
+use tokio::runtime::Handle;
+
+use crate::dice;
+use crate::tally::{count, demand, witness};
+use crate::world::{self, Life};
+
+const BLOCK_BYTES: usize = 4096;
+/// Whatever is older than this has reached the device by itself.
+const WRITEBACK: u64 = 10_000;
+
+type Node = Arc<Mutex<Contents>>;
+
+#[derive(Clone, Debug, Default)]
+struct Contents {
+    bytes: Vec<u8>,
+    written_at: u64,
+    is_synced: bool,
+}
+
+/// How a disk behaves for now.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Health {
+    pub is_full: bool,
+    /// The chance that any call fails.
+    pub errors: f64,
+    pub extra_delay: u64,
+    /// The power fails after this many more changes.
+    pub changes_left: Option<u64>,
+}
+
+/// The files as they were at some time.
+#[derive(Clone, Default)]
+pub struct Copy(Vec<(PathBuf, Contents)>);
+
+#[derive(Clone, Debug, Default)]
+pub struct Disk(Arc<Mutex<State>>);
+
+#[derive(Debug, Default)]
+struct State {
+    files: BTreeMap<PathBuf, Node>,
+    /// When a name was changed, and what it named before.
+    changes: Vec<(u64, PathBuf, Option<Node>)>,
+    health: Health,
+    /// What its server may fill, for as long as it has never refused to give anything back.
+    budget_bytes: Option<u64>,
+}
+
+impl Disk {
+    pub fn mount(&self, life: &Life, budget_bytes: u64) -> Arc<dyn FileSystem> {
+        self.0.lock().budget_bytes = Some(budget_bytes);
+        Arc::new(Mount { disk: self.clone(), life: life.clone() })
+    }
+
+    pub fn set_health(&self, health: Health) {
+        self.0.lock().health = health;
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.0.lock().health.errors > 0.0
+    }
+
+    pub fn cut_power(&self, lies: bool) {
+        let state = &mut *self.0.lock();
+        let is_recent = |at: u64| at + WRITEBACK > world::now();
+        for (at, path, before) in std::mem::take(&mut state.changes).into_iter().rev() {
+            if is_recent(at) && dice::chance(0.3) {
+                count("fault: disk: a change of a name undone");
+                match before {
+                    Some(node) => state.files.insert(path, node),
+                    None => state.files.remove(&path),
+                };
+            }
+        }
+        for mut file in state.files.values().map(|node| node.lock()) {
+            if is_recent(file.written_at) && (!file.is_synced || lies && dice::chance(0.5)) {
+                count("fault: disk: a file torn");
+                tear(&mut file.bytes);
+            }
+        }
+    }
+
+    /// Damages one file in place.
+    pub fn rot(&self) {
+        let state = self.0.lock();
+        let any = || dice::any(state.files.values());
+        let (Some(file), Some(other)) = (any(), any()) else { return };
+        count("fault: disk: a file damaged");
+        let misdirected = other.lock().bytes.clone();
+        let bytes = &mut file.lock().bytes;
+        match dice::number(0..5) {
+            0 => tear(bytes),
+            1 => bytes.iter_mut().zip(misdirected).for_each(|(byte, other)| *byte = other),
+            _ => (0..=bytes.len() / 2048).for_each(|_| dice::garble(bytes)),
+        }
+    }
+
+    pub fn copy(&self) -> Copy {
+        Copy(
+            self.0
+                .lock()
+                .files
+                .iter()
+                .map(|(path, node)| (path.clone(), node.lock().clone()))
+                .collect(),
+        )
+    }
+
+    pub fn restore(&self, Copy(files): Copy) {
+        let mut state = self.0.lock();
+        state.files = files.into_iter().map(|(path, file)| (path, Arc::new(file.into()))).collect();
+        state.changes.clear();
+    }
+
+    pub fn wipe(&self) {
+        self.restore(Copy::default());
+    }
+}
+
+/// Some blocks never arrived, and perhaps the length did not either.
+fn tear(bytes: &mut Vec<u8>) {
+    if dice::chance(0.3) {
+        bytes.truncate(dice::index(..=bytes.len() / BLOCK_BYTES) * BLOCK_BYTES);
+    }
+    for block in bytes.chunks_mut(BLOCK_BYTES) {
+        match dice::number(0..4) {
+            0 => block.fill(0),
+            1 => dice::fill(block),
+            _ => {}
+        }
+    }
+}
+
+impl State {
+    fn name(&mut self, path: &Path, node: Option<Node>) -> Option<Node> {
+        witness(path.as_os_str().as_encoded_bytes());
+        let before = match node {
+            Some(node) => self.files.insert(path.to_owned(), node),
+            None => self.files.remove(path),
+        };
+        self.changes.push((world::now(), path.to_owned(), before.clone()));
+        before
+    }
+
+    fn check_budget(&self) {
+        let bytes: usize = self.files.values().map(|node| node.lock().bytes.len()).sum();
+        let budget = self.budget_bytes.unwrap_or(u64::MAX);
+        demand!(
+            bytes as u64 <= budget,
+            "Budgets",
+            "files take {bytes} bytes of a disk of {budget}"
+        );
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Mount {
+    disk: Disk,
+    life: Life,
+}
+
+impl Mount {
+    fn call<T>(
+        &self,
+        is_change: bool,
+        act: impl FnOnce(&mut State) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let state = &mut *self.disk.0.lock();
+        match &mut state.health.changes_left {
+            Some(0) => self.life.end(),
+            Some(left) => *left -= u64::from(is_change),
+            None => {}
+        }
+        if self.life.is_over() {
+            return Err(Errno::IO.into());
+        }
+        if dice::chance(state.health.errors) {
+            count("fault: disk: a call failed");
+            state.budget_bytes = None;
+            return Err(dice::one_of(&[Errno::IO, Errno::IO, Errno::MFILE]).into());
+        }
+        act(state)
+    }
+
+    fn opened(&self, node: Node) -> Arc<dyn OpenFile> {
+        Arc::new(Opened { mount: self.clone(), node })
+    }
+}
+
+impl FileSystem for Mount {
+    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+        let longest = 3 + self.disk.0.lock().health.extra_delay;
+        let turn = world::wait(self.life.host, dice::scale(longest));
+        runtime.spawn(async {
+            turn.await;
+            work();
+        });
+    }
+
+    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+        let is_listed = |path: &&PathBuf| directories.iter().any(|it| path.parent() == Some(it));
+        self.call(false, |state| Ok(state.files.keys().filter(is_listed).cloned().collect()))
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.call(
+            false,
+            |state| Ok(self.opened(state.files.get(path).ok_or(Errno::NOENT)?.clone())),
+        )
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.call(true, |state| {
+            let node = Node::default();
+            state.name(path, Some(node.clone()));
+            Ok(self.opened(node))
+        })
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.call(true, |state| {
+            let node = state.name(from, None).ok_or(Errno::NOENT)?;
+            state.name(to, Some(node));
+            Ok(())
+        })
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.call(true, |state| Ok(state.name(path, None).map(drop).ok_or(Errno::NOENT)?))
+    }
+}
+
+struct Opened {
+    mount: Mount,
+    node: Node,
+}
+
+impl OpenFile for Opened {
+    fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.mount.call(false, |_| {
+            let file = self.node.lock();
+            io::Read::read(&mut file.bytes.get(offset as usize..).unwrap_or_default(), buffer)
+        })
+    }
+
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.mount.call(true, |state| {
+            if state.health.is_full {
+                count("fault: disk: a write found it full");
+                return Err(Errno::NOSPC.into());
+            }
+            let (mut file, end) = (self.node.lock(), offset as usize + bytes.len());
+            let length = file.bytes.len().max(end);
+            file.bytes.resize(length, 0);
+            file.bytes[offset as usize..end].copy_from_slice(bytes);
+            (file.written_at, file.is_synced) = (world::now(), false);
+            Ok(())
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.mount.call(true, |state| {
+            self.node.lock().is_synced = true;
+            state.check_budget();
+            Ok(())
+        })
+    }
+
+    fn descriptor(self: Arc<Self>) -> Option<Arc<File>> {
+        None
+    }
+}

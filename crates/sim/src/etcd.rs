@@ -1,0 +1,121 @@
+//! The part of etcd's JSON gateway that the controller uses, so that its real election runs.
+//!
+//! It stands for a whole cluster of members: whatever it has answered is saved.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use axum::extract::Path;
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use serde_json::{Value, json};
+
+use crate::world::{self, Life};
+use crate::{dice, network};
+
+pub const PORT: u16 = 2379;
+
+thread_local!(static DATA: RefCell<Data> = RefCell::default());
+
+#[derive(Clone, Default)]
+pub struct Data {
+    /// Each key's value, and its lease or 0.
+    keys: BTreeMap<Vec<u8>, (Value, u64)>,
+    /// How long each lease lasts, and when it ends.
+    leases: BTreeMap<u64, (u64, u64)>,
+}
+
+pub fn backup() -> Data {
+    DATA.with_borrow(Data::clone)
+}
+
+pub fn restore(data: Data) {
+    DATA.set(data);
+}
+
+pub async fn serve(life: Life) {
+    // As in etcd, every lease begins anew after a restart.
+    DATA.with_borrow_mut(|data| {
+        data.leases.values_mut().for_each(|(time, end)| *end = world::now() + *time)
+    });
+    let listener = network::network_of(&life).listen((life.host.ip(), PORT).into());
+    let answer = |Path(path): Path<String>, Json(body): Json<Value>| async move {
+        DATA.with_borrow_mut(|data| data.answer(&path, &body))
+            .map(Json)
+            .ok_or(StatusCode::NOT_FOUND)
+    };
+    let router = Router::new().route("/v3/{*path}", post(answer));
+    let (mut listener, service) =
+        (listener.expect("the port is free"), TowerToHyperService::new(router));
+    loop {
+        let stream = TokioIo::new(listener.accept().await.0);
+        tokio::spawn(http1::Builder::new().serve_connection(stream, service.clone()));
+    }
+}
+
+fn bytes(text: &Value) -> Option<Vec<u8>> {
+    BASE64_STANDARD.decode(text.as_str()?).ok()
+}
+
+fn number(text: &Value) -> u64 {
+    text.as_str().and_then(|text| text.parse().ok()).unwrap_or(0)
+}
+
+impl Data {
+    fn answer(&mut self, path: &str, body: &Value) -> Option<Value> {
+        self.leases.retain(|_, (_, end)| *end > world::now());
+        self.keys.retain(|_, (_, lease)| *lease == 0 || self.leases.contains_key(lease));
+        match path {
+            "kv/range" => self.range(body),
+            "kv/txn" => self.transact(body),
+            "lease/grant" => {
+                let (id, time) = (dice::number(1..1 << 62), 1000 * body["TTL"].as_u64()?);
+                self.leases.insert(id, (time, world::now() + time));
+                Some(json!({"ID": id.to_string()}))
+            }
+            "lease/keepalive" => {
+                let lease = self.leases.get_mut(&number(&body["ID"]));
+                let time = lease.map_or(0, |(time, end)| {
+                    *end = world::now() + *time;
+                    *time
+                });
+                Some(json!({"result": {"TTL": (time / 1000).to_string()}}))
+            }
+            "lease/revoke" => self.leases.remove(&number(&body["ID"])).map(|_| json!({})),
+            _ => None,
+        }
+    }
+
+    fn range(&self, body: &Value) -> Option<Value> {
+        let first = bytes(&body["key"])?;
+        let end = bytes(&body["range_end"]).unwrap_or_else(|| [&first[..], &[0]].concat());
+        let entries = self.keys.range(first..end).map(|(key, (value, lease))| {
+            json!({"key": BASE64_STANDARD.encode(key), "value": value, "lease": lease.to_string()})
+        });
+        Some(json!({"kvs": entries.collect::<Vec<_>>()}))
+    }
+
+    fn transact(&mut self, body: &Value) -> Option<Value> {
+        let test = &body["compare"][0];
+        let stored = self.keys.get(&bytes(&test["key"])?);
+        let succeeded = match test["target"].as_str()? {
+            "CREATE" => stored.is_none(),
+            "LEASE" => stored.is_some_and(|(_, lease)| *lease == number(&test["lease"])),
+            _ => return None,
+        };
+        for put in body["success"].as_array()?.iter().filter(|_| succeeded) {
+            let (put, lease) = (&put["request_put"], number(&put["request_put"]["lease"]));
+            if lease != 0 && !self.leases.contains_key(&lease) {
+                return None;
+            }
+            self.keys.insert(bytes(&put["key"])?, (put["value"].clone(), lease));
+        }
+        Some(json!({"succeeded": succeeded}))
+    }
+}

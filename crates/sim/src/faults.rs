@@ -1,0 +1,262 @@
+//! What befalls a cluster. Faults overlap freely, and each seed has only some of the kinds.
+//!
+//! With fewer kinds each comes more often, and none is always hidden by another.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::cluster::Cluster;
+use crate::dice::{self, chance, number, one_of, scale};
+use crate::disk::{self, Health};
+use crate::store::{self, Kind, Spring, Trap, Weather};
+use crate::tally::{count, trace};
+use crate::world::{self, Host};
+use crate::{etcd, network};
+
+/// Longer than a controller's lease, as any real restoration is.
+const RESTORATION: u64 = 4000;
+
+type Fault = fn(&mut Nemesis, &mut Cluster);
+type Undo = Box<dyn FnOnce(&mut Cluster)>;
+
+const FAULTS: &[(&str, Fault)] = &[
+    ("server: killed", |_, cluster| cluster.crash(cluster.plan.any_server(), a_while(), false)),
+    ("server: power cut", |_, cluster| cluster.crash(cluster.plan.any_server(), a_while(), true)),
+    ("server: terminated", |_, cluster| cluster.node(cluster.plan.any_server()).shutdown.cancel()),
+    ("server: paused", |it, cluster| it.pause(cluster.plan.any_server(), cluster, true)),
+    ("server: suspended with its clock", |it, cluster| {
+        it.pause(cluster.plan.any_server(), cluster, false)
+    }),
+    ("server: killed as it sends a request", |it, cluster| it.trap(cluster, Spring::Kill)),
+    ("controller: killed", |_, cluster| {
+        cluster.crash(cluster.plan.any_controller(), a_while(), chance(0.5))
+    }),
+    ("controller: terminated", |_, cluster| {
+        cluster.node(cluster.plan.any_controller()).shutdown.cancel()
+    }),
+    ("controller: paused", |it, cluster| it.pause(cluster.plan.any_controller(), cluster, true)),
+    ("client: paused", |it, cluster| it.pause(cluster.plan.any_client(), cluster, true)),
+    ("etcd: down", |_, cluster| cluster.crash(Host::Etcd, a_while(), chance(0.5))),
+    ("etcd: paused", |it, cluster| it.pause(Host::Etcd, cluster, true)),
+    ("etcd: restored from a backup", |it, cluster| restore_etcd(cluster, one_of(&it.backups))),
+    ("etcd: wiped", |_, cluster| restore_etcd(cluster, etcd::Data::default())),
+    ("cluster: every power cut at once", |_, cluster| {
+        cluster.plan.nodes().into_iter().for_each(|host| cluster.crash(host, scale(4000), true));
+    }),
+    ("disk: wiped", |_, cluster| {
+        replace_disk(cluster, cluster.plan.any_server(), disk::Copy::default())
+    }),
+    ("disk: an old one put back", |it, cluster| {
+        replace_disk(cluster, cluster.plan.any_server(), one_of(&it.old_disks))
+    }),
+    ("disk: erased while in use", |_, cluster| cluster.node(cluster.plan.any_server()).disk.wipe()),
+    ("disk: bit rot", |_, cluster| {
+        let disk = &cluster.node(cluster.plan.any_server()).disk;
+        (0..scale(32)).for_each(|_| disk.rot());
+    }),
+    ("disk: full", |it, cluster| it.ail(cluster, Health { is_full: true, ..Health::default() })),
+    ("disk: failing", |it, cluster| {
+        it.ail(cluster, Health { errors: one_of(&[0.05, 0.3, 1.0]), ..Health::default() })
+    }),
+    ("disk: slow", |it, cluster| {
+        it.ail(cluster, Health { extra_delay: scale(4000), ..Health::default() })
+    }),
+    ("disk: set to die in the middle of a change", |it, cluster| {
+        it.ail(cluster, Health { changes_left: Some(scale(12)), ..Health::default() })
+    }),
+    ("network: a server cut off", |it, cluster| {
+        it.part(&[cluster.plan.any_server()], &everyone(cluster), true)
+    }),
+    ("network: a server cut off from the controllers", |it, cluster| {
+        let controllers: Vec<_> = (0..cluster.plan.controllers).map(Host::Controller).collect();
+        it.part(&[cluster.plan.any_server()], &controllers, true);
+    }),
+    ("network: a server cut off from the store", |it, cluster| {
+        it.part(&[cluster.plan.any_server()], &[Host::Store], true)
+    }),
+    ("network: a server left alone with one client", |it, cluster| {
+        let (island, rest) =
+            ([cluster.plan.any_server(), cluster.plan.any_client()], everyone(cluster));
+        it.part(
+            &island,
+            &rest.into_iter().filter(|host| !island.contains(host)).collect::<Vec<_>>(),
+            true,
+        );
+    }),
+    ("network: a controller cut off from etcd", |it, cluster| {
+        it.part(&[cluster.plan.any_controller()], &[Host::Etcd], true)
+    }),
+    ("network: split in two", |it, cluster| it.split(cluster, true)),
+    ("network: split one way", |it, cluster| it.split(cluster, false)),
+    ("network: connections reset", |_, cluster| network::reset_all(one_of(&everyone(cluster)))),
+    ("clock: a jump", Nemesis::jump_a_clock),
+    ("store: down", |it, cluster| {
+        it.storm(cluster, Weather { refusals: 1.0, ..cluster.plan.climate })
+    }),
+    ("store: throttling", |it, cluster| {
+        it.storm(cluster, Weather { refusals: 0.6, ..cluster.plan.climate })
+    }),
+    ("store: full", |it, cluster| {
+        it.storm(cluster, Weather { is_full: true, ..cluster.plan.climate })
+    }),
+    ("store: slow", |it, cluster| {
+        it.storm(
+            cluster,
+            Weather { longest_delay: 2000, bytes_a_millisecond: 100, ..cluster.plan.climate },
+        )
+    }),
+    ("store: far worse", |it, cluster| {
+        it.storm(
+            cluster,
+            Weather { errors: 0.4, stalls: 0.2, garbling: 0.2, ..cluster.plan.climate },
+        )
+    }),
+    ("store: requests held", |it, cluster| it.trap(cluster, Spring::HoldRequests)),
+    ("store: replies withheld", |it, cluster| it.trap(cluster, Spring::LoseReplies)),
+    ("store: unfinished uploads lost", |_, _| store::with(|store| store.contents.uploads.clear())),
+];
+
+pub struct Nemesis {
+    /// By when they are due, and then by their order.
+    undoings: BTreeMap<(u64, usize), Undo>,
+    set: usize,
+    backups: Vec<etcd::Data>,
+    old_disks: Vec<disk::Copy>,
+    /// Retention survives wrong clocks on the servers or a wrong one in the store, but not both.
+    store_clock_is_wrong: bool,
+}
+
+impl Nemesis {
+    /// Runs the cluster under faults for its plan's duration, and then undoes them all.
+    pub fn torment(cluster: &mut Cluster) {
+        let mut nemesis = Nemesis {
+            undoings: BTreeMap::new(),
+            set: 0,
+            backups: vec![etcd::Data::default()],
+            old_disks: vec![disk::Copy::default()],
+            store_clock_is_wrong: chance(0.3),
+        };
+        if chance(0.02) {
+            count("fault: store: conditions ignored at the start");
+            store::with(|store| {
+                (store.ignores_conditions, store.ever_ignored_conditions) = (true, true)
+            });
+            cluster.run_for(2000);
+            store::with(|store| store.ignores_conditions = false);
+        }
+        let kinds: Vec<_> = (0..2 + scale(24)).map(|_| one_of(FAULTS)).collect();
+        let (longest_gap, end) =
+            (one_of(&[1000, 3000, 3000, 8000]), world::now() + cluster.plan.duration);
+        nemesis.run_for(cluster, 1000);
+        while world::now() < end {
+            nemesis.run_for(cluster, number(1..longest_gap));
+            let (name, fault) = one_of(&kinds);
+            trace!("FAULT {name}");
+            count(&format!("fault: {name}"));
+            fault(&mut nemesis, cluster);
+            if chance(0.3) {
+                nemesis.backups.push(etcd::backup());
+                nemesis.old_disks.push(cluster.node(cluster.plan.any_server()).disk.copy());
+            }
+        }
+        nemesis.run_for(cluster, scale(4000));
+        nemesis.undoings.into_values().for_each(|undo| undo(cluster));
+    }
+
+    fn run_for(&mut self, cluster: &mut Cluster, duration: u64) {
+        let end = world::now() + duration;
+        while let Some(next) = self.undoings.first_entry().filter(|next| next.key().0 <= end) {
+            cluster.run_for(next.key().0 - world::now());
+            next.remove()(cluster);
+        }
+        cluster.run_for(end - world::now());
+    }
+
+    fn undo_later(&mut self, undo: impl FnOnce(&mut Cluster) + 'static) {
+        let duration = a_while();
+        trace!("for {duration} ms");
+        self.set += 1;
+        self.undoings.insert((world::now() + duration, self.set), Box::new(undo));
+    }
+
+    fn pause(&mut self, host: Host, cluster: &mut Cluster, clock_runs: bool) {
+        trace!("{host:?} is paused");
+        cluster.machines.pause(host);
+        self.undo_later(move |cluster| cluster.machines.resume(host, clock_runs));
+    }
+
+    fn ail(&mut self, cluster: &mut Cluster, health: Health) {
+        let host = cluster.plan.any_server();
+        trace!("{host:?} has {health:?}");
+        cluster.node(host).disk.set_health(health);
+        self.undo_later(move |cluster| cluster.node(host).disk.set_health(Health::default()));
+    }
+
+    fn part(&mut self, these: &[Host], those: &[Host], both_ways: bool) {
+        trace!("{these:?} cannot reach {those:?}");
+        let pairs = these.iter().flat_map(|&from| those.iter().map(move |&to| (from, to)));
+        let back = pairs.clone().map(|(from, to)| (to, from)).filter(|_| both_ways);
+        let cuts: Vec<_> = pairs.chain(back).collect();
+        cuts.iter().for_each(|&(from, to)| network::cut(from, to));
+        self.undo_later(|_| cuts.into_iter().for_each(|(from, to)| network::mend(from, to)));
+    }
+
+    fn split(&mut self, cluster: &Cluster, both_ways: bool) {
+        let (these, those): (Vec<_>, Vec<_>) =
+            everyone(cluster).into_iter().partition(|_| chance(0.5));
+        self.part(&these, &those, both_ways);
+    }
+
+    /// Strikes one server, or all.
+    fn storm(&mut self, cluster: &Cluster, weather: Weather) {
+        let hosts =
+            if chance(0.5) { cluster.plan.nodes() } else { vec![cluster.plan.any_server()] };
+        trace!("for {hosts:?}");
+        store::with(|store| store.weather.extend(hosts.iter().map(|&host| (host, weather))));
+        self.undo_later(move |_| {
+            store::with(|store| store.weather.retain(|it, _| !hosts.contains(it)))
+        });
+    }
+
+    fn trap(&mut self, cluster: &Cluster, spring: Spring) {
+        let kind =
+            one_of(&[Kind::WriteIndex, Kind::WriteIndex, Kind::Write, Kind::Delete, Kind::Read]);
+        let host = cluster.plan.any_server();
+        trace!("each {kind:?} of {host:?}");
+        store::with(|store| store.traps.insert(host, Trap { kind, spring }));
+        self.undo_later(move |_| _ = store::with(|store| store.traps.remove(&host)));
+    }
+
+    fn jump_a_clock(&mut self, cluster: &mut Cluster) {
+        let skew = dice::scale(1 << 28) as i64 * one_of(&[-1, 1]);
+        trace!("by {skew} s; the store's: {}", self.store_clock_is_wrong);
+        if self.store_clock_is_wrong {
+            store::with(|store| store.clock_skew = skew);
+            return self.undo_later(|_| store::with(|store| store.clock_skew = 0));
+        }
+        let clock = cluster.node(cluster.plan.any_server()).clock_skew.clone();
+        clock.store(skew, Relaxed);
+        self.undo_later(move |_| clock.store(0, Relaxed));
+    }
+}
+
+/// Often less than a failover takes, and often more.
+fn a_while() -> u64 {
+    if chance(0.5) { scale(4000) } else { number(3000..15_000) }
+}
+
+fn everyone(cluster: &Cluster) -> Vec<Host> {
+    let clients = (0..cluster.plan.clients).map(Host::Client);
+    cluster.plan.nodes().into_iter().chain(clients).chain([Host::Store]).collect()
+}
+
+fn restore_etcd(cluster: &mut Cluster, data: etcd::Data) {
+    cluster.crash(Host::Etcd, RESTORATION, false);
+    etcd::restore(data);
+}
+
+/// An old disk may even be another server's.
+fn replace_disk(cluster: &mut Cluster, host: Host, files: disk::Copy) {
+    cluster.crash(host, a_while(), false);
+    cluster.node(host).disk.restore(files);
+}

@@ -1,0 +1,56 @@
+//! Listens to what the processes log. It counts rare branches by that, and fails on unexpected errors.
+
+use std::fmt::{self, Write};
+
+use tracing::field::Field;
+use tracing::{Event, Level, Subscriber};
+use tracing_subscriber::Layer;
+use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::layer::{Context, SubscriberExt};
+use tracing_subscriber::util::SubscriberInitExt;
+
+use crate::tally::{count, demand, trace};
+use crate::world;
+
+/// Part of a message, and what it shows.
+const BRANCHES: [(&str, &str); 11] = [
+    ("fenced by a higher generation", "reached: an owner found itself fenced"),
+    ("giving up the attachment", "reached: an only copy was lost, and its attachment given up"),
+    ("failing over", "reached: a failover"),
+    ("moving without a flush", "reached: a move went on without its flush"),
+    (
+        "the bucket has indexes that the records lack",
+        "reached: a controller found tenants that it did not know",
+    ),
+    ("no longer leading", "reached: a leader stepped down"),
+    ("dropping a damaged local copy", "reached: a damaged local copy was dropped"),
+    ("the disk refused a write", "reached: a server did without its disk"),
+    ("could not remove a local copy", "reached: a local copy could not be removed"),
+    ("the store seems to be down", "reached: a server took the store for down"),
+    ("a compaction failed", "reached: a compaction failed"),
+];
+
+pub fn listen() {
+    tracing_subscriber::registry().with(Listener.with_filter(LevelFilter::INFO)).init();
+}
+
+struct Listener;
+
+impl<S: Subscriber> Layer<S> for Listener {
+    fn on_event(&self, event: &Event, _: Context<S>) {
+        if world::running().is_some_and(|life| life.is_over()) {
+            return;
+        }
+        let (mut line, level) = (String::new(), *event.metadata().level());
+        event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
+            _ = write!(line, " {field}={value:?}")
+        });
+        trace!("{level}{line}");
+        BRANCHES
+            .iter()
+            .filter(|(part, _)| line.contains(part))
+            .for_each(|(_, branch)| count(branch));
+        // A disk may damage a layer before its upload. Nothing else here is beyond repair.
+        demand!(level != Level::ERROR || line.contains("only copy"), "Logs", "an error:{line}");
+    }
+}

@@ -1,0 +1,83 @@
+//! Runs the real servers, controllers and clients on a simulated clock, network, disk and store.
+//!
+//! One seed gives one run. Each run has a process and a thread to itself, so the simulated world is
+//! kept in thread-local variables and nothing is left over from the run before.
+//!
+//! | Module | Owns |
+//! |---|---|
+//! | `world`, `dice`, `tally` | time and what is due; every random choice; counts, the trace and the verdict |
+//! | `machines` | a runtime for each process, and whose turn it is |
+//! | `network`, `disk`, `store`, `etcd` | what stands in for each, with its faults |
+//! | `plan`, `cluster`, `faults` | what a seed's cluster is like, its processes, and what befalls them |
+//! | `clients`, `model`, `logs`, `recovery` | the load, and what judges it |
+//! | `run`, `batch` | one seed, and many |
+
+mod batch;
+mod clients;
+mod cluster;
+mod dice;
+mod disk;
+mod etcd;
+mod faults;
+mod logs;
+mod machines;
+mod model;
+mod network;
+mod plan;
+mod recovery;
+mod run;
+mod store;
+mod tally;
+mod world;
+
+use std::num::NonZero;
+use std::ops::Range;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulates Tidewell clusters under faults, and checks their promises
+#[derive(Parser)]
+enum Command {
+    /// Runs one seed, and prints its counts
+    Seed {
+        seed: u64,
+        /// Also prints every fault, log line, index write and answer
+        #[arg(long)]
+        trace: bool,
+    },
+    /// Runs many seeds, each in a process of its own, and fails if any does
+    Seeds {
+        /// As FIRST..END, without END itself
+        #[arg(value_parser = range)]
+        seeds: Range<u64>,
+        /// Starts no seed after this long
+        #[arg(long)]
+        seconds: Option<u64>,
+        /// How many run at once [default: one for each core]
+        #[arg(long)]
+        jobs: Option<NonZero<usize>>,
+        /// Starts no seed after this many have failed
+        #[arg(long, default_value_t = 1)]
+        failures: usize,
+    },
+}
+
+fn range(text: &str) -> anyhow::Result<Range<u64>> {
+    let (first, end) = text.split_once("..").ok_or(anyhow::anyhow!("write it as FIRST..END"))?;
+    Ok(first.parse()?..end.parse()?)
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    match Command::parse() {
+        Command::Seed { seed, trace } => run::run(seed, trace),
+        Command::Seeds { seeds, seconds, jobs, failures } => {
+            let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+            batch::run(seeds, seconds.map_or(Duration::MAX, Duration::from_secs), jobs, failures)
+        }
+    }
+}

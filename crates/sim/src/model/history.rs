@@ -1,0 +1,116 @@
+//! Every entry that was ever sent to one tenant, as a tree, with the pages that each leaves.
+//!
+//! It applies changes by the words of `docs/protocol.md`, and shares no redo with the server.
+
+use std::collections::HashMap;
+
+use tidewell_types::{Change, Entry, Lsn, Mark, PAGE_BYTES, PageNo};
+
+use crate::world;
+
+/// An entry's place in the tree. The default is the empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Point(usize);
+
+pub struct History {
+    nodes: Vec<Node>,
+    by_mark: HashMap<Mark, Point>,
+}
+
+#[derive(Default)]
+struct Node {
+    mark: Mark,
+    parent: Point,
+    children: Vec<Point>,
+    sent_at: u64,
+    /// The pages that it changed, as it left them.
+    pages: Vec<(PageNo, Vec<u8>)>,
+}
+
+impl Default for History {
+    fn default() -> History {
+        History { nodes: vec![Node::default()], by_mark: [Default::default()].into() }
+    }
+}
+
+impl History {
+    pub fn find(&self, mark: Mark) -> Option<Point> {
+        self.by_mark.get(&mark).copied()
+    }
+
+    pub fn mark(&self, point: Point) -> Mark {
+        self.nodes[point.0].mark
+    }
+
+    pub fn extend(&mut self, parent: Point, entry: &Entry) -> Point {
+        let mut encoded = Vec::new();
+        entry.encode(&mut encoded).expect("the author's entries are valid");
+        let mark = Mark { lsn: entry.lsn, digest: self.mark(parent).digest.then(&encoded) };
+        let mut pages: Vec<(PageNo, Vec<u8>)> = Vec::new();
+        for (page, change) in &entry.changes {
+            let place =
+                pages.iter().position(|(changed, _)| changed == page).unwrap_or_else(|| {
+                    pages.push((*page, self.page(parent, *page).to_vec()));
+                    pages.len() - 1
+                });
+            apply(change, &mut pages[place].1);
+        }
+        let point = Point(self.nodes.len());
+        self.nodes.push(Node { mark, parent, children: Vec::new(), sent_at: world::now(), pages });
+        self.nodes[parent.0].children.push(point);
+        self.by_mark.insert(mark, point);
+        point
+    }
+
+    pub fn page(&self, at: Point, page: PageNo) -> &[u8] {
+        let mut changes = self.lineage(at).flat_map(|point| &self.nodes[point.0].pages);
+        changes.find(|(changed, _)| *changed == page).map_or(&[0; PAGE_BYTES], |(_, bytes)| bytes)
+    }
+
+    /// The last entry at or below `lsn` in the log that ends at `end`.
+    pub fn at(&self, end: Point, lsn: Lsn) -> Point {
+        self.lineage(end).find(|&point| self.mark(point).lsn <= lsn).unwrap_or_default()
+    }
+
+    /// Whether the log that ends at `end` begins with the one that ends at `part`.
+    pub fn contains(&self, end: Point, part: Point) -> bool {
+        self.at(end, self.mark(part).lsn) == part
+    }
+
+    /// What `lsn` means in each log that contains `known` and reaches that far.
+    pub fn meanings(&self, known: Point, lsn: Lsn) -> Vec<Point> {
+        let (mut found, mut open) = (Vec::new(), vec![known]);
+        while let Some(point) = open.pop() {
+            match self.mark(point).lsn >= lsn {
+                true => found.push(self.at(point, lsn)),
+                false => open.extend(&self.nodes[point.0].children),
+            }
+        }
+        found
+    }
+
+    /// How far the log that ends at `end` had been sent at a time.
+    pub fn sent_by(&self, end: Point, time: u64) -> Lsn {
+        let sent = self.lineage(end).find(|point| self.nodes[point.0].sent_at <= time);
+        self.mark(sent.unwrap_or_default()).lsn
+    }
+
+    fn lineage(&self, end: Point) -> impl Iterator<Item = Point> {
+        std::iter::successors(Some(end), |point| (point.0 > 0).then(|| self.nodes[point.0].parent))
+    }
+}
+
+fn apply(change: &Change, page: &mut Vec<u8>) {
+    let (offset, replaced, new) = match change {
+        Change::Image { data } => (0, PAGE_BYTES, data.to_vec()),
+        Change::Patch { offset, data } => (usize::from(*offset), data.len(), data.to_vec()),
+        Change::Shift { offset, data } => (usize::from(*offset), 0, data.to_vec()),
+        Change::Add { offset, value } => {
+            let digits = page[usize::from(*offset)..][..8].iter().rev();
+            let old = digits.fold(0, |number: u64, &byte| number << 8 | u64::from(byte));
+            (usize::from(*offset), 8, old.wrapping_add(*value).to_le_bytes().to_vec())
+        }
+    };
+    *page = [&page[..offset], &new, &page[offset + replaced..]].concat();
+    page.truncate(PAGE_BYTES);
+}

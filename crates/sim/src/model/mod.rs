@@ -1,0 +1,145 @@
+//! What every tenant must be, kept apart from the servers.
+//!
+//! It is told of each entry before that is sent, of each index as the store takes it, and of each
+//! answer as a client gets it, and ends the run at the first that breaks a promise. The rules have
+//! the names that `docs/promises.md` gives them.
+
+mod answers;
+mod history;
+mod indexes;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fmt;
+
+use tidewell_protocol::http::Route;
+use tidewell_types::{Entry, Generation, Incarnation, Lsn, Mark, Retention, TenantName};
+
+pub use self::answers::Question;
+use self::history::{History, Point};
+pub use self::indexes::index_written;
+use crate::tally::{count, demand, fail};
+use crate::world::Life;
+
+thread_local!(static NAMES: RefCell<BTreeMap<TenantName, Name>> = RefCell::default());
+
+/// One incarnation of a name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Id(pub TenantName, pub Incarnation);
+
+impl fmt::Display for Id {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.0, self.1)
+    }
+}
+
+#[derive(Default)]
+pub struct Name {
+    retention: Retention,
+    /// That of the stored index or tombstone.
+    generation: Generation,
+    /// The incarnation of the stored index.
+    living: Option<Incarnation>,
+    /// The one whose creation was confirmed, until somebody asks for its deletion.
+    confirmed: Option<Incarnation>,
+    is_being_deleted: bool,
+    /// If so, some former owner may never have been told.
+    pub was_moved_by_force: bool,
+    tenants: BTreeMap<Incarnation, Tenant>,
+}
+
+#[derive(Default)]
+pub struct Tenant {
+    history: History,
+    /// These three are what the store has.
+    durable: Point,
+    horizon: Lsn,
+    sequence: u64,
+    /// The highest that anybody has asked for.
+    horizon_asked: Lsn,
+    may_be_deleted: bool,
+    owners: BTreeMap<Generation, Owner>,
+    /// Every route that a client has been given.
+    pub routes: Vec<Route>,
+}
+
+/// One attachment.
+struct Owner {
+    life: Life,
+    /// What it has acknowledged or inherited. It may hold more.
+    head: Point,
+    saved: Lsn,
+    first_horizon: Lsn,
+    reported_horizon: Lsn,
+}
+
+pub fn name<T>(name: &TenantName, act: impl FnOnce(&mut Name) -> T) -> T {
+    NAMES.with_borrow_mut(|names| act(names.entry(name.clone()).or_default()))
+}
+
+pub fn tenant<T>(id: &Id, act: impl FnOnce(&mut Tenant) -> T) -> T {
+    let unknown = || -> ! { fail("Names", format!("{id} is served, but never had an index")) };
+    name(&id.0, |name| act(name.tenants.get_mut(&id.1).unwrap_or_else(|| unknown())))
+}
+
+impl Name {
+    pub fn set_retention(&mut self, retention: Retention) {
+        self.retention = retention;
+    }
+
+    pub fn has_had(&self, incarnation: Incarnation) -> bool {
+        self.tenants.contains_key(&incarnation)
+    }
+
+    pub fn confirmed(&self) -> Option<Incarnation> {
+        self.confirmed
+    }
+
+    pub fn created(&mut self, name: &TenantName) {
+        let living = self.living.and_then(|living| self.tenants.get_mut(&living));
+        let missing = || fail("Names", format!("{name} was created, but has no index"));
+        living.unwrap_or_else(missing).may_be_deleted = false;
+        self.confirmed = self.living;
+    }
+
+    /// Returns the incarnation that must go.
+    pub fn begin_deleting(&mut self) -> Option<Incarnation> {
+        self.is_being_deleted = true;
+        self.tenants.values_mut().for_each(|tenant| tenant.may_be_deleted = true);
+        self.confirmed.take()
+    }
+
+    pub fn deleted(&mut self, name: &TenantName, meant: Option<Incarnation>) {
+        demand!(self.living != meant, "Names", "{name} was deleted, but its index lives");
+        count("done: deletions of a tenant");
+        self.is_being_deleted = false;
+    }
+}
+
+impl Tenant {
+    /// Notes entries that are about to be sent, and returns where they end.
+    pub fn sending(&mut self, previous: Mark, entries: &[Entry]) -> Mark {
+        let previous = self.history.find(previous).expect("marks are judged before they are used");
+        let end = entries.iter().fold(previous, |end, entry| self.history.extend(end, entry));
+        self.history.mark(end)
+    }
+
+    pub fn asking_for_horizon(&mut self, lsn: Lsn) {
+        self.horizon_asked = self.horizon_asked.max(lsn);
+    }
+
+    pub fn durable(&self) -> Mark {
+        self.history.mark(self.durable)
+    }
+
+    pub fn horizon(&self) -> Lsn {
+        self.horizon
+    }
+
+    /// A generation, this many before the newest, and how far it is known to have got.
+    pub fn reach(&self, back: usize) -> (Generation, Lsn) {
+        let (generation, owner) =
+            self.owners.iter().rev().take(back + 1).last().expect("it has an index");
+        (*generation, self.history.mark(owner.head).lsn)
+    }
+}

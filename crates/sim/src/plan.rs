@@ -1,0 +1,135 @@
+//! What one seed's cluster and load are like.
+//!
+//! Nearly everything varies, and budgets are tiny, so that a few megabytes of log meet every limit.
+
+use tidewell_types::{PageNo, Retention, TenantName, TenantSettings};
+
+use crate::dice::{chance, index, number, one_of, scale};
+use crate::network::Quality;
+use crate::store::Weather;
+use crate::world::Host;
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub servers: u8,
+    pub controllers: u8,
+    pub clients: u8,
+    pub tenants: Vec<TenantPlan>,
+    /// How long faults and load go on.
+    pub duration: u64,
+    /// The longest that a timer may be late.
+    pub stride: u64,
+    pub network: Quality,
+    pub climate: Weather,
+}
+
+#[derive(Clone, Debug)]
+pub struct TenantPlan {
+    pub name: TenantName,
+    pub pages: Vec<PageNo>,
+    pub settings: TenantSettings,
+    pub build: Build,
+    /// Two writers that never resend, in place of the library's. Their log forks.
+    pub has_rivals: bool,
+    /// Whether it is deleted and created again and again.
+    pub is_mortal: bool,
+    /// The longest pause of its writers and readers.
+    pub pace: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Build {
+    Small,
+    /// So many tiny layers that its index needs chunks.
+    Fragmented,
+    /// Layers of this many pages, which are downloaded for a crowd or even have several extents.
+    Bulky(usize),
+}
+
+impl Plan {
+    pub fn draw() -> Plan {
+        let mut tenants: Vec<_> =
+            (0..scale(4)).map(|number| TenantPlan::draw(number, Build::Small)).collect();
+        match number(0..200) {
+            0..6 => tenants[0] = TenantPlan::draw(0, Build::Fragmented),
+            6..16 => tenants[0] = TenantPlan::draw(0, Build::Bulky(index(100..300))),
+            16 => tenants[0] = TenantPlan::draw(0, Build::Bulky(index(1100..2200))),
+            _ => {}
+        }
+        let often = |chances: &[f64]| one_of(&[&[0.0; 3], chances].concat());
+        let is_small = tenants[0].build == Build::Small;
+        Plan {
+            servers: one_of(&[1, 2, 2, 3, 3, 3, 4]),
+            controllers: one_of(&[1, 1, 2, 2, 3]),
+            clients: 2,
+            tenants,
+            duration: number(10_000..45_000),
+            stride: one_of(&[10, 25, 50, 50]),
+            network: Quality {
+                longest_delay: one_of(&[1, 2, 8, 40]),
+                loss: often(&[0.001, 0.01]),
+                window_bytes: if is_small { one_of(&[5000, 64 << 10, 1 << 20]) } else { 4 << 20 },
+            },
+            climate: Weather {
+                longest_delay: one_of(if is_small { &[2, 10, 50, 200] } else { &[2, 10] }),
+                bytes_a_millisecond: one_of(if is_small {
+                    &[0, 0, 1000, 20_000]
+                } else {
+                    &[0, 20_000]
+                }),
+                refusals: often(&[0.01, 0.05]),
+                errors: often(&[0.02, 0.1]),
+                stalls: often(&[0.003, 0.02]),
+                longest_stall: 30_000,
+                garbling: often(&[0.01, 0.05]),
+                is_full: false,
+            },
+        }
+    }
+
+    pub fn any_server(&self) -> Host {
+        Host::Server(number(0..self.servers.into()) as u8)
+    }
+
+    pub fn any_controller(&self) -> Host {
+        Host::Controller(number(0..self.controllers.into()) as u8)
+    }
+
+    pub fn any_client(&self) -> Host {
+        Host::Client(number(0..self.clients.into()) as u8)
+    }
+
+    /// The machines that run Tidewell, and etcd.
+    pub fn nodes(&self) -> Vec<Host> {
+        let servers = (0..self.servers).map(Host::Server);
+        servers.chain((0..self.controllers).map(Host::Controller)).chain([Host::Etcd]).collect()
+    }
+}
+
+impl TenantPlan {
+    fn draw(ordinal: u64, build: Build) -> TenantPlan {
+        let (count, layer_bytes) = match build {
+            Build::Small => {
+                (scale(48), one_of(&[None, Some(1), Some(10_000), Some(40_000), Some(200_000)]))
+            }
+            Build::Fragmented => (number(100..200), Some(1)),
+            Build::Bulky(pages) => (pages as u64, None),
+        };
+        let gap = one_of(&[1, 1, 700, u64::MAX / count]);
+        let first = one_of(&[0, u64::MAX - gap * (count - 1)]);
+        let retention = match number(0..5) {
+            0 => Retention::Positions(scale(4000) - 1),
+            1 => Retention::Seconds(scale(16)),
+            _ => Retention::default(),
+        };
+        TenantPlan {
+            name: format!("t{ordinal}").parse().expect("it is a valid name"),
+            pages: (0..count).map(|step| PageNo(first + step * gap)).collect(),
+            settings: TenantSettings { layer_bytes, retention },
+            build,
+            has_rivals: chance(0.5),
+            is_mortal: build == Build::Small && chance(0.2),
+            pace: if build == Build::Small { one_of(&[300, 1000, 1000, 4000]) } else { 4000 },
+        }
+    }
+}

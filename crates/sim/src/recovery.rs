@@ -1,0 +1,142 @@
+//! Once the faults have stopped, everything must come right by itself.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_client::Connection;
+use tidewell_protocol::http::{Health, Route};
+use tidewell_protocol::wire::{Operation, Request, Target};
+use tidewell_types::{ErrorCode, Generation, Lsn};
+use tokio::time::{Instant, sleep};
+
+use crate::clients::{self, User, judge_state};
+use crate::cluster::Cluster;
+use crate::dice;
+use crate::model::{self, Question};
+use crate::network::{self, Quality};
+use crate::plan::{Plan, TenantPlan};
+use crate::store::{self, Weather};
+use crate::tally::{demand, trace};
+use crate::world::{self, Host};
+
+/// For each stage. The longest of the system's own timeouts is half a minute.
+const LIMIT: u64 = 120_000;
+const RETRY: Duration = Duration::from_millis(500);
+
+pub fn demand_recovery(cluster: &mut Cluster) {
+    trace!("the faults are over");
+    let plan = cluster.plan.clone();
+    network::set_quality(Quality { loss: 0.0, ..plan.network });
+    store::with(|store| store.climate = Weather { longest_delay: 10, ..Weather::default() });
+    (0..plan.servers).for_each(|server| cluster.node(Host::Server(server)).down_until = 0);
+    clients::end();
+    run_until(
+        cluster,
+        "every client to finish, and every writer to save its log",
+        clients::have_ended,
+    );
+
+    let auditor = Host::Client(plan.clients);
+    let user = User::new(&cluster.machines.start(auditor), &plan, Duration::from_secs(10));
+    let stage = |cluster: &mut Cluster,
+                 what,
+                 work: fn(User, Plan) -> futures::future::BoxFuture<'static, ()>| {
+        let (work, (done, is_done)) =
+            (work(user.clone(), plan.clone()), std::sync::mpsc::channel());
+        cluster.machines.spawn(auditor, async move { _ = done.send(work.await) });
+        run_until(cluster, what, || is_done.try_recv().is_ok());
+    };
+    stage(cluster, "every page to be read", |user, plan| Box::pin(read_everything(user, plan)));
+    stage(cluster, "each tenant to have one well owner", |user, plan| Box::pin(settle(user, plan)));
+    stage(cluster, "sweeps to leave no orphan", |user, plan| Box::pin(sweep(user, plan)));
+    for host in (0..plan.servers).map(Host::Server) {
+        cluster.crash(host, 0, false);
+        cluster.node(host).disk.wipe();
+    }
+    stage(cluster, "every page to be read from the store alone", |user, plan| {
+        Box::pin(read_everything(user, plan))
+    });
+}
+
+fn run_until(cluster: &mut Cluster, what: &str, is_done: impl Fn() -> bool) {
+    trace!("waiting for {what}");
+    let deadline = world::now() + LIMIT;
+    while !is_done() {
+        demand!(world::now() < deadline, "Recovery", "waited in vain for {what}");
+        cluster.run_for(100);
+    }
+}
+
+async fn read_everything(user: User, plan: Plan) {
+    let read = async |tenant| {
+        while read_tenant(&user, tenant).await.is_none() {
+            sleep(RETRY).await;
+        }
+    };
+    join_all(plan.tenants.iter().map(read)).await;
+}
+
+/// Every page at the durable position, at the horizon, and somewhere between.
+async fn read_tenant(user: &User, plan: &TenantPlan) -> Option<()> {
+    let (tenant, id) = user.find(&plan.name).await?;
+    judge_state(&id, &tenant.flush().await.map_err(|error| id.refused(&error)).ok()?);
+    let (horizon, durable) = model::tenant(&id, |it| (it.horizon(), it.durable().lsn));
+    for lsn in [durable, horizon, Lsn(dice::number(horizon.0..=durable.0))] {
+        let question = Question::new(&id, Generation(0), lsn, &plan.pages);
+        match tenant.read(lsn, &plan.pages).await {
+            Ok(batch) => {
+                question.answered(&batch.pages.into_iter().map(|it| it.bytes).collect::<Vec<_>>())
+            }
+            // Retention goes on.
+            Err(failed)
+                if question.refused(&failed.error)
+                    && failed.error.code == ErrorCode::BelowHorizon => {}
+            Err(_) => return None,
+        }
+    }
+    (model::name(&plan.name, |name| name.confirmed()) == Some(id.1)).then_some(())
+}
+
+async fn settle(user: User, plan: Plan) {
+    loop {
+        let servers = user.client.servers().await.unwrap_or_default();
+        trace!("{servers:?}");
+        for Route { tenant, incarnation, generation, .. } in
+            user.client.list_tenants().await.unwrap_or_default()
+        {
+            // An owner that was not told of a move finds out when it is asked for a higher generation.
+            for server in
+                servers.iter().filter(|_| model::name(&tenant, |it| it.was_moved_by_force))
+            {
+                let target = Target { tenant: tenant.clone(), incarnation, generation };
+                let watch = Request::Tenant {
+                    target,
+                    wait_ms: 0,
+                    operation: Operation::Watch { durable_above: Lsn(0) },
+                };
+                _ = Connection::open_on(&user.network, &server.address)
+                    .call(&watch, Instant::now() + RETRY)
+                    .await;
+            }
+        }
+        let well = servers.iter().filter(|server| server.health == Health::Well).count();
+        let attached: u64 = servers.iter().map(|server| server.status.attached_tenants).sum();
+        if (well, attached) == (plan.servers.into(), plan.tenants.len() as u64) {
+            return;
+        }
+        sleep(RETRY).await;
+    }
+}
+
+async fn sweep(user: User, plan: Plan) {
+    loop {
+        let tenants: Vec<_> = plan.tenants.iter().map(|it| user.client.tenant(&it.name)).collect();
+        join_all(tenants.iter().map(|tenant| tenant.sweep())).await;
+        let orphans = store::with(|store| store.contents.orphans());
+        if orphans.is_empty() {
+            return;
+        }
+        trace!("orphans: {orphans:?}");
+        sleep(RETRY).await;
+    }
+}

@@ -1,0 +1,37 @@
+//! One seed, from start to verdict.
+
+use rustix::process::{Resource, Rlimit, setrlimit};
+
+use crate::cluster::Cluster;
+use crate::faults::Nemesis;
+use crate::plan::Plan;
+use crate::tally::{self, fail, trace};
+use crate::{clients, dice, logs, recovery, world};
+
+/// A task that never waits stops the simulated clock, so only this can end its run.
+const MOST_CPU_SECONDS: u64 = 300;
+
+pub fn run(seed: u64, is_traced: bool) -> ! {
+    dice::seed(seed);
+    _ = setrlimit(
+        Resource::Cpu,
+        Rlimit { current: Some(MOST_CPU_SECONDS), maximum: Some(MOST_CPU_SECONDS + 1) },
+    );
+    std::panic::set_hook(Box::new(|panic| {
+        fail("Panics", format!("{panic}\n{}", std::backtrace::Backtrace::capture()))
+    }));
+    logs::listen();
+    if is_traced {
+        tally::start_tracing();
+    }
+
+    let mut cluster = Cluster::new(Plan::draw());
+    trace!("{:?}", cluster.plan);
+    clients::start(&mut cluster);
+    Nemesis::torment(&mut cluster);
+    recovery::demand_recovery(&mut cluster);
+
+    tally::add("done: seconds simulated", world::now() / 1000);
+    println!("{}", serde_json::to_string(&tally::outcome()).expect("it is plain JSON"));
+    std::process::exit(0)
+}

@@ -1,0 +1,171 @@
+//! The simulated store in the shape that a server uses.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tidewell_remote::{Body, Bucket, Condition, Failure, Listed, UnfinishedUpload, Version, keys};
+use tokio::time::Instant;
+
+use super::contents::Contents;
+use super::{Kind, happens, injected, request, weather_of, with};
+use crate::dice;
+use crate::tally::demand;
+use crate::world::{self, Life};
+
+pub fn bucket_of(life: &Life) -> Arc<dyn Bucket> {
+    Arc::new(Client { life: life.clone(), date: Mutex::new(None) })
+}
+
+struct Client {
+    life: Life,
+    /// The store's time in its last reply, and when that came.
+    date: Mutex<Option<(u64, Instant)>>,
+}
+
+impl Client {
+    async fn ask<T: Send + 'static>(
+        &self,
+        kind: Kind,
+        bytes: usize,
+        effect: impl FnOnce(&mut Contents, &Life) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let result = request(&self.life, kind, bytes, Box::new(effect)).await;
+        *self.date.lock() =
+            Some((world::wall_seconds(with(|store| store.clock_skew)), Instant::now()));
+        result
+    }
+
+    fn deliver(
+        &self,
+        mut body: Bytes,
+    ) -> impl futures::Stream<Item = Result<Bytes, Failure>> + use<> {
+        let (host, weather, mut end) = (self.life.host, weather_of(self.life.host), None);
+        if happens(weather.garbling, "fault: store: a body garbled") {
+            let mut bytes = body.to_vec();
+            dice::garble(&mut bytes);
+            body = bytes.into();
+        }
+        if !body.is_empty() && happens(weather.errors / 2.0, "fault: store: a body cut") {
+            body.truncate(dice::index(..body.len()));
+            end = Some(injected());
+        }
+        let pieces = body.chunks(body.len() / dice::index(1..4) + 1);
+        let pieces: Vec<_> = pieces.map(|piece| Ok(body.slice_ref(piece))).chain(end).collect();
+        stream::iter(pieces).then(move |piece| async move {
+            match weather.transfer_time(piece.as_ref().map_or(0, Bytes::len)) {
+                0 => {}
+                time => world::wait(host, time).await,
+            }
+            piece
+        })
+    }
+}
+
+#[async_trait]
+impl Bucket for Client {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {
+        let key = key.to_owned();
+        let (version, body) =
+            self.ask(Kind::Read, 0, move |contents, _| contents.get(&key)).await?;
+        let object_bytes = body.len() as u64;
+        let body = match range {
+            Some(range) if range.start >= object_bytes => return Err(Failure::Missing),
+            Some(range) => body.slice(range.start as usize..range.end.min(object_bytes) as usize),
+            None => body,
+        };
+        Ok(Body { version, object_bytes, pieces: self.deliver(body).boxed() })
+    }
+
+    async fn put(
+        &self,
+        key: &str,
+        pieces: Vec<Bytes>,
+        condition: Condition,
+    ) -> Result<Version, Failure> {
+        let (key, body) = (key.to_owned(), Bytes::from(pieces.concat()));
+        let kind = if key.starts_with(keys::INDEXES) { Kind::WriteIndex } else { Kind::Write };
+        let is_ignored = with(|store| store.ignores_conditions);
+        demand!(
+            !is_ignored || kind == Kind::Write,
+            "Fencing",
+            "{key} was trusted to a store that ignores conditions"
+        );
+        let condition = if is_ignored { Condition::None } else { condition };
+        self.ask(kind, body.len(), move |contents, by| contents.put(by, key, body, &condition))
+            .await
+    }
+
+    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+        let keys = keys.to_vec();
+        let delete = move |contents: &mut Contents, by: &Life| {
+            contents.delete(by, &keys);
+            Ok(())
+        };
+        self.ask(Kind::Delete, 0, delete).await
+    }
+
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> Result<(Vec<Listed>, bool), Failure> {
+        let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
+        self.ask(Kind::Read, 0, move |contents, _| Ok(contents.list(&prefix, after))).await
+    }
+
+    async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
+        let key = key.to_owned();
+        self.ask(Kind::Write, 0, |contents, _| Ok(contents.begin_upload(key))).await
+    }
+
+    async fn put_part(
+        &self,
+        upload: &UnfinishedUpload,
+        part: usize,
+        pieces: Vec<Bytes>,
+    ) -> Result<String, Failure> {
+        let (upload, body) = (upload.clone(), Bytes::from(pieces.concat()));
+        self.ask(Kind::Write, body.len(), move |contents, _| {
+            contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body);
+            Ok(part.to_string())
+        })
+        .await
+    }
+
+    async fn complete_upload(
+        &self,
+        upload: &UnfinishedUpload,
+        receipts: &[String],
+    ) -> Result<(), Failure> {
+        let (upload, receipts) = (upload.clone(), receipts.to_vec());
+        self.ask(Kind::Write, 0, move |contents, by| {
+            contents.complete_upload(by, upload, &receipts)
+        })
+        .await
+    }
+
+    async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<(), Failure> {
+        let upload = upload.clone();
+        let abort = move |contents: &mut Contents, _: &Life| {
+            contents.uploads.remove(&upload).map(drop).ok_or(Failure::Missing)
+        };
+        self.ask(Kind::Delete, 0, abort).await
+    }
+
+    async fn list_uploads(
+        &self,
+        prefix: &str,
+        after: Option<&UnfinishedUpload>,
+    ) -> Result<(Vec<UnfinishedUpload>, bool), Failure> {
+        let (prefix, after) = (prefix.to_owned(), after.cloned());
+        self.ask(Kind::Read, 0, move |contents, _| Ok(contents.list_uploads(&prefix, after))).await
+    }
+
+    fn clock_seconds(&self) -> Option<u64> {
+        self.date.lock().map(|(seconds, seen)| seconds + seen.elapsed().as_secs())
+    }
+}

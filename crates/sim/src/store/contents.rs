@@ -1,0 +1,156 @@
+//! What the bucket holds, what each request does to it, and what must hold after every one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use tidewell_remote::{
+    Condition, Failure, Listed, NamedObject, UnfinishedUpload, Version, keys, summarize_chunk,
+    summarize_root,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::model;
+use crate::tally::{count, demand, fail, trace, witness};
+use crate::world::Life;
+
+/// Small, so that listings reach a second page.
+const PAGE: usize = 20;
+
+#[derive(Default)]
+pub struct Contents {
+    objects: BTreeMap<String, (Version, Bytes)>,
+    pub uploads: BTreeMap<UnfinishedUpload, BTreeMap<usize, Bytes>>,
+    uploads_begun: u64,
+    /// For each index, the keys that it needs.
+    needed: BTreeMap<String, BTreeSet<String>>,
+    /// Every layer and chunk that was ever written.
+    written: BTreeMap<String, Version>,
+}
+
+impl Contents {
+    pub fn get(&self, key: &str) -> Result<(Version, Bytes), Failure> {
+        self.objects.get(key).cloned().ok_or(Failure::Missing)
+    }
+
+    /// As in S3, equal bytes have equal versions.
+    pub fn put(
+        &mut self,
+        by: &Life,
+        key: String,
+        body: Bytes,
+        condition: &Condition,
+    ) -> Result<Version, Failure> {
+        let (stored, is_index) = (self.objects.get(&key), key.starts_with(keys::INDEXES));
+        let holds = match condition {
+            Condition::None => true,
+            Condition::Absent => stored.is_none(),
+            Condition::Matches(version) => stored.is_some_and(|stored| stored.0 == *version),
+        };
+        if !holds {
+            if is_index {
+                count(match stored.is_some_and(|stored| stored.1 == body) {
+                    true => "reached: an index write refused because it had landed already",
+                    false => "reached: an index write refused because another had won",
+                });
+            }
+            return Err(Failure::ConditionFailed);
+        }
+        let version = Version(format!("{:016x}", xxh3_64(&body)));
+        witness(version.0.as_bytes());
+        if is_index {
+            self.check_index(by, &key, &body);
+        } else if key.starts_with(keys::OBJECTS) {
+            trace!("{:?} stores {key}, {} bytes", by.host, body.len());
+            let first = self.written.entry(key.clone()).or_insert_with(|| version.clone());
+            demand!(*first == version, "Bucket", "{key} was written again with other bytes");
+        }
+        self.objects.insert(key, (version.clone(), body));
+        Ok(version)
+    }
+
+    pub fn delete(&mut self, by: &Life, doomed: &[String]) {
+        for key in doomed {
+            trace!("{:?} deletes {key}", by.host);
+            let is_needed = self.needed.contains_key(key) || self.is_named(key);
+            demand!(!is_needed, "Bucket", "{:?} deleted {key}, which is needed", by.host);
+            self.objects.remove(key);
+        }
+    }
+
+    pub fn list(&self, prefix: &str, after: Option<String>) -> (Vec<Listed>, bool) {
+        let objects = self.objects.range(prefix.to_owned()..);
+        let objects = objects.take_while(|(key, _)| key.starts_with(prefix));
+        let objects = objects.filter(|(key, _)| Some(*key) > after.as_ref());
+        page(objects.map(|(key, (_, body))| Listed { key: key.clone(), bytes: body.len() as u64 }))
+    }
+
+    pub fn list_uploads(
+        &self,
+        prefix: &str,
+        after: Option<UnfinishedUpload>,
+    ) -> (Vec<UnfinishedUpload>, bool) {
+        let is_listed =
+            |it: &&UnfinishedUpload| it.key.starts_with(prefix) && Some(*it) > after.as_ref();
+        page(self.uploads.keys().filter(is_listed).cloned())
+    }
+
+    pub fn begin_upload(&mut self, key: String) -> UnfinishedUpload {
+        count("reached: a multipart upload");
+        self.uploads_begun += 1;
+        let upload = UnfinishedUpload { key, id: self.uploads_begun.to_string() };
+        self.uploads.insert(upload.clone(), BTreeMap::new());
+        upload
+    }
+
+    pub fn complete_upload(
+        &mut self,
+        by: &Life,
+        upload: UnfinishedUpload,
+        receipts: &[String],
+    ) -> Result<(), Failure> {
+        let parts = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
+        let part = |receipt: &String| receipt.parse().ok().and_then(|at| parts.get(&at)).cloned();
+        let pieces = receipts.iter().map(part).collect::<Option<Vec<_>>>();
+        let body = pieces.unwrap_or_else(|| fail("Bucket", "a receipt is for no part")).concat();
+        self.put(by, upload.key, body.into(), &Condition::None).map(drop)
+    }
+
+    /// Layers and chunks that no index needs, and unfinished uploads.
+    pub fn orphans(&self) -> Vec<String> {
+        let objects = self.objects.keys().filter(|key| key.starts_with(keys::OBJECTS));
+        let orphans = objects.filter(|key| !self.is_named(key));
+        orphans.chain(self.uploads.keys().map(|upload| &upload.key)).cloned().collect()
+    }
+
+    fn is_named(&self, key: &str) -> bool {
+        self.needed.values().any(|needed| needed.contains(key))
+    }
+
+    fn check_index(&mut self, by: &Life, key: &str, body: &[u8]) {
+        let root =
+            summarize_root(body).unwrap_or_else(|why| fail("Bucket", format!("{key}: {why}")));
+        model::index_written(by, &root);
+        let bytes_of = |NamedObject { key: object, bytes, .. }: &NamedObject| {
+            let stored = self.objects.get(object).filter(|(_, body)| body.len() as u64 == *bytes);
+            &stored
+                .unwrap_or_else(|| {
+                    fail("Bucket", format!("{key} names {object}, which is not there"))
+                })
+                .1
+        };
+        let mut named = root.layers;
+        for chunk in root.chunks {
+            count("reached: an index with chunks");
+            named.extend(
+                summarize_chunk(bytes_of(&chunk)).unwrap_or_else(|why| fail("Bucket", why)),
+            );
+            named.push(chunk);
+        }
+        named.iter().for_each(|object| _ = bytes_of(object));
+        self.needed.insert(key.to_owned(), named.into_iter().map(|object| object.key).collect());
+    }
+}
+
+fn page<T>(mut items: impl Iterator<Item = T>) -> (Vec<T>, bool) {
+    (items.by_ref().take(PAGE).collect(), items.next().is_some())
+}

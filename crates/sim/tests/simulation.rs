@@ -1,0 +1,46 @@
+//! A short batch of seeds, and the proof that a seed replays.
+
+use std::process::Command;
+
+fn simulate(arguments: &str) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewell-sim"));
+    let output = command.args(arguments.split(' ')).output().unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    assert!(output.status.success(), "{said}{}", String::from_utf8_lossy(&output.stderr));
+    said
+}
+
+#[test]
+fn the_promises_hold_under_faults_and_the_cluster_recovers() {
+    let counts = simulate("seeds 0..160");
+    for rare in [
+        "a failover",
+        "a replaced owner answered a read",
+        "an attach left acknowledged log behind",
+        "an index write landed after its sender had given up",
+        "an index write refused because it had landed already",
+        "a controller found tenants that it did not know",
+        "a damaged local copy was dropped",
+        "a file was evicted for room",
+        "an append was held back",
+        "retention moved a horizon",
+    ] {
+        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+    }
+}
+
+/// The fingerprint covers the time and size of every write to a socket, every object stored, every
+/// file named, every page answered, and every count.
+#[test]
+fn one_seed_gives_one_run() {
+    let fingerprint = |arguments| simulate(arguments).rsplit(' ').next().unwrap().to_owned();
+    assert_eq!(fingerprint("seeds 1000..1040"), fingerprint("seeds 1000..1040 --jobs 3"));
+    assert_ne!(fingerprint("seeds 1000..1001"), fingerprint("seeds 1001..1002"));
+}
+
+#[test]
+fn a_trace_repeats_line_for_line_and_changes_nothing() {
+    let trace = simulate("seed 7 --trace");
+    assert!(trace.lines().count() > 100 && trace == simulate("seed 7 --trace"));
+    assert!(trace.ends_with(&simulate("seed 7")));
+}
