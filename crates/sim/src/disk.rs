@@ -3,7 +3,7 @@
 //! The server never syncs a directory, so a power cut may undo any recent change of a name, in any
 //! combination. It tears every file that was not synced, and on a disk that lies, recent ones that were.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -28,7 +28,8 @@ type Node = Arc<Mutex<Contents>>;
 struct Contents {
     bytes: Vec<u8>,
     written_at: u64,
-    is_synced: bool,
+    /// Where it was last written, and whether that has been synced.
+    last_write: (usize, bool),
 }
 
 /// How a disk behaves for now.
@@ -44,7 +45,7 @@ pub struct Health {
 
 /// The files as they were at some time.
 #[derive(Clone, Default)]
-pub struct Copy(Vec<(PathBuf, Contents)>);
+pub struct Copy(BTreeMap<PathBuf, Node>);
 
 #[derive(Clone, Debug, Default)]
 pub struct Disk(Arc<Mutex<State>>);
@@ -85,10 +86,11 @@ impl Disk {
                 };
             }
         }
-        for mut file in state.files.values().map(|node| node.lock()) {
-            if is_recent(file.written_at) && (!file.is_synced || lies && dice::chance(0.5)) {
+        for mut file in state.nodes().into_iter().map(|node| node.lock()) {
+            let (start, is_synced) = file.last_write;
+            if is_recent(file.written_at) && (!is_synced || lies && dice::chance(0.5)) {
                 count("fault: disk: a file torn");
-                tear(&mut file.bytes);
+                tear(&mut file.bytes, if is_synced { 0 } else { start });
             }
         }
     }
@@ -102,27 +104,19 @@ impl Disk {
         let misdirected = other.lock().bytes.clone();
         let bytes = &mut file.lock().bytes;
         match dice::number(0..5) {
-            0 => tear(bytes),
+            0 => tear(bytes, 0),
             1 => bytes.iter_mut().zip(misdirected).for_each(|(byte, other)| *byte = other),
             _ => (0..=bytes.len() / 2048).for_each(|_| dice::garble(bytes)),
         }
     }
 
     pub fn copy(&self) -> Copy {
-        Copy(
-            self.0
-                .lock()
-                .files
-                .iter()
-                .map(|(path, node)| (path.clone(), node.lock().clone()))
-                .collect(),
-        )
+        Copy(duplicate(&self.0.lock().files))
     }
 
     pub fn restore(&self, Copy(files): Copy) {
         let mut state = self.0.lock();
-        state.files = files.into_iter().map(|(path, file)| (path, Arc::new(file.into()))).collect();
-        state.changes.clear();
+        (state.files, state.changes) = (duplicate(&files), Vec::new());
     }
 
     pub fn wipe(&self) {
@@ -130,12 +124,23 @@ impl Disk {
     }
 }
 
-/// Some blocks never arrived, and perhaps the length did not either.
-fn tear(bytes: &mut Vec<u8>) {
-    if dice::chance(0.3) {
+/// Names that shared a file share its duplicate.
+fn duplicate(files: &BTreeMap<PathBuf, Node>) -> BTreeMap<PathBuf, Node> {
+    let mut made = BTreeMap::new();
+    let mut duplicate = |node: &Node| {
+        made.entry(Arc::as_ptr(node))
+            .or_insert_with(|| Node::new(node.lock().clone().into()))
+            .clone()
+    };
+    files.iter().map(|(path, node)| (path.clone(), duplicate(node))).collect()
+}
+
+/// Some blocks from `start` on never arrived, and perhaps the length did not either.
+fn tear(bytes: &mut Vec<u8>, start: usize) {
+    if start == 0 && dice::chance(0.3) {
         bytes.truncate(dice::index(..=bytes.len() / BLOCK_BYTES) * BLOCK_BYTES);
     }
-    for block in bytes.chunks_mut(BLOCK_BYTES) {
+    for block in bytes.chunks_mut(BLOCK_BYTES).skip(start / BLOCK_BYTES) {
         match dice::number(0..4) {
             0 => block.fill(0),
             1 => dice::fill(block),
@@ -155,8 +160,14 @@ impl State {
         before
     }
 
+    /// Each file once, however many names it has.
+    fn nodes(&self) -> Vec<&Node> {
+        let mut seen = BTreeSet::new();
+        self.files.values().filter(|node| seen.insert(Arc::as_ptr(node))).collect()
+    }
+
     fn check_budget(&self) {
-        let bytes: usize = self.files.values().map(|node| node.lock().bytes.len()).sum();
+        let bytes: usize = self.nodes().iter().map(|node| node.lock().bytes.len()).sum();
         let budget = self.budget_bytes.unwrap_or(u64::MAX);
         demand!(
             bytes as u64 <= budget,
@@ -230,6 +241,20 @@ impl FileSystem for Mount {
         })
     }
 
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.open(path)
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.call(true, |state| {
+            if state.files.contains_key(to) {
+                return Err(Errno::EXIST.into());
+            }
+            state.name(to, Some(state.files.get(from).ok_or(Errno::NOENT)?.clone()));
+            Ok(())
+        })
+    }
+
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         self.call(true, |state| {
             let node = state.name(from, None).ok_or(Errno::NOENT)?;
@@ -266,14 +291,14 @@ impl OpenFile for Opened {
             let length = file.bytes.len().max(end);
             file.bytes.resize(length, 0);
             file.bytes[offset as usize..end].copy_from_slice(bytes);
-            (file.written_at, file.is_synced) = (world::now(), false);
+            (file.written_at, file.last_write) = (world::now(), (offset as usize, false));
             Ok(())
         })
     }
 
     fn sync(&self) -> io::Result<()> {
         self.mount.call(true, |state| {
-            self.node.lock().is_synced = true;
+            self.node.lock().last_write.1 = true;
             state.check_budget();
             Ok(())
         })

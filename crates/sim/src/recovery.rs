@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
 use tidewell_client::Connection;
 use tidewell_protocol::http::{Health, Route};
 use tidewell_protocol::wire::{Operation, Request, Target};
@@ -38,12 +39,10 @@ pub fn demand_recovery(cluster: &mut Cluster) {
 
     let auditor = Host::Client(plan.clients);
     let user = User::new(&cluster.machines.start(auditor), &plan, Duration::from_secs(10));
-    let stage = |cluster: &mut Cluster,
-                 what,
-                 work: fn(User, Plan) -> futures::future::BoxFuture<'static, ()>| {
+    let stage = |cluster: &mut Cluster, what, work: fn(User, Plan) -> BoxFuture<'static, ()>| {
         let (work, (done, is_done)) =
             (work(user.clone(), plan.clone()), std::sync::mpsc::channel());
-        cluster.machines.spawn(auditor, async move { _ = done.send(work.await) });
+        cluster.machines.spawn(auditor, work.map(move |()| _ = done.send(())));
         run_until(cluster, what, || is_done.try_recv().is_ok());
     };
     stage(cluster, "every page to be read", |user, plan| Box::pin(read_everything(user, plan)));

@@ -139,7 +139,7 @@ impl Tenant {
     /// A generation, this many before the newest, and how far it is known to have got.
     pub fn reach(&self, back: usize) -> (Generation, Lsn) {
         let (generation, owner) =
-            self.owners.iter().rev().take(back + 1).last().expect("it has an index");
+            self.owners.iter().rev().take(back + 1).next_back().expect("it has an index");
         (*generation, self.history.mark(owner.head).lsn)
     }
 }
