@@ -13,7 +13,6 @@ use tidewell_residency::Meter;
 use tidewell_tenant::Host;
 
 use crate::config::Config;
-use crate::resident::resident_bytes;
 
 /// Lets an alert compare use with its limit, whatever the size of the server.
 pub fn register_limits(config: &Config, registry: &mut Registry) {
@@ -32,8 +31,9 @@ pub fn register_limits(config: &Config, registry: &mut Registry) {
     }
 }
 
-/// The host, the memory of requests that wait, that of those still arriving, and the keys.
-pub struct Gauges(pub Arc<Host>, pub [Meter; 2], pub Budget, pub Guard);
+/// The host, the memory of requests that wait, that of those still arriving, the keys, and what
+/// tells the memory of the process.
+pub struct Gauges(pub Arc<Host>, pub [Meter; 2], pub Budget, pub Guard, pub fn() -> Option<u64>);
 
 impl fmt::Debug for Gauges {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -52,7 +52,7 @@ impl Collector for Gauges {
             ("disk_bytes", "Disk that is used or reserved.", usage.disk_bytes),
             ("waiting_bytes", "Memory for requests that wait, and their answers.", waiting_bytes),
             ("arriving_bytes", "Memory for large requests that are arriving.", self.2.used()),
-            ("resident_bytes", "Memory that the process takes.", resident_bytes().unwrap_or(0)),
+            ("resident_bytes", "Memory that the process takes.", self.4().unwrap_or(0)),
         ] {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;

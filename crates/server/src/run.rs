@@ -219,6 +219,7 @@ fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, 
         [waiting_reads.clone(), waiting_log.clone()],
         admission.arriving.clone(),
         admission.guard.clone(),
+        surroundings.resident_bytes,
     )));
     let registered = SetOnce::new();
     Ok(Arc::new(Server {
