@@ -20,6 +20,8 @@ static TARGET: LazyLock<&Target> = LazyLock::new(|| {
     TARGETS.iter().find(|target| target.name == name).expect("TARGET must name a target")
 });
 
+static SEEDS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| (TARGET.seeds)());
+
 fn write_seeds_if_asked() {
     let Ok(corpus) = env::var("SEEDS") else { return };
     for Target { name, seeds, .. } in TARGETS {
@@ -38,12 +40,14 @@ libfuzzer_sys::fuzz_target!(init: write_seeds_if_asked(), |input: &[u8]| {
 
 libfuzzer_sys::fuzz_mutator!(|buffer: &mut [u8], length: usize, most: usize, seed: u32| {
     let mut random = fastrand::Rng::with_seed(seed.into());
-    if random.u8(..3) > 0 {
-        return libfuzzer_sys::fuzzer_mutate(buffer, length, most);
+    // Most of what libFuzzer keeps is malformed, so now and then start again from what is not.
+    let fresh = random.choice(SEEDS.iter()).filter(|it| it.len() <= most && random.u8(..8) == 0);
+    let mut input = fresh.map_or(&buffer[..length], Vec::as_slice).to_vec();
+    let is_extreme = random.u8(..3) == 0;
+    if is_extreme {
+        make_extreme(&mut input, &mut random);
     }
-    let mut input = buffer[..length].to_vec();
-    make_extreme(&mut input, &mut random);
     input.truncate(most);
     buffer[..input.len()].copy_from_slice(&input);
-    input.len()
+    if is_extreme { input.len() } else { libfuzzer_sys::fuzzer_mutate(buffer, input.len(), most) }
 });

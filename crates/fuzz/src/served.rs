@@ -78,7 +78,9 @@ pub const INTRUDER: Target = Target {
     seeds: || {
         let own = || parts::label("server GET /v1/tenants/t", b"");
         let prying = |seed: Vec<u8>| {
-            let text = String::from_utf8(seed).unwrap().replace("/t/", &format!("/{BYSTANDER}/"));
+            let text = String::from_utf8(seed)
+                .unwrap()
+                .replace("tenants/t", &format!("tenants/{BYSTANDER}"));
             text.replace(r#""t""#, &format!(r#""{BYSTANDER}""#)).into_bytes()
         };
         let seeds = http_seeds().into_iter().chain(http_seeds().into_iter().map(prying));
