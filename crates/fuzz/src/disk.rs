@@ -1,8 +1,10 @@
 //! A server's directory, which lasts for one input.
 //!
 //! The files are real, but no thread is started for them, so an input is quick and always does the
-//! same. In an input, a file is a part whose first line is `layers/DIRECTORY/NAME`.
+//! same. In an input, a file is a part whose first line is `layers/DIRECTORY/NAME`, without the
+//! zeros at its end.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -14,6 +16,7 @@ use tokio::runtime::Handle;
 use crate::{layer, parts};
 
 pub const LAYERS: &str = "layers/";
+const BLOCK_BYTES: usize = 4096;
 
 #[derive(Debug)]
 pub struct Disk {
@@ -27,7 +30,8 @@ impl Disk {
         for (name, content) in parts::split(input).filter_map(parts::labelled) {
             if name.starts_with(LAYERS) && !name.contains("..") {
                 let (path, mut content) = (directory.path().join(name), content.to_vec());
-                layer::reseal(&mut content);
+                content.resize(content.len().next_multiple_of(BLOCK_BYTES), 0);
+                place_of_layer(name).and_then(|place| content.get_mut(place)).map(layer::reseal);
                 _ = fs::create_dir_all(path.parent().unwrap()).and(fs::write(path, content));
             }
         }
@@ -41,13 +45,23 @@ impl Disk {
         paths.sort();
         parts::join(paths.iter().map(|path| {
             let name = path.strip_prefix(self.path()).unwrap().to_str().unwrap();
-            parts::label(name, &fs::read(path).unwrap())
+            let content = fs::read(path).unwrap();
+            let end = content.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+            parts::label(name, &content[..end])
         }))
     }
 
     pub fn path(&self) -> &Path {
         self.directory.path()
     }
+}
+
+/// Where a file's name says that its layer is in it.
+fn place_of_layer(name: &str) -> Option<Range<usize>> {
+    let mut fields = name.split('.').skip(3);
+    let bytes: usize = fields.next()?.parse().ok()?;
+    let offset = fields.next().and_then(|slot| slot.rsplit('-').next()?.parse().ok()).unwrap_or(0);
+    Some(offset..bytes.checked_add(offset)?)
 }
 
 fn entries(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {

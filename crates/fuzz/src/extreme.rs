@@ -12,7 +12,8 @@ pub fn make_extreme(input: &mut Vec<u8>, random: &mut Rng) {
     let number =
         ((1u128 << power) as u64).wrapping_sub(random.choice([0, 1, 1, 2, 11]).unwrap_or(0));
     let digits: Vec<_> = (0..input.len()).filter(|&at| input[at].is_ascii_digit()).collect();
-    let (old, new) = match random.choice(digits).filter(|_| input.is_ascii()) {
+    let (old, new) = match random.choice(digits).filter(|_| input.is_ascii() || random.u8(..3) == 0)
+    {
         Some(at) => {
             let before = input[..at].iter().rev().take_while(|it| it.is_ascii_digit()).count();
             let after = input[at..].iter().take_while(|it| it.is_ascii_digit()).count();

@@ -15,7 +15,8 @@ pub const NAMES: Target = Target {
     seeds: || {
         let file = "shop.000102030405060708090a0b0c0d0e0f.2.8388608";
         let keys = ["objects/shop/1/2-3", "objects/shop/1/2-3.chunk", "heat/shop/1"];
-        let others = [file, "shop_2-a", "00000000000000aa", "http://a:1/, https://b"];
+        let bundled = "shop.000102030405060708090a0b0c0d0e0f.0.100.1f-16384-4096";
+        let others = [file, bundled, "shop_2-a", "00000000000000aa", "http://a:1/, https://b"];
         keys.into_iter().chain(others).map(Vec::from).collect()
     },
 };
