@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tidewell_access::{Credentials, read_token, trusting};
 use tidewell_emulator::{DEFAULT_BUCKET, aws_variables};
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
@@ -54,6 +54,9 @@ struct Slot {
 impl Cluster {
     /// Starts every process, and returns once all are ready.
     pub async fn launch(options: Options) -> Result<Cluster, LaunchError> {
+        // A login's usual 1,024 descriptors do not go far in a test with clusters side by side.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
         fs::create_dir_all(&options.dir).map_err(file_error(&options.dir))?;
         let mut launches = vec![(Node::Controller, &options.controller)];
         launches.extend(
