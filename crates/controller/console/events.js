@@ -30,14 +30,17 @@ export function showEvents(servers) {
   }
   before = now;
   const line = ({ time, tone, text }) => make(`li.${tone}`, make("time", time), make("span", text));
-  show(byId("events"), events.length > 0 ? events.map(line) : make("li.dim", "No server has changed."));
+  show(
+    byId("events"),
+    events.length > 0 ? events.map(line) : make("li.dim", "No server has changed."),
+  );
 }
 
 function* changes(old, now) {
   if (!old) return yield ["good", "has joined"];
   if (!now) return yield ["warn", "was removed"];
   if (now.uptime < old.uptime) yield ["warn", "has restarted"];
-  if (now.health !== old.health) yield HEALTH[now.health];
+  if (now.health !== old.health) yield HEALTH[now.health] ?? ["bad", `is ${now.health}`];
   if (now.duty !== old.duty) yield [now.duty === "draining" ? "warn" : "good", `is ${now.duty}`];
   if (now.tenants === 0 && old.tenants > 0) {
     if (now.health !== "well") yield ["warn", "was failed over"];

@@ -65,14 +65,19 @@ function tiles(servers) {
     make("div.panel.tile", make("h2", title), make("b", figure), detail);
   const live = servers.filter((info) => info.alive).map((info) => info.status);
   const lag = Math.max(0, ...live.map((status) => status.durable_lag_ms)) / 1000;
-  const age = lag > 0 ? `The oldest came ${duration(lag)} ago` : "All is in the store";
+  const age = lag > 0 ? `The oldest is ${duration(lag)} old` : "All is in the store";
   const served = (info) => (info.alive ? info.status.attached_tenants : 0);
   const waiting = sum(servers, (info) => Math.max(0, info.tenants - served(info)));
-  const service = waiting > 0 ? make("p.warn", `${whole(waiting)} not served now`) : make("p.dim", "All are served");
+  const service =
+    waiting > 0
+      ? make("p.warn", `${whole(waiting)} not served now`)
+      : make("p.dim", "All are served");
 
   const [parts, reads] = bySource(totals);
-  const share = (amount) => (reads > 0 ? `${Math.floor((1000 * amount) / reads + 1e-6) / 10}%` : "–");
-  const key = ([source, amount]) => make("span", make(`i.swatch.${source}`), `${source} ${share(amount)}`);
+  const share = (amount) =>
+    reads > 0 ? `${Math.floor((1000 * amount) / reads + 1e-6) / 10}%` : "–";
+  const key = ([source, amount]) =>
+    make("span", make(`i.swatch.${source}`), `${source} ${share(amount)}`);
   const sources = make("div", bar(parts, reads), make("p.keys", parts.map(key)));
   return [
     tile("Reads", ...trend(totals, "reads", "/s")),
@@ -84,8 +89,21 @@ function tiles(servers) {
 }
 
 function headings() {
-  const names = ["Server", "State", "Tenants", "Reads/s", "Log/s", "Read from", "Memory", "Disk", "Lag"];
-  return make("tr", names.map((name) => make("th", name)));
+  const names = [
+    "Server",
+    "State",
+    "Tenants",
+    "Reads/s",
+    "Log/s",
+    "Read from",
+    "Memory",
+    "Disk",
+    "Lag",
+  ];
+  return make(
+    "tr",
+    names.map((name) => make("th", name)),
+  );
 }
 
 function state({ health, duty, tenants }) {
@@ -102,7 +120,10 @@ function gauge(parts, budget) {
 function row({ info, rates }) {
   const { server, url, tenants, status } = info;
   const cell = ([text, line]) => make("td", make("div.trend", make("span", text), line));
-  const memory = [["memory", status.cache_memory_bytes], ["log", status.log_memory_bytes]];
+  const memory = [
+    ["memory", status.cache_memory_bytes],
+    ["log", status.log_memory_bytes],
+  ];
   return make(
     info.alive ? "tr" : "tr.silent",
     { "data-key": server, title: `${url}, up for ${duration(status.uptime_ms / 1000)}` },

@@ -63,7 +63,7 @@ function update(node, model) {
 
 export const sum = (items, part) => items.reduce((total, item) => total + part(item), 0);
 export const percent = (part, whole) => `${((100 * part) / (whole || 1)).toFixed(2)}%`;
-export const whole = (number) => number.toLocaleString("en-US", { maximumFractionDigits: 0 });
+export const whole = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0 }).format;
 export const counted = (number, noun) => `${whole(number)} ${noun}${number === 1 ? "" : "s"}`;
 
 export function size(bytes) {
@@ -74,7 +74,11 @@ export function size(bytes) {
 }
 
 export function duration(seconds) {
-  const units = [[86400, "d"], [3600, "h"], [60, "min"]];
+  const units = [
+    [86400, "d"],
+    [3600, "h"],
+    [60, "min"],
+  ];
   const [length, unit] = units.find(([length]) => seconds >= 2 * length) ?? [1, "s"];
   return `${Math.floor(seconds / length)} ${unit}`;
 }

@@ -11,7 +11,8 @@ let shown;
 export const chosenTenant = () => location.hash.slice(1);
 
 export function watchTenant(isShown) {
-  const path = () => isShown() && chosenTenant() && `/v1/survey/${encodeURIComponent(chosenTenant())}`;
+  const path = () =>
+    isShown() && chosenTenant() && `/v1/survey/${encodeURIComponent(chosenTenant())}`;
   const ask = watch(path, showPortrait, showError);
   addEventListener("hashchange", ask);
   return ask;
@@ -30,7 +31,8 @@ function showPortrait(portrait) {
     `${counted(state.layers, "layer")}, ${size(state.layer_bytes)}`,
     `keeps ${seconds === undefined ? counted(positions, "position") : duration(seconds)}`,
   ];
-  const mark = (name, lsn, meaning) => make(`div.${name}`, { title: meaning }, make("dt", name), make("dd", whole(lsn)));
+  const mark = (name, lsn, meaning) =>
+    make(`div.${name}`, { title: meaning }, make("dt", name), make("dd", whole(lsn)));
   show(
     byId("tenant"),
     make("div.name", make("h2", shown), make("p.dim", facts.join(" · "))),

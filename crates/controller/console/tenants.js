@@ -13,21 +13,33 @@ const [scroller, list] = [byId("scroller"), byId("tenants")];
 let skip = 0;
 
 export function offerServers(servers) {
-  const option = ({ server }) => make("option", { value: server, "data-key": server }, `Server ${server}`);
+  const option = ({ server }) =>
+    make("option", { value: server, "data-key": server }, `Server ${server}`);
   show(byId("owner"), make("option", { value: "" }, "All servers"), servers.map(option));
 }
 
 export function watchTenants(isShown) {
   // A failure here is the controller's, which the header already tells of.
-  const ask = watch(() => (isShown() ? path() : null), showList, () => {});
+  const ask = watch(
+    () => (isShown() ? path() : null),
+    showList,
+    () => {},
+  );
   let pause;
   scroller.addEventListener("scroll", () => {
     pause ??= setTimeout(() => ((pause = undefined), ask()), SCROLL_PAUSE_MS);
   });
-  for (const [id, change] of [["search", "input"], ["owner", "change"], ["order", "change"]]) {
+  for (const [id, change] of [
+    ["search", "input"],
+    ["owner", "change"],
+    ["order", "change"],
+  ]) {
     byId(id).addEventListener(change, () => ((scroller.scrollTop = 0), ask()));
   }
-  byId("search").addEventListener("keydown", ({ key }) => key === "Enter" && list.querySelector("a")?.click());
+  byId("search").addEventListener(
+    "keydown",
+    ({ key }) => key === "Enter" && list.querySelector("a")?.click(),
+  );
   addEventListener("hashchange", ask);
   return ask;
 }
@@ -53,7 +65,11 @@ function showList({ matching, tenants }) {
 
 function nothing() {
   if (byId("search").value || byId("owner").value) return make("p.empty", "No tenant fits.");
-  return make("p.empty", "There are no tenants yet. Make one:", make("code", "tidewell tenant create shop"));
+  return make(
+    "p.empty",
+    "There are no tenants yet. Make one:",
+    make("code", "tidewell tenant create shop"),
+  );
 }
 
 function row({ tenant, server, attached, reads_per_second, ingest_kb_per_second, stored_mb }, at) {
@@ -68,9 +84,11 @@ function row({ tenant, server, attached, reads_per_second, ingest_kb_per_second,
       "aria-current": tenant === chosenTenant(),
     },
     make("span", tenant),
-    attached ? make("span", server) : make("span.warn", { title: "Still attaching" }, `→ ${server}`),
+    attached
+      ? make("span", server)
+      : make("span.warn", { title: "Still attaching" }, `→ ${server}`),
     figure(reads_per_second, whole(reads_per_second)),
     figure(ingest_kb_per_second, size(1e3 * ingest_kb_per_second)),
-    figure(stored_mb, size(1e6 * stored_mb)),
+    stored_mb > 0 ? make("span", size(1e6 * stored_mb)) : make("span.dim", "< 1 MB"),
   );
 }

@@ -1,8 +1,22 @@
 //! Turns a failure into one line that says what to do.
 
+use std::fmt;
+use std::io::ErrorKind;
+
+use tidewell_access::KeyError;
 use tidewell_local::LaunchError;
 use tidewell_remote::{Failure, IndexError, ReadError};
 use tidewell_types::{Error, ErrorCode};
+
+/// Marks the failure of a command's first call, when `tidewell status` would be no help.
+#[derive(Debug)]
+pub struct NoCluster;
+
+impl fmt::Display for NoCluster {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("no cluster answers")
+    }
+}
 
 pub fn one_line(error: &anyhow::Error) -> String {
     // Some errors repeat their cause in their own text.
@@ -23,14 +37,22 @@ fn advice(error: &anyhow::Error) -> Option<&'static str> {
     if let Some(LaunchError::Port { .. }) = error.downcast_ref() {
         return Some("stop what is using it, or choose another with --port");
     }
+    if error.is::<NoCluster>() {
+        return Some("start one with `tidewell up`, or say where it is with --url");
+    }
+    if let Some(KeyError::File(_, why)) = error.downcast_ref() {
+        let is_missing = why.kind() == ErrorKind::NotFound;
+        return is_missing
+            .then_some("check the path; `tidewell token --help` says how to make keys");
+    }
     let unreachable = matches!(error.downcast_ref(), Some(IndexError::Unavailable(_)));
     if unreachable || error.is::<ReadError>() || error.is::<Failure>() {
-        return Some("check the names and the AWS_* variables");
+        return Some(
+            "check the names and the AWS_* variables, which `tidewell up` leaves in DIR/env",
+        );
     }
     Some(match error.downcast_ref::<Error>()?.code {
-        ErrorCode::Unavailable | ErrorCode::Moved => {
-            "check --url and `tidewell status`, or start a cluster with `tidewell up`"
-        }
+        ErrorCode::Unavailable | ErrorCode::Moved => "look at `tidewell status`, then try again",
         ErrorCode::Overloaded => "try again later",
         ErrorCode::NotYetIngested => "`tidewell tenant show` tells the newest position",
         ErrorCode::BelowHorizon => "`tidewell tenant show` tells the oldest position",

@@ -3,6 +3,7 @@
 mod index;
 mod layer;
 
+use std::path::Path;
 use std::time::Duration;
 use std::{env, fs};
 
@@ -20,7 +21,7 @@ const SILENCE: Duration = Duration::from_secs(30);
 pub struct Args {
     /// A file or, with --store, a key such as indexes/TENANT or one from `tidewell tenant layers`
     object: String,
-    /// The bucket, configured by the AWS_* variables
+    /// The bucket, configured by the AWS_* variables [default: TIDEWELL_STORE, if there is no such file]
     #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
     store: Option<String>,
     /// List every version in a layer
@@ -31,6 +32,8 @@ pub struct Args {
 }
 
 pub async fn run(Args { object, store, versions, format }: Args) -> Result<()> {
+    let store =
+        store.or_else(|| env::var("TIDEWELL_STORE").ok().filter(|_| !Path::new(&object).exists()));
     let bytes = match (&store, object.strip_prefix(keys::INDEXES)) {
         (Some(store), Some(tenant)) => {
             return index::print_whole(store, &tenant.parse()?, format).await;

@@ -10,7 +10,7 @@ use crate::output::{Format, bar, fields, size, table};
 pub struct Args {
     /// The bucket, configured by the AWS_* variables
     #[arg(long, env = "TIDEWELL_STORE", value_name = "s3://BUCKET[/PREFIX]")]
-    store: String,
+    store: Option<String>,
     /// Download every layer, and check every checksum
     #[arg(long)]
     deep: bool,
@@ -22,6 +22,8 @@ pub struct Args {
 }
 
 pub async fn run(Args { store, deep, tenant, format }: Args) -> Result<()> {
+    let missing = "give --store, or for the store of `tidewell up` run `. tidewell-data/env` first";
+    let store = store.context(missing)?;
     let bucket = Store::open(&store, StoreOptions::new(fastrand::u64(..)))?;
     let bar = bar(format!("scrubbing {store}"), "tenants");
     let progress = move |done, total| {
@@ -48,6 +50,7 @@ fn describe(report: &ScrubReport) -> String {
         ("unchecked", report.unchecked.len().to_string()),
         ("orphans", format!("{} ({})", report.orphans.len(), size(orphan_bytes))),
         ("unfinished uploads", report.unfinished_uploads.len().to_string()),
+        ("verdict", if report.is_sound() { "sound" } else { "NOT SOUND" }.into()),
     ]);
 
     let mut rows = Vec::new();

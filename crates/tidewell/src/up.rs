@@ -84,8 +84,11 @@ fn write_variables(cluster: &Cluster, file: &Path) -> Result<()> {
     variables.extend(cluster.store_env("operator"));
     if let Some(Keys { keyring, admin_token }) = cluster.keys() {
         let authority = keyring.authority();
-        for (name, path) in [("TIDEWELL_TLS_CA", &authority), ("TIDEWELL_TOKEN_FILE", admin_token)]
-        {
+        for (name, path) in [
+            ("TIDEWELL_KEYS", &authority.with_file_name("")),
+            ("TIDEWELL_TLS_CA", &authority),
+            ("TIDEWELL_TOKEN_FILE", admin_token),
+        ] {
             variables.push((name.into(), std::path::absolute(path)?.display().to_string()));
         }
     }

@@ -1,6 +1,7 @@
 //! The disk's budget is never passed, and nothing waits for room that may never come.
 
 use std::fs;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_layer::checksum;
@@ -49,6 +50,22 @@ async fn the_disk_budget_is_never_passed_by_flushes_downloads_and_evictions_at_o
     assert!(most > BUDGET / 2 && rig.counter("evictions") > 0, "the disk was never pressed");
     tokio::time::pause();
     rig.assert_accounted_for(&layers.iter().flatten().collect::<Vec<_>>()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_read_again_soon_after_its_eviction_is_counted_once() {
+    for (minutes, is_soon) in [(1, true), (11, false)] {
+        let rig = Rig::with(|config| (config.disk_bytes, config.cache_bytes) = (1 << 20, 0));
+        let evicted = rig.local(1, SMALL).await;
+        rig.local(2, SMALL).await;
+        rig.read(&rig.remote(3, SMALL), 0).await.unwrap();
+        assert_eq!([rig.counter("evictions"), rig.counter("refetches")], [1, 0]);
+        sleep(Duration::from_secs(60 * minutes)).await;
+        for page in [0, 50] {
+            rig.read(&evicted, page).await.unwrap();
+        }
+        assert_eq!(rig.counter("refetches"), u64::from(is_soon));
+    }
 }
 
 #[tokio::test(start_paused = true)]

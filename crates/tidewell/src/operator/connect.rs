@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tidewell_client::{Client, ClientOptions};
 use tidewell_types::ErrorCode;
 
+use crate::advice::NoCluster;
 use crate::credentials::Access;
 use crate::output::Format;
 
@@ -42,6 +43,7 @@ impl Connect {
         };
         let client = Client::new(&self.url, options)?;
         match client.servers().await {
+            Err(error) if error.code.is_retryable() => Err(error).context(NoCluster),
             // A tenant's token cannot list servers, but that refusal is an answer too.
             Err(error) if error.code != ErrorCode::Unauthorized => Err(error.into()),
             _ => Ok(client),

@@ -28,20 +28,29 @@ enum Action {
     /// Moves its tenants to the others, and ends once it can be stopped unnoticed
     Drain {
         /// The server's number
+        #[arg(value_parser = number)]
         server: ServerId,
     },
     /// Ends a drain, and gives it its share of the load and the tenants that are pinned to it
     Fill {
         /// The server's number
+        #[arg(value_parser = number)]
         server: ServerId,
     },
     /// Drains it, dead or alive, and forgets it until it is started again
     Remove {
         /// The server's number
+        #[arg(value_parser = number)]
         server: ServerId,
         #[command(flatten)]
         confirm: Confirm,
     },
+}
+
+/// Also takes a server as `tidewell up` names it: `server-1`.
+pub(super) fn number(text: &str) -> Result<ServerId, &'static str> {
+    let number = text.strip_prefix("server-").unwrap_or(text).parse();
+    number.map_err(|_| "give a number from `tidewell node list`")
 }
 
 pub async fn run(Args { action, connect }: Args) -> Result<()> {

@@ -14,6 +14,7 @@ use tidewell_types::{Lsn, ServerId, TenantName, TenantSettings};
 
 use super::confirm::Confirm;
 use super::connect::Connect;
+use super::node;
 use crate::output::doing;
 
 #[derive(clap::Args)]
@@ -37,7 +38,7 @@ enum Action {
         /// The tenant: [a-z0-9][a-z0-9_-]{0,62}
         tenant: TenantName,
         /// Place it on this server, and pin it there
-        #[arg(long)]
+        #[arg(long, value_parser = node::number)]
         server: Option<ServerId>,
         #[command(flatten)]
         keep: retention::Keep,
@@ -66,7 +67,7 @@ enum Action {
         /// The tenant
         tenant: TenantName,
         /// The new owner
-        #[arg(long)]
+        #[arg(long, value_parser = node::number)]
         server: ServerId,
         /// Say nothing to the old owner; the writer resends what was not durable
         #[arg(long)]

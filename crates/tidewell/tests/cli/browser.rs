@@ -92,6 +92,7 @@ impl Browser {
 
     /// Leaves a screenshot in `target/tmp/`, for people to look at.
     pub async fn photograph(&self, name: &str) {
+        self.evaluate("document.getAnimations().forEach(it => it.cancel())").await;
         let command = json!({"cmd": "Page.captureScreenshot", "params": {}});
         let picture = self.call("goog/cdp/execute", command).await;
         let picture = BASE64_STANDARD.decode(picture["data"].as_str().unwrap()).unwrap();

@@ -112,7 +112,7 @@ async fn a_server_is_drained_filled_and_removed() {
     assert!(shell.text("node drain 0").await.contains("alive, drained"));
     shell.fails("tenant migrate a --server 0", "until it is filled").await;
     shell.fails("node remove 1", "no server could take").await;
-    assert_eq!(shell.json("node fill 0").await["tenants"], 1);
+    assert_eq!(shell.json("node fill server-0").await["tenants"], 1);
     for _ in 0..2 {
         assert_eq!(shell.json("node remove 0").await["removed"], true);
     }
@@ -143,6 +143,8 @@ async fn a_failure_is_one_line_that_says_what_to_do() {
     shell.fails("tenant migrate a --server 5", "there is no server 5").await;
     shell.fails("append a --page 0 --offset 8190 --add 1", "nothing was changed").await;
     shell.fails("tenant lsn-at a teatime", "10m ago").await;
+    shell.fails("scrub", "tidewell-data/env").await;
+    shell.fails("token issue admin", "how to make keys").await;
     assert_eq!(shell.json("tenant show a").await["ingested_lsn"], 0);
     cluster.kill(Node::Controller).await;
     shell.fails("tenant flush a --timeout 100ms", "tidewell up").await;

@@ -95,7 +95,7 @@ async fn pages_go_across_and_the_log_goes_up_even_at_the_ends_of_64_bits() {
         let is_beside = layer["first_page"] != 0;
         let (from, to) = if is_beside { ("left", "right") } else { ("bottom", "top") };
         assert!((side(at, from) - side(at - 1, to)).abs() < 4.0, "{at}: {boxes:?}");
-        assert!(side(at, "width") >= 3.0 && side(at, "height") >= 3.0, "{at}: {boxes:?}");
+        assert!(side(at, "width") >= 30.0 && side(at, "height") >= 15.0, "{at}: {boxes:?}");
     }
     browser.photograph("far").await;
     browser.assert_no_errors().await;

@@ -6,9 +6,11 @@ use rustix::process::Signal;
 use tempfile::TempDir;
 use tidewell_local::Node;
 use tokio::io::{BufReader, Lines};
-use tokio::process::{Child, ChildStderr};
+use tokio::process::{Child, ChildStderr, Command};
 
-use crate::shell::{Shell, Site, eventually, has_ended, lines, next_line, signal, status};
+use crate::shell::{
+    Shell, Site, TIDEWELL, eventually, has_ended, lines, next_line, signal, status,
+};
 
 struct Up {
     process: Child,
@@ -78,6 +80,19 @@ async fn a_child_that_dies_is_reported_and_started_again() {
         next_line(&mut up.log, &format!("{node} is back")).await;
     }
     assert!(up.shell.bytes("get a 7 --timeout 2m").await.starts_with(b"hello\0"));
+}
+
+#[tokio::test]
+async fn its_file_of_variables_is_all_that_a_shell_needs_even_with_keys() {
+    let dir = TempDir::new().unwrap();
+    let mut up =
+        Shell::default().spawn(&format!("up --port 0 --secure --dir {}", dir.path().display()));
+    next_line(&mut lines(up.stdout.take()), "ready ").await;
+    let script = r#". "$1/env"; "$0" tenant create a; "$0" scrub; "$0" inspect indexes/a
+        "$0" token issue read a"#;
+    let output = Command::new("sh").args(["-ec", script, TIDEWELL]).arg(dir.path()).output().await;
+    let output = output.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 #[tokio::test]

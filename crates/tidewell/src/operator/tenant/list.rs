@@ -5,6 +5,7 @@ use tidewell_client::Client;
 use tidewell_protocol::http::Route;
 use tidewell_types::ServerId;
 
+use crate::operator::node;
 use crate::output::{Format, table};
 
 #[derive(clap::Args)]
@@ -12,7 +13,7 @@ pub struct Args {
     /// Only those with this in their names
     text: Option<String>,
     /// Only those of this server
-    #[arg(long)]
+    #[arg(long, value_parser = node::number)]
     server: Option<ServerId>,
 }
 
