@@ -42,6 +42,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The benchmark tool](benchmark-tool.md)
 - [An emulator that tests can steer and that the benchmark does not wait for](emulator.md)
 - [Launching child processes](launching-child-processes.md)
+- [A console for 40,000 tenants, and counting every read](console.md)
 - [A model of the index protocol](index-model.md)
 - [The deterministic simulation](simulation.md)
 - [Bugs](bugs.md)

@@ -54,6 +54,12 @@ impl Browser {
         self.call("url", json!({"url": page})).await;
     }
 
+    /// Unlike a script, this may be asked while a page is being left.
+    pub async fn address(&self) -> Value {
+        let answer = http().get(format!("{}/url", self.url)).send().await.unwrap();
+        answer.json::<Value>().await.unwrap()["value"].take()
+    }
+
     /// The value of a JavaScript expression.
     pub async fn evaluate(&self, expression: &str) -> Value {
         let script = format!("return {expression}");

@@ -3,14 +3,15 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 use tidewell_access::Scope;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::{Control, Hold, Method};
-use tidewell_local::Node;
+use tidewell_local::{Cluster, Etcd, Node, Options};
 use tidewell_protocol::http::CreateTenant;
 
 use crate::browser::{Browser, ENTER};
-use crate::shell::{Site, http};
+use crate::shell::{Shell, Site, eventually, http, small_cluster};
 
 async fn post(site: &Site, path: &str, body: Value) {
     let url = format!("{}/v1/tenants/{path}", site.cluster.url());
@@ -165,6 +166,32 @@ async fn a_failover_a_drain_and_a_lost_controller_are_seen_as_they_happen() {
 }
 
 #[tokio::test]
+async fn the_page_follows_the_leader_and_keeps_its_tenant() {
+    let dir = TempDir::new().unwrap();
+    let etcd = Etcd::launch(dir.path(), 1).await.unwrap();
+    let options = Options { etcd: Some(etcd.urls()), controllers: 2, ..small_cluster(&dir, 1) };
+    let cluster = Cluster::launch(options).await.unwrap();
+    for name in ["bank", "shop"] {
+        Shell::at(&cluster.url()).text(&format!("tenant create {name} --timeout 2m")).await;
+    }
+    let mut nodes = [Node::Controller, Node::OtherController(1)];
+    let browser = Browser::open(&format!("{}/#shop", cluster.url_of(nodes[1]))).await;
+    browser.sees("#tenant h2", "shop").await;
+    if browser.evaluate("location.origin").await != cluster.url_of(nodes[0]) {
+        nodes.reverse();
+    }
+
+    let [leader, follower] = nodes;
+    cluster.stop(leader).await;
+    Shell::at(&cluster.url_of(follower)).text("status --timeout 2m").await;
+    cluster.start(leader).await.unwrap();
+    let address = format!("{}/#shop", cluster.url_of(follower));
+    eventually("the page moves", async || browser.address().await == address).await;
+    browser.sees("#tenant h2", "shop").await;
+    browser.assert_no_errors().await;
+}
+
+#[tokio::test]
 async fn with_keys_it_shows_nothing_to_anyone_but_an_administrator() {
     let site @ Site { cluster, shell, .. } = &Site::secure(1).await;
     shell.text("tenant create walrus").await;
@@ -192,6 +219,7 @@ async fn with_keys_it_shows_nothing_to_anyone_but_an_administrator() {
     browser.go(&cluster.url()).await;
     browser.sees("#tenants", "walrus").await;
     browser.click("#forget").await;
+    browser.go(&cluster.url()).await;
     browser.sees("#login", "needs a token").await;
     assert!(!has("generation").await);
     browser.assert_no_errors().await;
