@@ -89,6 +89,6 @@ function row({ tenant, server, attached, reads_per_second, ingest_kb_per_second,
       : make("span.warn", { title: "Still attaching" }, `→ ${server}`),
     figure(reads_per_second, whole(reads_per_second)),
     figure(ingest_kb_per_second, size(1e3 * ingest_kb_per_second)),
-    stored_mb > 0 ? make("span", size(1e6 * stored_mb)) : make("span.dim", "< 1 MB"),
+    figure(stored_mb, size(1e6 * stored_mb)),
   );
 }
