@@ -44,6 +44,11 @@ impl Lifecycle {
                 Ok(is_wanted.then(|| placement.is_confirmed(name)))
             });
             let was_confirmed = wanted.await?;
+            // An owner that old records name may still serve a tenant that has been deleted since.
+            let confirmed = self.ledger.wait_for(name, deadline, |placement| {
+                Ok(placement.is_confirmed(name).then_some(()))
+            });
+            confirmed.await?;
             match self.state_once_served(name, deadline).await {
                 // The record was older than a deletion, so there is a tenant to create after all.
                 Err(why) if why.code == ErrorCode::NoSuchTenant && !was_confirmed => {}

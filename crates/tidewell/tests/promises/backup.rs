@@ -5,7 +5,7 @@ use std::process::Command;
 
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
-use tidewell_protocol::http::{Migrate, RouteAnswer};
+use tidewell_protocol::http::{Migrate, RouteAnswer, TenantState};
 use tidewell_types::{PageNo, ServerId};
 
 use crate::rig::{A_MOMENT, Rig, durable, eventually, outage, refusal};
@@ -190,4 +190,28 @@ async fn a_restored_controller_learns_of_an_attach_that_was_still_under_way() {
     eventually("the old route is confirmed", async || !route().await.unconfirmed).await;
     rig.store().release(fence).await.unwrap();
     eventually("the route follows the index", async || route().await.route.server == target).await;
+}
+
+#[tokio::test]
+async fn a_restored_controller_takes_no_deleted_tenants_old_owner_for_a_creation() {
+    let rig = Rig::start(2).await;
+    let old = rig.create("shop", 0).await;
+    let (name, deleted) = (old.tenant.name(), old.state().await.incarnation);
+    back_up(&rig).await;
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    rig.migrate(&old, 1, true).await;
+    rig.client.delete_tenant(name).await.unwrap();
+    rig.store().set_faults(&outage()).await.unwrap();
+
+    restore(&rig).await;
+    let create = reqwest::Client::new()
+        .put(format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Controller)));
+    let (created, ()) = tokio::join!(create.send(), async {
+        tokio::time::sleep(5 * A_MOMENT).await;
+        rig.store().set_faults(&Default::default()).await.unwrap();
+    });
+    if let Ok(state) = created.unwrap().json::<TenantState>().await {
+        assert!(state.incarnation > deleted, "{state:?}");
+    }
+    rig.create("shop", 1).await;
 }
