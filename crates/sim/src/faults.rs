@@ -89,6 +89,9 @@ const FAULTS: &[(&str, Fault)] = &[
     ("network: split in two", |it, cluster| it.split(cluster, true)),
     ("network: split one way", |it, cluster| it.split(cluster, false)),
     ("network: connections reset", |_, cluster| network::reset_all(one_of(&everyone(cluster)))),
+    ("network: some connections stalled", |_, cluster| {
+        network::stall_some(one_of(&everyone(cluster)), 20_000)
+    }),
     ("clock: a jump", Nemesis::jump_a_clock),
     ("store: down", |it, cluster| {
         it.storm(cluster, Weather { refusals: 1.0, ..cluster.plan.climate })

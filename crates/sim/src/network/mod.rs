@@ -51,6 +51,7 @@ struct End {
     unsent: VecDeque<u8>,
     received: BytesMut,
     is_sending: bool,
+    stalled_until: u64,
     /// It will write no more, and its peer has been told so.
     finished: (bool, bool),
     is_closed: bool,
@@ -66,6 +67,7 @@ impl End {
             unsent: VecDeque::new(),
             received: BytesMut::new(),
             is_sending: false,
+            stalled_until: 0,
             finished: (false, false),
             is_closed: false,
             is_reset: false,
@@ -135,6 +137,15 @@ pub fn reset_all(host: Host) {
                 wires.reset_soon(end);
                 wires.reset_soon(end ^ 1);
             }
+        }
+    });
+}
+
+/// Holds what is sent on some connections of a machine while new ones work, as one bad path would.
+pub fn stall_some(host: Host, duration: u64) {
+    with(|wires| {
+        for end in wires.ends.iter_mut().filter(|end| end.life.host == host && dice::chance(0.5)) {
+            end.stalled_until = world::now() + dice::number(0..=duration);
         }
     });
 }
@@ -246,7 +257,8 @@ impl Wires {
         if self.ends[end].is_reset {
             return;
         }
-        if self.is_cut(self.ends[end].life.host, self.ends[end ^ 1].life.host) {
+        let is_stalled = world::now() < self.ends[end].stalled_until;
+        if is_stalled || self.is_cut(self.ends[end].life.host, self.ends[end ^ 1].life.host) {
             return self.send_soon(end, dice::number(RETRANSMIT..4 * RETRANSMIT));
         }
         let [near, far] = self.ends.get_disjoint_mut([end, end ^ 1]).expect("they are a pair");
