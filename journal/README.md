@@ -45,4 +45,5 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A console for 40,000 tenants, and counting every read](console.md)
 - [A model of the index protocol](index-model.md)
 - [The deterministic simulation](simulation.md)
+- [Checking the promises from outside](promise-check.md)
 - [Bugs](bugs.md)

@@ -29,6 +29,10 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 2203063 | Reads that waited for log filled the memory for waiting requests, and so shut out the appends that they waited for. |
 | af35ccf | After an outage, a steady stream of readers each gave up just before its turn, so no read was ever sent again. |
 | ea320ce | Refused reads started disk reads and dropped them, and the disk's turns passed through threads that were busy refusing. |
+| 09574de | A controller restored from a backup that was taken during a creation answered `no_such_tenant` for that tenant, which stopped its writer. |
+| 09574de | A restored controller refused for good to create a name again that its records took for living. |
+| 09574de | A client took an old route, to an earlier tenant of the name, for proof that its own was gone, and never looked again. |
+| 7a76a52 | A controller that had lost its records called a server `invalid` until that had registered again. |
 
 ## Limits that did not hold
 

@@ -1,0 +1,54 @@
+# Checking the promises from outside
+
+The [history check](../docs/promises.md#the-history-check) is written from the documents and the client's
+side, without reading the code of the server or the controller. Its first form had one controller, no
+deletions and a network that never failed, kept every event until the end, and ran only on clusters of its own.
+
+## How it was widened
+
+**Tenants die, so that the record need not be kept.** A 30-minute record would by our estimate have taken
+several gigabytes. We thought of spilling it to disk. But deletions under load were wanted anyway, and a
+deleted tenant's record is complete: it is judged at once and dropped. The bucket stops growing too.
+The price is that only two tenants, both slow, have more than 150 s of history.
+
+**The judge applies each change once.** It used to replay a page for each read, which would not do for
+chains of thousands. It now keeps a fingerprint for each version of each page, in every branch.
+
+**The network is relays,** since packet filters need root. An advertised address is the same for all who
+call it, so a relay asks `/proc` which process has the other end, and only while some cut is in force.
+A relay stops listening while its process is down, because the controller tells refusal from silence.
+
+**A deletion that got no answer retires its name.** It names no incarnation, so by landing late it could
+rightly delete the next tenant. Excusing that in the judge would have excused real losses too.
+
+**Faults leave a lull.** With every lane at work all the time, the first run had only 757 confirmed routes
+and 7 finished moves in a minute: the cluster was mostly down. Now, once each kind has been dealt, no fault
+begins in the last third of each 75 s. The verdict counts the reads that took each hard path, so a
+run that reaches none of them shows it.
+
+## What it found
+
+No wrong byte and no lost durable log. A run of 300 s with seed 2, just before ae18a25, had 4,152 violations
+from three bugs, and the short run found a fourth. All four needed a controller on old or lost records, and
+are in [bugs.md](bugs.md). The worst left a living tenant's writer stopped for good.
+
+We took one group of refusals for a stale record of a deletion. Its directed test passed, and the log showed a creation
+under way at the backup. The check had also forgiven `no_such_tenant` from a wiped controller, and created
+every tenant again for it. The documents promise more than that, so now it does neither.
+
+## Results
+
+Separate machines were nine virtual ones: the emulator, three controllers with a member of etcd each, four servers
+with 32 to 4,000 MB of memory, and the check, given only `--url`. They had no tokens or TLS. Both runs had the
+same 42 faults, one at a time:
+
+- 17 power losses, which drop unsynced writes. Five took every server, and one every controller and all of etcd.
+- 13 partitions, four of them one way, and 7 pauses.
+- 5 jumps of a server's clock by 40 days, which is more than the retention.
+
+Near the end of each, `tidewell scrub --deep` found no damage, and no process panicked. The emulator's power was never cut.
+
+| Commit | Where | Seconds | Pages checked | Entries sent | Deletions | Violations |
+|---|---|---|---|---|---|---|
+| ae18a25 | separate machines, release build | 480 | 9,277,087 | 2,333,834 | 464 | 0 |
+| 9fb0995 | separate machines, debug assertions | 480 | 10,278,798 | 2,341,049 | 456 | 0 |
