@@ -63,7 +63,11 @@ struct State {
 impl Disk {
     pub fn mount(&self, life: &Life, budget_bytes: u64) -> Arc<dyn FileSystem> {
         self.0.lock().budget_bytes = Some(budget_bytes);
-        Arc::new(Mount { disk: self.clone(), life: life.clone() })
+        Arc::new(Mount {
+            disk: self.clone(),
+            life: life.clone(),
+            sector_bytes: dice::one_of(&[512, BLOCK_BYTES]),
+        })
     }
 
     pub fn set_health(&self, health: Health) {
@@ -181,6 +185,7 @@ impl State {
 struct Mount {
     disk: Disk,
     life: Life,
+    sector_bytes: usize,
 }
 
 impl Mount {
@@ -241,6 +246,10 @@ impl FileSystem for Mount {
         })
     }
 
+    fn sector_bytes(&self) -> usize {
+        self.sector_bytes
+    }
+
     fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
         self.open(path)
     }
@@ -273,8 +282,16 @@ struct Opened {
     node: Node,
 }
 
+impl Opened {
+    fn check_alignment(&self, buffer: &[u8], offset: u64) {
+        let bits = buffer.as_ptr().addr() | buffer.len() | offset as usize;
+        assert!(bits.is_multiple_of(self.mount.sector_bytes), "direct I/O would refuse this");
+    }
+}
+
 impl OpenFile for Opened {
     fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.check_alignment(buffer, offset);
         self.mount.call(false, |_| {
             let file = self.node.lock();
             io::Read::read(&mut file.bytes.get(offset as usize..).unwrap_or_default(), buffer)
@@ -282,6 +299,7 @@ impl OpenFile for Opened {
     }
 
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.check_alignment(bytes, offset);
         self.mount.call(true, |state| {
             if state.health.is_full {
                 count("fault: disk: a write found it full");
