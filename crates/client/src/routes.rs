@@ -30,7 +30,8 @@ use crate::window::Window;
 /// The pause between two lookups, in which the next gathers its tenants.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(5);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
-const LOOKUP_TENANTS: usize = 4096;
+/// Taking in more routes at once would hold up the thread's reads of other tenants.
+const LOOKUP_TENANTS: usize = 256;
 const LOOKUPS_AT_ONCE: usize = 16;
 /// How often failures may have one tenant looked up.
 const DOUBT_INTERVAL: Duration = Duration::from_millis(50);
@@ -281,8 +282,8 @@ impl Router {
         mut tenants: BTreeMap<TenantName, Arc<Whereabouts>>,
     ) -> Result<(), Error> {
         let names: Vec<_> = tenants.keys().cloned().collect();
-        let path = lookup_path(tenants.values().filter_map(|tenant| tenant.owner()));
         for names in names.chunks(LOOKUP_TENANTS) {
+            let path = lookup_path(names.iter().filter_map(|name| tenants.get(name)?.owner()));
             let call = Call::new(Method::POST, &path).with_body(&names).about(&names[0]);
             let answer = timeout(LOOKUP_TIMEOUT, self.controllers.ask(&call)).await;
             let routes: Vec<Located> = answer.map_err(|_| {

@@ -286,10 +286,11 @@ impl Tenant {
             run.place.iter_mut().for_each(|place| place.has_failed = true);
             run.place.take_if(|_| !is_crowded);
             let pause = async {
-                self.pause(owner, run.retries, started, in_turns).await;
+                // The window comes first, so that news of the tenant wakes a few and not a backlog.
                 if is_crowded && run.place.is_none() {
                     run.place = self.whereabouts.window.enter().await;
                 }
+                self.pause(owner, run.retries, started, in_turns).await;
             };
             if timeout_at(run.cutoff, pause).await.is_err() || Instant::now() >= run.cutoff {
                 return Err(error);

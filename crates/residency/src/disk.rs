@@ -6,6 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,6 +28,8 @@ const TRANSFER_BYTES: usize = 256 << 10;
 const LONGEST_TURN_WAIT: Duration = Duration::from_millis(2);
 /// Files are spread over directories because each directory has one lock.
 const DIRECTORIES: u8 = 16;
+/// Fewer names than this are parsed too soon to be worth another thread.
+const NAMES_A_THREAD: usize = 10_000;
 
 /// What a descriptor is open on. The members of a bundle share one.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -52,15 +55,13 @@ impl Disk {
         open_files: usize,
     ) -> io::Result<(Disk, Vec<ExtentFile>)> {
         let directories: Vec<_> = (0..DIRECTORIES).map(|number| directory(root, number)).collect();
-        let mut found = Vec::new();
-        for path in files.list(&directories)? {
-            let file = path.file_name().and_then(|name| name.to_str()).and_then(ExtentFile::parse);
+        let paths = files.list(&directories)?;
+        let mut found = Vec::with_capacity(paths.len());
+        for (path, file) in paths.iter().zip(recognise(&paths, &directories)) {
             match file {
-                Some(file) if path.starts_with(&directories[usize::from(directory_of(&file))]) => {
-                    found.push(file);
-                }
-                _ => {
-                    if let Err(error) = files.remove(&path) {
+                Some(file) => found.push(file),
+                None => {
+                    if let Err(error) = files.remove(path) {
                         tracing::warn!(?path, %error, "could not remove a stray file");
                     }
                 }
@@ -193,6 +194,26 @@ pub fn is_transient(error: &io::Error) -> bool {
                 | Errno::AGAIN
         )
     )
+}
+
+/// What each path is, if it is an extent in its proper directory.
+fn recognise(
+    paths: &[PathBuf],
+    directories: &[PathBuf],
+) -> impl Iterator<Item = Option<ExtentFile>> {
+    let one = |path: &PathBuf| {
+        let file = ExtentFile::parse(path.file_name()?.to_str()?)?;
+        (path.parent()? == directories[usize::from(directory_of(&file))]).then_some(file)
+    };
+    let some = |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(one));
+    let mut shares = paths.chunks(NAMES_A_THREAD.max(paths.len().div_ceil(DIRECTORIES.into())));
+    let shares = thread::scope(|scope| {
+        let own = shares.next().unwrap_or_default();
+        let others: Vec<_> = shares.map(|share| scope.spawn(move || some(share))).collect();
+        let others = others.into_iter().map(|other| other.join().expect("no panic"));
+        Vec::from_iter([some(own)].into_iter().chain(others))
+    });
+    shares.into_iter().flatten()
 }
 
 fn inode_of(file: &ExtentFile) -> Inode {

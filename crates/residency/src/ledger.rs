@@ -205,6 +205,11 @@ impl<A: Clone> Ledger<A> {
         self.admits(bytes, |ledger, other, _| other.is_cold(ledger.now))
     }
 
+    /// Makes room in memory for this many files to be found.
+    pub fn expect_files(&mut self, count: usize) {
+        self.entries.reserve(count);
+    }
+
     /// Takes note of a file that an earlier run left. It is worth nothing until it is claimed.
     pub fn found(&mut self, file: ExtentFile) -> Result<(), ExtentFile> {
         if self.entries.contains_key(&file.key) {

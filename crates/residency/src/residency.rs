@@ -3,13 +3,13 @@
 mod bundled;
 
 use std::cell::Cell;
-use std::collections::{HashMap, HashSet};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -42,6 +42,8 @@ const ONE_READ_BYTES: u64 = 16 << 10;
 const INLINE_TABLE_BYTES: u32 = 32 << 10;
 /// One in this many hits in memory is counted for the file behind it.
 const HIT_SAMPLE: u32 = 64;
+/// Readers wait for the ledger while this many files are claimed.
+const CLAIMS_A_HOLD: usize = 64;
 /// How often a range that fails its checksum is asked of the store again.
 const REFETCHES: usize = 4;
 
@@ -97,7 +99,8 @@ impl Residency {
     pub fn open(config: &Config, store: Store, background: Handle) -> io::Result<Arc<Residency>> {
         let (disk, files) = Disk::open(config.files.clone(), &config.directory, config.open_files)?;
         let mut ledger = Ledger::new(config.disk_bytes, config.seed);
-        let mut unreconciled: HashMap<_, Vec<_>> = HashMap::new();
+        ledger.expect_files(files.len());
+        let mut unreconciled: HashMap<_, Vec<_>> = HashMap::default();
         for file in files {
             unreconciled.entry(file.tenant.clone()).or_default().push(file.key);
             ledger.found(file).or_else(|twin| disk.remove(&twin))?;
@@ -269,7 +272,10 @@ impl Residency {
         let named: HashSet<LayerId> = layers.map(|layer| layer.id).collect();
         let (kept, stale): (Vec<_>, _) =
             found.into_iter().partition(|key| named.contains(&key.layer));
-        kept.into_iter().for_each(|key| self.shelf.ledger().claim_found(key));
+        for some in kept.chunks(CLAIMS_A_HOLD) {
+            let mut ledger = self.shelf.ledger();
+            some.iter().for_each(|&key| ledger.claim_found(key));
+        }
         drop(self.shelf.evict(stale.into_iter()));
     }
 
