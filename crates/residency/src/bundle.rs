@@ -38,22 +38,31 @@ pub struct Bundles {
     bundle_bytes: u64,
     member_bytes: u64,
     most_unused_bytes: u64,
+    sector_bytes: u64,
 }
 
 impl Bundles {
-    pub fn new(budget_bytes: u64) -> Bundles {
+    pub fn new(budget_bytes: u64, sector_bytes: u64) -> Bundles {
         let (all, owners, bundle_bytes, member_bytes) = Default::default();
-        Bundles { all, owners, bundle_bytes, member_bytes, most_unused_bytes: budget_bytes / 8 }
+        let most_unused_bytes = budget_bytes / 8;
+        Bundles { all, owners, bundle_bytes, member_bytes, most_unused_bytes, sector_bytes }
+    }
+
+    /// Slots are as small as direct writes allow, since their padding is read with them.
+    fn slot_bytes(&self, file: &ExtentFile) -> u64 {
+        file.bytes.next_multiple_of(self.sector_bytes)
     }
 
     /// Where a new file would best go, if not by itself. A new bundle gets a `random` name.
     pub fn slot_for(&self, file: &ExtentFile, random: &mut fastrand::Rng) -> Option<Slot> {
+        let slot_bytes = self.slot_bytes(file);
         let owner = self.owners.get(&file.tenant).filter(|_| is_tiny(file))?;
-        let fits = |slot: &Slot| slot.offset + padded(file.bytes) <= slot.bundle_bytes;
+        let fits = |slot: &Slot| slot.offset + slot_bytes <= slot.bundle_bytes;
         if let Some(next) = owner.next.filter(|it| fits(it) && self.all.contains_key(&it.bundle)) {
             return Some(next);
         }
-        let bundle_bytes = (GROWTH * owner.tiny_bytes).clamp(2 * padded(file.bytes), LARGEST_BYTES);
+        let bundle_bytes =
+            padded((GROWTH * owner.tiny_bytes).max(2 * slot_bytes)).min(LARGEST_BYTES);
         let unused_bytes = (self.bundle_bytes + bundle_bytes).saturating_sub(self.member_bytes);
         if unused_bytes > self.most_unused_bytes {
             return None;
@@ -80,15 +89,17 @@ impl Bundles {
     /// Counts a file that is about to be written, so that the next goes after it.
     pub fn add_new(&mut self, file: &ExtentFile) {
         self.add(file);
+        let slot_bytes = self.slot_bytes(file);
         if let (Some(slot), Some(owner)) = (file.slot, self.owners.get_mut(&file.tenant)) {
-            owner.next = Some(Slot { offset: slot.offset + padded(file.bytes), ..slot });
+            owner.next = Some(Slot { offset: slot.offset + slot_bytes, ..slot });
         }
     }
 
     /// Counts a file. What an earlier run left is never added to, since its end is not known.
     pub fn add(&mut self, file: &ExtentFile) {
+        let slot_bytes = self.slot_bytes(file);
         if is_tiny(file) {
-            self.owners.entry(file.tenant.clone()).or_default().tiny_bytes += padded(file.bytes);
+            self.owners.entry(file.tenant.clone()).or_default().tiny_bytes += slot_bytes;
         }
         let Some(Slot { bundle, bundle_bytes: bytes, .. }) = file.slot else { return };
         let bundle = self.all.entry(bundle).or_insert_with(|| {
@@ -96,7 +107,7 @@ impl Bundles {
             Bundle { bytes, members: Vec::new() }
         });
         bundle.members.push(file.key);
-        self.member_bytes += padded(file.bytes);
+        self.member_bytes += slot_bytes;
     }
 
     /// Puts nothing more into the tenant's bundle, after a write has failed.
@@ -106,14 +117,15 @@ impl Bundles {
 
     /// Forgets a file, and says how much room that frees.
     pub fn remove(&mut self, file: &ExtentFile) -> u64 {
+        let slot_bytes = self.slot_bytes(file);
         if let Some(owner) = self.owners.get_mut(&file.tenant).filter(|_| is_tiny(file)) {
-            owner.tiny_bytes -= padded(file.bytes);
+            owner.tiny_bytes -= slot_bytes;
             if owner.tiny_bytes == 0 {
                 self.owners.remove(&file.tenant);
             }
         }
         let Some(slot) = file.slot else { return footprint(file.bytes) };
-        self.member_bytes -= padded(file.bytes);
+        self.member_bytes -= slot_bytes;
         let Bundle { bytes, members } = self.all.get_mut(&slot.bundle).expect("it was added");
         members.retain(|&member| member != file.key);
         let freed_bytes = if members.is_empty() { *bytes } else { return NAME_BYTES };

@@ -17,7 +17,7 @@ use quick_cache::{OptionsBuilder, UnitWeighter};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
 
-use crate::extent::{ExtentFile, ExtentKey};
+use crate::extent::{ExtentFile, ExtentKey, padded};
 use crate::files::{FileSystem, OpenFile};
 use crate::ring::{self, Transfer};
 use crate::span::{ALIGNMENT, Span, aligned_buffer};
@@ -122,7 +122,7 @@ impl Disk {
         let path = self.path(file);
         let temporary = path.with_added_extension("tmp");
         // A bundle is written in full now, so that its blocks lie together on the device.
-        let bytes = file.slot.map_or(data.len(), |slot| slot.bundle_bytes as usize);
+        let bytes = file.slot.map_or(padded(file.bytes), |slot| slot.bundle_bytes) as usize;
         let written = (self.files.create(&temporary))
             .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes))
             .and_then(|()| self.files.rename(&temporary, &path));
@@ -140,7 +140,8 @@ impl Disk {
         data: &[u8],
     ) -> io::Result<()> {
         let bundle = self.path(neighbour);
-        self.fill(&*self.files.open_to_write(&bundle)?, file.offset(), data, data.len())?;
+        let bytes = data.len().next_multiple_of(self.files.sector_bytes());
+        self.fill(&*self.files.open_to_write(&bundle)?, file.offset(), data, bytes)?;
         self.files.link(&bundle, &self.path(file))
     }
 
@@ -165,8 +166,7 @@ impl Disk {
         for (number, transfer) in data.chunks(TRANSFER_BYTES).enumerate() {
             // The last block is padded. The file's name has its true length.
             let start = number * TRANSFER_BYTES;
-            let padded =
-                &mut buffer[..TRANSFER_BYTES.min(bytes - start).next_multiple_of(ALIGNMENT)];
+            let padded = &mut buffer[..TRANSFER_BYTES.min(bytes - start)];
             padded[..transfer.len()].copy_from_slice(transfer);
             padded[transfer.len()..].fill(0);
             let _turn = (transfer.len() == TRANSFER_BYTES)

@@ -128,12 +128,12 @@ pub struct Ledger<A> {
 }
 
 impl<A: Clone> Ledger<A> {
-    pub fn new(budget_bytes: u64, seed: u64) -> Self {
+    pub fn new(budget_bytes: u64, sector_bytes: usize, seed: u64) -> Self {
         Ledger {
             entries: IndexMap::default(),
             ghosts: IndexMap::default(),
             next_to_go: Vec::new(),
-            bundles: Bundles::new(budget_bytes),
+            bundles: Bundles::new(budget_bytes, sector_bytes as u64),
             emptying: None,
             budget_bytes,
             used_bytes: 0,

@@ -98,7 +98,7 @@ impl Residency {
     /// Lists the directory, which blocks. Downloads and writes will run on `background`.
     pub fn open(config: &Config, store: Store, background: Handle) -> io::Result<Arc<Residency>> {
         let (disk, files) = Disk::open(config.files.clone(), &config.directory, config.open_files)?;
-        let mut ledger = Ledger::new(config.disk_bytes, config.seed);
+        let mut ledger = Ledger::new(config.disk_bytes, config.files.sector_bytes(), config.seed);
         ledger.expect_files(files.len());
         let mut unreconciled: HashMap<_, Vec<_>> = HashMap::default();
         for file in files {

@@ -38,7 +38,7 @@ struct Cache {
 impl Cache {
     /// A disk that is full of the first extents.
     fn full(bytes: u64) -> Cache {
-        let mut ledger = Ledger::new(ROOM * footprint(bytes), 1);
+        let mut ledger = Ledger::new(ROOM * footprint(bytes), 4096, 1);
         for number in 0..ROOM {
             ledger.found(file(number, bytes)).unwrap();
             ledger.claim_found(file(number, bytes).key);

@@ -64,7 +64,7 @@ struct Duty(Removal, u32);
 
 impl World {
     fn new(start: Start) -> World {
-        let (ledger, disk) = (Ledger::new(footprint(BYTES), 1), HashMap::new());
+        let (ledger, disk) = (Ledger::new(footprint(BYTES), 4096, 1), HashMap::new());
         let is_only_copy = matches!(start, Start::PinnedOnDisk | Start::PinnedInMemory);
         let mut world = World { ledger, disk, writes: 0, is_only_copy, waiting: Vec::new() };
         if !matches!(start, Start::InStore) {
