@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_net::Network;
 use tidewell_protocol::http::Route;
+use tokio::time::sleep;
 
 use crate::connection::{Connection, ConnectionError, Health};
 use crate::options::{ClientOptions, ReadConnections};
@@ -19,6 +20,8 @@ use crate::options::{ClientOptions, ReadConnections};
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
 /// An older failure says nothing about the server, since nothing has tried it since.
 const RECENT_FAILURE: Duration = Duration::from_secs(1);
+/// However many tenants wait for a server that is lost, they try it no more often than this.
+const SHORTEST_TURN: Duration = Duration::from_millis(2);
 /// How many reads may join one that has not been sent yet. They save both sides a system call
 /// each, but one server thread then works through them in turn.
 const GATHERED_READS: usize = 8;
@@ -62,7 +65,8 @@ impl Pools {
         }
         let slots = (0..size.max(1)).map(|_| Mutex::default()).collect();
         let (network, address) = (self.network.clone(), address.clone());
-        let pool = Arc::new(Pool { network, address, slots, current: AtomicUsize::new(0) });
+        let (current, turn) = Default::default();
+        let pool = Arc::new(Pool { network, address, slots, current, turn });
         pools.insert(key, Arc::downgrade(&pool));
         pool
     }
@@ -83,9 +87,24 @@ pub(crate) struct Pool {
     address: String,
     slots: Box<[Mutex<Slot>]>,
     current: AtomicUsize,
+    /// Held during a pause while the server is lost. Each request that waits for it has a clone.
+    turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Pool {
+    /// Pauses a request that has failed. While the server is lost, one attempt speaks for all its
+    /// tenants, so they take turns. Those that are left go on at once when it is back.
+    pub async fn pause(&self, pause: Duration) {
+        if !self.is_failing() {
+            return sleep(pause).await;
+        }
+        let _turn = self.turn.clone().lock_owned().await;
+        if self.is_failing() {
+            let pausing = u32::try_from(Arc::strong_count(&self.turn) - 1).unwrap_or(u32::MAX);
+            sleep((pause / pausing).max(SHORTEST_TURN)).await;
+        }
+    }
+
     /// Whether the last that is known of some connection is that it has just failed.
     pub fn is_failing(&self) -> bool {
         self.slots.iter().any(|slot| slot.lock().is_failing())
@@ -108,12 +127,14 @@ struct Slot {
     /// connections, and a request put on one would be stuck while its tenant moves on, so requests
     /// fail at once until the server itself has spoken.
     suspicion: Option<ConnectionError>,
+    /// Whether the connection replaces one that failed.
+    has_failed: bool,
 }
 
 impl Slot {
     fn is_failing(&self) -> bool {
         match self.connection.as_ref().map(Connection::health) {
-            Some(Health::Connecting) => self.suspicion.is_some(),
+            Some(Health::Connecting) => self.has_failed,
             Some(Health::Failed { at, .. }) => at.elapsed() < RECENT_FAILURE,
             Some(Health::Open { .. }) | None => false,
         }
@@ -139,7 +160,7 @@ impl Slot {
                     return Err(error);
                 }
                 Health::Failed { error, was_silent, .. } => {
-                    self.suspicion = was_silent.then_some(error);
+                    (self.suspicion, self.has_failed) = (was_silent.then_some(error), true);
                 }
             }
         }

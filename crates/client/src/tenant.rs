@@ -5,6 +5,7 @@
 //! first hears of one at first hand, and never follows the name to a later tenant.
 
 use std::cmp::Ordering;
+use std::pin::pin;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
 use tidewell_types::{Error, ErrorCode, Generation, Incarnation, TenantName};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::connection::ConnectionError;
@@ -27,6 +28,8 @@ use crate::window::Place;
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// A server's wait ends this long before the deadline at most, so that its refusal arrives in time.
 const LONGEST_MARGIN: Duration = Duration::from_millis(50);
+/// How often a tenant is looked up while it waits its turn at a server that does not answer.
+const LOST_DOUBT_INTERVAL: Duration = Duration::from_millis(200);
 /// Stands for any longer deadline, which could overflow the clock.
 const NEVER: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 
@@ -286,11 +289,11 @@ impl Tenant {
             run.place.iter_mut().for_each(|place| place.has_failed = true);
             run.place.take_if(|_| !is_crowded);
             let pause = async {
-                // The window comes first, so that news of the tenant wakes a few and not a backlog.
-                if is_crowded && run.place.is_none() {
-                    run.place = self.whereabouts.window.enter().await;
+                let pause = self.pause(owner, run.retries, started, in_turns);
+                match is_crowded && run.place.is_none() {
+                    true => run.place = self.whereabouts.window.enter(pause).await,
+                    false => pause.await,
                 }
-                self.pause(owner, run.retries, started, in_turns).await;
             };
             if timeout_at(run.cutoff, pause).await.is_err() || Instant::now() >= run.cutoff {
                 return Err(error);
@@ -320,7 +323,10 @@ impl Tenant {
         if in_turns {
             let turn = async {
                 let _turn = self.whereabouts.turn.lock().await;
-                sleep(pause).await;
+                let mut turn = pin!(owner.pool(Lane::Read).pause(pause));
+                while timeout(LOST_DOUBT_INTERVAL, &mut turn).await.is_err() {
+                    self.context.router.doubt(&self.whereabouts);
+                }
             };
             tokio::select! { biased; () = self.whereabouts.news_of(owner) => {} () = turn => {} }
         } else {

@@ -44,17 +44,23 @@ impl Window {
         }
     }
 
+    /// Waits for a place, and then for `pause`, so that only a few requests are ever pausing.
     /// `None` lets the request make one attempt without a place.
-    pub async fn enter(&self) -> Option<Place<'_>> {
+    pub async fn enter(&self, pause: impl Future<Output = ()>) -> Option<Place<'_>> {
         let overtake = async {
-            let _turn = self.overtaking.lock().await;
+            let turn = self.overtaking.lock().await;
             sleep(OVERTAKING_PAUSE).await;
+            turn
         };
-        tokio::select! {
+        let (place, _turn) = tokio::select! {
             biased;
-            permit = self.places.acquire() => Some(Place { window: self, permit: permit.ok(), has_failed: false }),
-            () = overtake => None,
-        }
+            permit = self.places.acquire() => {
+                (Some(Place { window: self, permit: permit.ok(), has_failed: false }), None)
+            }
+            turn = overtake => (None, Some(turn)),
+        };
+        pause.await;
+        place
     }
 
     fn resize(&self, change: isize) -> bool {
@@ -88,9 +94,10 @@ mod tests {
         let window = Window::new();
         let round = |has_failed| {
             let mut places: Vec<_> =
-                std::iter::from_fn(|| unconstrained(window.enter()).now_or_never()?).collect();
+                std::iter::from_fn(|| unconstrained(window.enter(async {})).now_or_never()?)
+                    .collect();
             let mut backlog: Vec<_> =
-                (0..100).map(|_| Box::pin(unconstrained(window.enter()))).collect();
+                (0..100).map(|_| Box::pin(unconstrained(window.enter(async {})))).collect();
             assert!(backlog.iter_mut().all(|next| next.now_or_never().is_none()));
             places.iter_mut().for_each(|place| place.has_failed = has_failed);
             places.drain(..).count()

@@ -207,18 +207,16 @@ impl<'a> Read<'a> {
     /// Asks for every table at once, but neither waits for nor fails over one below the base.
     async fn consult_all(&mut self, sources: Vec<Source<'a>>) -> Result<(), Error> {
         let residency = &self.context.residency;
-        let files = sources.iter().filter_map(|source| match source {
-            Source::File(layer) => Some(*layer),
-            Source::Open(_) => None,
-        });
-        residency.load_bundled(files.collect()).await;
+        residency.load_bundled(sources.iter().copied().filter_map(Source::file)).await;
+        let at_hand = sources.iter().take_while(|&&it| !self.found_base && self.consult(it, None));
+        let consulted = at_hand.count();
         let load = |source: Source<'a>| async move {
             match source {
                 Source::Open(_) => Ok((source, None)),
                 Source::File(layer) => residency.table(layer).await.map(|it| (source, Some(it))),
             }
         };
-        let loads: Vec<_> = sources.into_iter().map(load).collect();
+        let loads: Vec<_> = sources.into_iter().skip(consulted).map(load).collect();
         let mut loads = stream::iter(loads).buffered(CONCURRENT_TABLES);
         while !self.found_base {
             let Some((source, table)) = loads.next().await.transpose()? else { break };

@@ -35,6 +35,15 @@ pub enum Source<'a> {
     File(&'a Arc<Layer>),
 }
 
+impl<'a> Source<'a> {
+    pub fn file(self) -> Option<&'a Arc<Layer>> {
+        match self {
+            Source::File(layer) => Some(layer),
+            Source::Open(_) => None,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct View {
     /// Everything up to the durable position.

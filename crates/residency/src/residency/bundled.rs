@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use tidewell_layer::{Layer, Table};
 use tokio::runtime::Handle;
@@ -14,38 +15,45 @@ use super::{Residency, check_blocks};
 use crate::extent::{Extent, ExtentFile, TINY_LAYER_BYTES};
 use crate::ledger::Whereabouts;
 
-/// Layers of one bundle, each with its file.
+/// Layers, each with its file.
 type Members = Vec<(Arc<Layer>, Arc<ExtentFile>)>;
 
 impl Residency {
     /// Brings those of `layers` that lie side by side on the disk into memory, for a reader that is
     /// about to ask for all their tables.
-    pub async fn load_bundled(self: &Arc<Self>, mut layers: Vec<&Arc<Layer>>) {
-        layers.retain(|it| it.bytes <= TINY_LAYER_BYTES && self.table_at_hand(it).is_none());
-        if layers.len() < 2 {
-            return;
-        }
-        let runtime = &Handle::current();
-        let loads = self.by_bundle(layers).into_iter().map(|(bundle, members)| {
-            let residency = self.clone();
-            self.bundle_loads.join(bundle, runtime, || async move {
-                residency.load_members(members).await;
-                Ok(())
-            })
-        });
-        join_all(loads).await;
+    pub async fn load_bundled<'a>(self: &Arc<Self>, layers: impl Iterator<Item = &'a Arc<Layer>>) {
+        let is_wanted =
+            |it: &&Arc<Layer>| it.bytes <= TINY_LAYER_BYTES && self.table_at_hand(it).is_none();
+        let mut wanted = layers.filter(is_wanted);
+        let (Some(first), Some(second)) = (wanted.next(), wanted.next()) else { return };
+        // Readers that lack the same first layer lack the same others, so only one of them looks.
+        let load = || {
+            let layers = [first, second].into_iter().chain(wanted).cloned().collect();
+            self.clone().load_bundles(layers).map(Ok)
+        };
+        let _ = self.bundle_loads.join(first.id, &Handle::current(), load).await;
     }
 
-    fn by_bundle(&self, layers: Vec<&Arc<Layer>>) -> BTreeMap<u64, Members> {
-        let (ledger, mut bundles) = (self.shelf.ledger(), BTreeMap::<_, Members>::new());
-        for layer in layers {
-            if let Whereabouts::Disk(file) = ledger.whereabouts(Extent::at(layer, 0).key)
-                && let Some(slot) = file.slot.filter(|_| file.bytes == layer.bytes)
-            {
-                bundles.entry(slot.bundle).or_default().push((layer.clone(), file));
+    async fn load_bundles(self: Arc<Self>, layers: Vec<Arc<Layer>>) {
+        let mut bundles = BTreeMap::<_, Members>::new();
+        for (layer, file) in self.files_of(layers) {
+            if let Some(slot) = file.slot.filter(|_| file.bytes == layer.bytes) {
+                bundles.entry(slot.bundle).or_default().push((layer, file));
             }
         }
-        bundles
+        join_all(bundles.into_values().map(|members| self.load_members(members))).await;
+    }
+
+    /// Those that are on the disk, each of which is counted as read.
+    fn files_of(&self, layers: Vec<Arc<Layer>>) -> Members {
+        let extents: Vec<_> = layers.iter().map(|layer| Extent::at(layer, 0)).collect();
+        let mut ledger = self.shelf.ledger();
+        let file_of = |(layer, extent): (_, Extent)| {
+            let Whereabouts::Disk(file) = ledger.whereabouts(extent.key) else { return None };
+            ledger.note_read(&extent, 0);
+            Some((layer, file))
+        };
+        layers.into_iter().zip(extents).filter_map(file_of).collect()
     }
 
     async fn load_members(&self, mut members: Members) {
@@ -65,7 +73,5 @@ impl Residency {
                 self.memory.insert_block(&table, number, &block);
             }
         }
-        let mut ledger = self.shelf.ledger();
-        members.iter().for_each(|(layer, _)| _ = ledger.note_read(&Extent::at(layer, 0), 0));
     }
 }
