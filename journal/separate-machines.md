@@ -1,8 +1,8 @@
 # Runs on separate machines
 
 On one machine a killed process closes its sockets, the network has no limit, and every server has
-been there from the start. These runs were to find what that hides. They found three faults of
-recovery, which are fixed, and a collapse under overload, which is not. No answer was ever wrong.
+been there from the start. These runs were to find what that hides. They found four faults of
+recovery, which are fixed, and a collapse under overload, which is the network's. No answer was ever wrong.
 
 ## Set-up
 
@@ -64,9 +64,34 @@ afterwards. Past saturation, with 2, 5 and 10 servers, reads missed their 10 s d
 The machines were busier: the lone server lost 0.7 to 1.4 cores, against 0.2 to 0.5 before, and of ten,
 three of the four that lost least still sent 400 MB/s. But a server that was short of cores did not level off,
 as in the first round. It fell to about half of what it had been doing, its log was 10 to 20 s late, and three
-running servers were failed over as silent. **This is open.** The server's threads and the client's
-retries had both changed, and the runs do not tell either from the lost cores. An unchecked guess: once
-log is late every read at the tip must wait, which costs more, and makes the log later still.
+running servers were failed over as silent. We guessed that late log made reads dearer, and so the log later still.
+
+**It was the network.** We repeated the overload with the machines' packets counted. On a server that was
+then failed over, the queue for sending began to drop 3,000 to 7,700 packets a second, and what it sent fell
+from about 390 MB/s to between 157 and 240. The tunnel takes more than it can carry and TCP sends it again.
+Heartbeats were among the losses; [failover.md](failover.md) has the remedy.
+
+**Three more rounds,** back to back on one set of machines, at `d3ae6a4` before it was rebased, which has
+that remedy. The offer was 20,000, 30,000, 40,000, 50,000 and 70,000 reads/s a server, for 5 s each.
+
+| Servers | 1 | 2 | 5 | 10 |
+|---|---|---|---|---|
+| Answers/s at 40,000 a server, worst round | 39,755 | 79,980 | 199,228 | 399,262 |
+| p99 there, of the median host | 12 to 24 ms | 14 to 72 ms | 101 to 153 ms | 37 to 49 ms |
+| Answers/s at 50,000, first round | 50,019 | 100,242 | 230,732 | 447,098 |
+| second round | 50,072 | 99,693 | 227,377 | 455,607 |
+| third round | 50,843 | 100,114 | 218,428 | 474,082 |
+| That as a share of linear | 100% | 100, 100, 98% | 92, 91, 86% | 89, 91, 93% |
+| Answers/s a server at 70,000 | 38,900 to 42,600 | 37,000 to 41,800 | 37,100 to 39,400 | 38,700 to 41,000 |
+
+Up to 40,000 a server, which is 333 MB/s, every size keeps up. At 50,000 one or two servers still do, and among five or ten
+some do not, and their reads wait for seconds. A lone server's own limit lies between 50,000 and 70,000, so
+those shares flatter: what they show is that the slowest machines are the first to fall.
+**The bottleneck is each server's tunnel,** which is one thread and was at 0.73 to 0.85 of a core at 50,000. The server
+used 0.9 to 1.2 of its four cores, and the emulator under 0.4 of eight. Past that limit a server loses about a fifth
+of its throughput, at any size of cluster. Of 57 million reads, 116,000 missed their deadline in the
+overload, none was wrong, and no server was failed over. One was in the two runs just before the remedy, which
+went on to 90,000.
 
 ## Faults
 
@@ -123,7 +148,11 @@ the store keeps serving until its tenants have moved, so those faults cost littl
 ### What is slow, or was not tried
 
 - A server that comes back at once with an empty disk keeps its tenants and fetches for all of them
-  alone. That is slower than if it had died: one read waited 15 s in the third run, and 7 s in the fourth.
+  alone. One read waited 15 s in the third run, and 7 s in the fourth. We took that apart later: with 410 tenants
+  it fetched 190 MB and all answered within 2.2 s, and with 580, twice, 370 to 400 MB within 3.2 and 3.8 s. The store's
+  machine sent it at most 170 MB/s, with 2,000 packets a second sent again, and 5 to 45 requests ran into
+  their 2 s limit. So the time is its one link's. Sharing such a server's tenants out would use the others'
+  links too. That is not built.
 - With only the way in cut, the failover began after 7.4 s in the third run, against about 4.
-- Not tried: a server cut off from its clients alone, the loss of two members of etcd, and ingest near
+- Not tried here: a server cut off from its clients alone, which has a test on one machine, the loss of two members of etcd, and ingest near
   its limit. The emulator syncs nothing, so its power was never cut.
