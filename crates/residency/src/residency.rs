@@ -86,7 +86,7 @@ pub struct Residency {
     prefetcher: Arc<Prefetcher>,
     stage: Arc<Stage>,
     table_loads: Flights<LayerId, Sourced<Arc<OpenTable>>>,
-    bundle_loads: Flights<LayerId, ()>,
+    bundle_loads: Flights<TenantName, ()>,
     /// The files that were there at the start, until their tenant's index has been seen.
     unreconciled: Mutex<HashMap<TenantName, Vec<ExtentKey>>>,
     started_empty: bool,

@@ -26,12 +26,13 @@ impl Residency {
             |it: &&Arc<Layer>| it.bytes <= TINY_LAYER_BYTES && self.table_at_hand(it).is_none();
         let mut wanted = layers.filter(is_wanted);
         let (Some(first), Some(second)) = (wanted.next(), wanted.next()) else { return };
-        // Readers that lack the same first layer lack the same others, so only one of them looks.
+        // A tenant's readers nearly always lack the same layers, so only the first of them looks.
         let load = || {
             let layers = [first, second].into_iter().chain(wanted).cloned().collect();
             self.clone().load_bundles(layers).map(Ok)
         };
-        let _ = self.bundle_loads.join(first.id, &Handle::current(), load).await;
+        let tenant = first.object.namespace.tenant.clone();
+        let _ = self.bundle_loads.join(tenant, &Handle::current(), load).await;
     }
 
     async fn load_bundles(self: Arc<Self>, layers: Vec<Arc<Layer>>) {
