@@ -59,14 +59,15 @@ pub async fn run(
     let id = |node| if let Node::Server(id) = node { Some(ServerId(id)) } else { None };
     let stage = Stage::new(site.door(), site.cluster.nodes().filter_map(id).collect());
     let mut rng = Rng::with_seed(seed);
-    perform(&stage, "tenant", rng.fork(), async {
+    let under_faults = perform(&stage, "tenant", rng.fork(), async {
         inject(&stage, &site, etcd.as_mut(), &mut rng, Instant::now() + length).await;
         if insist(|| async { site.store.set_faults(&Faults::default()).await }).await.is_none() {
             stage.broke("the store's faults could not be ended".into());
         }
-    })
-    .await;
-    recover(&stage, &site, seed).await;
+    });
+    if stage.abandoned.run_until_cancelled(under_faults).await.is_some() {
+        recover(&stage, &site, seed).await;
+    }
     look_for_panics(&stage, &site);
     Ok(conclude(&stage))
 }

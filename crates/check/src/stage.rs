@@ -30,6 +30,8 @@ pub(crate) struct Stage {
     pub verdict: Mutex<Verdict>,
     /// Cancelled when the faults have ended, and the clients are to finish.
     pub calm: CancellationToken,
+    /// Cancelled when a process cannot be started again, after which all else would only time out.
+    pub abandoned: CancellationToken,
     /// All but the tenants' events.
     pub record: Mutex<Record>,
     pub start: Instant,
@@ -37,9 +39,9 @@ pub(crate) struct Stage {
 
 impl Stage {
     pub fn new(door: Door, servers: Vec<ServerId>) -> Arc<Stage> {
-        let (living, buried, verdict, calm, record) = Default::default();
+        let (living, buried, verdict, calm, abandoned, record) = Default::default();
         let start = Instant::now();
-        Arc::new(Stage { door, servers, living, buried, verdict, calm, record, start })
+        Arc::new(Stage { door, servers, living, buried, verdict, calm, abandoned, record, start })
     }
 
     /// A client that shares no routes and no generations with any other.

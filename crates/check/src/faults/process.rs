@@ -162,7 +162,7 @@ impl Lane<'_> {
         match fault {
             Pause => self.must(cluster.resume(node)),
             DamageWhileUp => {}
-            _ => self.must(cluster.start(node).await),
+            _ => self.start().await,
         }
     }
 
@@ -242,7 +242,7 @@ impl Lane<'_> {
             // A store that was restarted meanwhile has forgotten the hold, and refuses.
             insist(|| store.release(id)).await;
         };
-        self.must(tokio::join!(cluster.start(node), release).0);
+        tokio::join!(self.start(), release);
     }
 
     /// A running process's directory is copied too: that is what a snapshot of its disk would hold.
@@ -260,7 +260,14 @@ impl Lane<'_> {
         let Lane { stage, site: Site { cluster, .. }, node, .. } = *self;
         if cluster.pid(node).is_none() {
             stage.broke(format!("{node} ended by itself: {}", cluster.ended(node).await));
-            self.must(cluster.start(node).await);
+            self.start().await;
+        }
+    }
+
+    async fn start(&self) {
+        if let Err(why) = self.site.cluster.start(self.node).await {
+            self.stage.broke(format!("the run is abandoned: {why}"));
+            self.stage.abandoned.cancel();
         }
     }
 

@@ -1,5 +1,7 @@
 //! The recorded-history check. `scripts/check-promises` runs it for longer, with a fresh seed.
 
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -33,6 +35,20 @@ async fn a_cluster_is_checked_by_its_address_alone() {
     let (outcome, ()) = tokio::join!(visit(door, SEED, LENGTH / 3), trouble);
     assert_kept(outcome.unwrap(), scratch(), &["checked, pages at durable positions"]);
     assert_eq!(rig.client.list_tenants().await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_process_that_cannot_be_started_again_ends_the_check() {
+    let dir = scratch();
+    let once = dir.path().join("once");
+    let script = format!(
+        "#!/bin/sh\nmkdir \"$0-$(echo \"$@\" | cksum)\" || exit 1\nexec '{TIDEWELL}' \"$@\"\n"
+    );
+    fs::write(&once, script).unwrap();
+    fs::set_permissions(&once, fs::Permissions::from_mode(0o755)).unwrap();
+    let outcome = run(&once, dir.path(), Layout::Lone, SEED, Duration::from_secs(3600)).await;
+    let verdict = outcome.unwrap().verdict;
+    assert!(verdict.violations.iter().any(|it| it.evidence.contains("abandoned")), "{verdict}");
 }
 
 async fn check(layout: Layout) {
