@@ -66,7 +66,15 @@ impl Placement {
             has_census: false,
             unconfirmed: saved.tenants.iter().map(|(name, _)| name.clone()).collect(),
         };
-        saved.tenants.into_iter().for_each(|(name, record)| placement.put(&name, record));
+        for (name, mut record) in saved.tenants {
+            // Tenants are saved before servers, so a term may have ended between the two.
+            let is_ownerless = placement.roster.record(record.server).is_none();
+            if is_ownerless && matches!(record.life, Life::Attaching(_) | Life::Attached(_)) {
+                release(&mut record);
+                record.life = Life::Unknown;
+            }
+            placement.put(&name, record);
+        }
         placement.unsaved.clear();
         placement
     }

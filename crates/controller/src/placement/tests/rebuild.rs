@@ -183,3 +183,18 @@ fn a_backup_of_any_age_leads_back_to_the_tenant_that_the_store_has() {
         assert_eq!(route.generation, bucket.generation, "backup {age}");
     }
 }
+
+#[test]
+fn a_tenant_whose_servers_record_was_not_saved_is_not_denied_and_finds_an_owner() {
+    let (mut world, mut bucket, tenant) = (World::new(2), Bucket::default(), name("a"));
+    world.create(&tenant, Some(1));
+    world.converge(&mut bucket);
+    let saved = world.placement.take_changed();
+    world.restore(Records { servers: Vec::new(), ..saved });
+    assert!(!world.placement.knows_route(&tenant));
+
+    world.register(0, 100).unwrap();
+    world.converge(&mut bucket);
+    let route = world.placement.served_route(&tenant).unwrap().unwrap();
+    assert_eq!((route.server.0, route.incarnation.0, route.generation.0), (0, 1, 2));
+}
