@@ -118,6 +118,10 @@ async fn settle(user: User, plan: Plan) {
                     .await;
             }
         }
+        // Such a server rests for five minutes, unless an operator does this.
+        for server in servers.iter().filter(|server| server.health == Health::Clientless) {
+            _ = user.client.fill(server.server).await;
+        }
         let well = servers.iter().filter(|server| server.health == Health::Well).count();
         let attached: u64 = servers.iter().map(|server| server.status.attached_tenants).sum();
         if (well, attached) == (plan.servers.into(), plan.tenants.len() as u64) {
