@@ -39,8 +39,9 @@ pub fn pack(plain: &[u8], out: &mut Vec<u8>) {
         }
         out.extend_from_slice(tail);
         let rest_bytes = out.len() - start;
-        let codec = match lz4_flex::compress_into(&out[start..], compressed) {
-            Ok(bytes) if bytes < rest_bytes - rest_bytes / 8 => {
+        let rest = Some(&out[start..]).filter(|rest| !looks_like_noise(rest));
+        let codec = match rest.map(|rest| lz4_flex::compress_into(rest, compressed)) {
+            Some(Ok(bytes)) if bytes < rest_bytes - rest_bytes / 8 => {
                 out.truncate(start);
                 out.extend_from_slice(&compressed[..bytes]);
                 LZ4
@@ -83,6 +84,16 @@ pub fn unpack<'a>(packed: &[u8], out: &'a mut [u8]) -> &'a [u8] {
         }),
     }
     out
+}
+
+/// Whether a sample has nearly as many different bytes as noise would, which is about 160. Bytes that
+/// were compressed or encrypted already look like that, and trying LZ4 would double the cost of packing.
+fn looks_like_noise(bytes: &[u8]) -> bool {
+    let mut seen = [0u8; 256];
+    for piece in bytes.chunks(bytes.len().div_ceil(16).max(1)) {
+        piece.iter().take(16).for_each(|&byte| seen[usize::from(byte)] = 1);
+    }
+    seen.into_iter().map(u32::from).sum::<u32>() > 128
 }
 
 /// Finds the runs of words that are kept. One or two zero words are not worth ending a run for.

@@ -17,6 +17,8 @@ use crate::config::Config;
 use crate::threads::Threads;
 use crate::vitals::Visits;
 
+// Every request writes the counts of its `Arc`, so they get a cache line of their own.
+#[repr(align(128))]
 pub struct Server {
     pub config: Config,
     /// Tells this run of the server from every other.

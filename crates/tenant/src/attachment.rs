@@ -45,6 +45,8 @@ pub struct Progress {
     pub horizon: Lsn,
 }
 
+// Every read writes the counts of its `Arc`, so they get a cache line of their own.
+#[repr(align(128))]
 pub struct Attachment {
     pub context: Arc<Context>,
     pub namespace: Arc<Namespace>,

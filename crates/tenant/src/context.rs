@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::config::Config;
 use crate::metrics::Metrics;
-use crate::pace::{Pacer, Pool};
+use crate::pace::{DiskPressure, Pacer, Pool};
 
 /// A failover asks for thousands of heat maps at once, and readers need the connections more.
 const CONCURRENT_HEAT_READS: usize = 16;
@@ -43,6 +43,7 @@ pub struct Context {
     pub upload_memory: Pool,
     pub compaction_memory: Pool,
     pub compaction_pace: Pacer,
+    pub disk_pressure: DiskPressure,
     pub compaction_paused: watch::Sender<bool>,
     pub heat_read_turns: Semaphore,
     /// Whether the tenants' tallies of heat take all the memory that they may.
@@ -75,6 +76,7 @@ impl Context {
             upload_memory: Pool::new(config.upload_memory_bytes),
             compaction_memory: Pool::new(config.compaction_memory_bytes),
             compaction_pace: Pacer::new(config.compaction_rate),
+            disk_pressure: DiskPressure::default(),
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
             heat_is_crowded: AtomicBool::new(false),

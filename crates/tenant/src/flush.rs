@@ -36,7 +36,7 @@ pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
     if let Some(stretch) = log.open.take() {
         let end = log.ingested.lsn;
         stretch.layer.freeze(end);
-        log.chains = stretch.layer.chains();
+        log.legacy = stretch.layer.legacy();
         drop(attachment.spawn(|attachment| flush(attachment, stretch, end)));
         drop(attachment.spawn(retire_a_layer));
     }

@@ -184,30 +184,34 @@ impl Host {
         generation: Option<Generation>,
         wait: Duration,
     ) -> Result<Tenant, Error> {
-        let not_here = || Error::moved(format!("this server does not have {name}"));
-        let slot = self.slots.read().get(name).cloned().ok_or_else(not_here)?;
-        let outcome = match slot.outcome.get() {
-            Some(outcome) => outcome,
-            None => {
-                slot.wanted.notify_one();
-                let attaching = |_| Error::unavailable(format!("{name} is still being attached"));
-                Box::pin(timeout(wait, slot.outcome.wait())).await.map_err(attaching)?
-            }
-        };
-        let tenant = match outcome {
-            Ok(tenant) => tenant,
-            Err(AttachFailure::Failed(error)) => return Err(error.clone()),
-            Err(_) => return Err(not_here()),
+        let tenant = match self.attached(name) {
+            Some(tenant) => tenant,
+            None => Box::pin(self.wait_for_attach(name, wait)).await?,
         };
         let own = tenant.namespace().incarnation;
-        if generation > Some(slot.generation) || incarnation > Some(own) {
+        if generation > Some(tenant.generation()) || incarnation > Some(own) {
             tenant.0.suspect_replacement();
-            return Err(Error::moved(format!("{name} has generation {} here", slot.generation)));
+            return Err(Error::moved(format!(
+                "{name} has generation {} here",
+                tenant.generation()
+            )));
         }
         if incarnation.is_some_and(|incarnation| incarnation < own) {
             return Err(Error::no_such_tenant(format!("that {name} has been deleted")));
         }
-        Ok(tenant.clone())
+        Ok(tenant)
+    }
+
+    async fn wait_for_attach(&self, name: &TenantName, wait: Duration) -> Result<Tenant, Error> {
+        let not_here = || Error::moved(format!("this server does not have {name}"));
+        let slot = self.slots.read().get(name).cloned().ok_or_else(not_here)?;
+        slot.wanted.notify_one();
+        let attaching = |_| Error::unavailable(format!("{name} is still being attached"));
+        match timeout(wait, slot.outcome.wait()).await.map_err(attaching)? {
+            Ok(tenant) => Ok(tenant.clone()),
+            Err(AttachFailure::Failed(error)) => Err(error.clone()),
+            Err(_) => Err(not_here()),
+        }
     }
 
     /// The tenant of that name, if it is attached already.
@@ -395,6 +399,9 @@ impl Host {
                 self.withheld_bytes.load(Ordering::Relaxed),
                 last.elapsed(),
             );
+            self.context
+                .disk_pressure
+                .note(self.context.metrics.reads.by_source()[1], last.elapsed());
             last = Instant::now();
             if self.context.layer_memory.bytes() > config.open_memory_target() {
                 self.freeze_largest(config.open_memory_target(), |open| open.layer.memory_bytes());

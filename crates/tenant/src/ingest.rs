@@ -77,11 +77,11 @@ fn check_continues(attachment: &Attachment, previous: Mark, ingested: Mark) -> R
 }
 
 fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut Stretch {
-    let Log { open, chains, ingested, .. } = log;
+    let Log { open, legacy, ingested, .. } = log;
     open.get_or_insert_with(|| {
         let context = &attachment.context;
-        let (chunks, memory) = (context.residency.chunks().clone(), context.layer_memory.charge(0));
-        let layer = Arc::new(OpenLayer::new(ingested.lsn, std::mem::take(chains), chunks, memory));
+        let (legacy, chunks) = (std::mem::take(legacy), context.residency.chunks());
+        let layer = Arc::new(OpenLayer::new(ingested.lsn, legacy, chunks, &context.layer_memory));
         attachment.view.rcu(|view| view.with_open(layer.clone()));
         attachment.wake.flush_timer.notify_one();
         context.log_arrived.notify_one();

@@ -9,7 +9,7 @@ use tidewell_residency::Charge;
 use tidewell_types::{Lsn, Mark};
 use tokio::time::Instant;
 
-use crate::open::{Chains, OpenLayer};
+use crate::open::{Legacy, OpenLayer};
 
 /// An open layer, with the account of the log in it.
 pub struct Stretch {
@@ -35,7 +35,7 @@ pub struct Log {
     /// When it was last flushed for want of memory, until the flush timer has taken note.
     pub squeezed_at: Option<Instant>,
     /// What the next open layer inherits.
-    pub chains: Chains,
+    pub legacy: Legacy,
     /// By the position that each starts from. Uploads finish in any order.
     pub ready: BTreeMap<Lsn, Ready>,
 }

@@ -3,6 +3,9 @@
 //! A page's versions are only added at the end, or replaced by a base with the same effect, so a range
 //! of them never changes its meaning.
 //!
+//! A large layer is in several *parts*, each with some of the pages and a lock of its own, or its
+//! writer and its readers would keep putting each other to sleep.
+//!
 //! An append's records become findable a few at a time. That is safe because no read is let in
 //! above the ingested position, which rises only when all of them are there.
 
@@ -13,7 +16,7 @@ use std::sync::OnceLock;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tidewell_layer::Version;
-use tidewell_residency::{Charge, Chunks};
+use tidewell_residency::{Charge, Chunks, Meter};
 use tidewell_types::{Lsn, Page, PageNo, Redo};
 
 use crate::records::{Parcel, Parcels, Place, Records};
@@ -24,9 +27,17 @@ pub const LONG_CHAIN: u32 = 112;
 const REMEMBERED_CHAIN: u32 = 4;
 /// Readers wait for the insertion of at most this many records.
 const RECORDS_A_LOCK: usize = 32;
+/// A layer has a part for each so many bytes of the one before it, up to the most.
+const BYTES_A_PART: u64 = 2 << 20;
+const MOST_PARTS: u64 = 16;
 
-/// For pages that are being written, how many records older layers have since their last base.
-pub type Chains = HashMap<PageNo, u32>;
+/// What an open layer leaves to the next.
+#[derive(Default)]
+pub struct Legacy {
+    /// For pages that are being written, how many records they have had since their last base.
+    chains: HashMap<PageNo, u32>,
+    memory_bytes: u64,
+}
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -40,17 +51,21 @@ struct History {
     chain: u32,
 }
 
-struct Contents {
+struct Part {
     pages: HashMap<PageNo, History>,
     records: Records,
-    inherited: Chains,
     memory: Charge,
 }
 
+#[repr(align(128))]
+struct Apart(RwLock<Part>);
+
+#[repr(align(128))]
 pub struct OpenLayer {
     start: Lsn,
     end: OnceLock<Lsn>,
-    contents: RwLock<Contents>,
+    parts: Box<[Apart]>,
+    inherited: HashMap<PageNo, u32>,
     /// The versions at which long chains have yet to be cut, oldest first.
     cuts: Mutex<VecDeque<(PageNo, Lsn)>>,
 }
@@ -62,18 +77,19 @@ pub struct OpenChain {
 }
 
 impl OpenLayer {
-    pub fn new(start: Lsn, inherited: Chains, chunks: Chunks, mut memory: Charge) -> OpenLayer {
-        // Readers wait while the map grows, so it starts near the size that the last one reached.
-        let pages = HashMap::with_capacity_and_hasher(inherited.len(), Default::default());
-        let inherited_bytes = inherited.capacity() * size_of::<(PageNo, u32)>();
-        memory.add((pages.capacity() * size_of::<(PageNo, History)>() + inherited_bytes) as u64);
-        let contents = Contents { pages, records: Records::new(chunks), inherited, memory };
-        OpenLayer {
-            start,
-            end: OnceLock::new(),
-            contents: RwLock::new(contents),
-            cuts: Mutex::default(),
-        }
+    pub fn new(start: Lsn, legacy: Legacy, chunks: &Chunks, meter: &Meter) -> OpenLayer {
+        let Legacy { chains: inherited, memory_bytes } = legacy;
+        let parts = (memory_bytes / BYTES_A_PART).clamp(1, MOST_PARTS) as usize;
+        let part = |_| {
+            // Readers wait while the map grows, so it starts near the size that the last one reached.
+            let pages = HashMap::with_capacity_and_hasher(inherited.len() / parts, <_>::default());
+            let bytes = pages.capacity() * size_of::<(PageNo, History)>()
+                + inherited.capacity() / parts * size_of::<(PageNo, u32)>();
+            let (records, memory) = (Records::new(chunks.clone()), meter.charge(bytes as u64));
+            Apart(RwLock::new(Part { pages, records, memory }))
+        };
+        let parts = (0..parts).map(part).collect();
+        OpenLayer { start, end: OnceLock::new(), parts, inherited, cuts: Mutex::default() }
     }
 
     /// It holds changes above this position.
@@ -91,35 +107,21 @@ impl OpenLayer {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.contents.read().memory.bytes()
+        self.parts.iter().map(|part| part.0.read().memory.bytes()).sum()
     }
 
-    /// Adds records, and returns where chains have grown long.
+    /// Adds records, and returns where chains have grown long, each page's in order.
     pub fn insert(&self, parcels: &Parcels) -> Vec<(PageNo, Lsn)> {
+        let mut by_part = vec![Vec::new(); self.parts.len()];
+        by_part.iter_mut().for_each(|list| list.reserve(parcels.len() / self.parts.len()));
+        parcels.iter().for_each(|parcel| by_part[self.part_number(parcel.page)].push(parcel));
         let mut cuts = Vec::new();
-        let mut parcels = parcels.iter().peekable();
-        while parcels.peek().is_some() {
-            // Waiting for memory is most of the work, and readers need not wait for that too.
-            self.contents.read().touch(parcels.clone().take(RECORDS_A_LOCK).map(|it| it.page));
-            let Contents { pages, records, inherited, memory } = &mut *self.contents.write();
-            let (pages_before, records_before) = (pages.capacity(), records.memory_bytes());
-            let mut grown = 0;
-            for parcel @ Parcel { page, lsn, .. } in parcels.by_ref().take(RECORDS_A_LOCK) {
-                let history = pages.entry(page).or_insert_with(|| History {
-                    slots: Vec::new(),
-                    chain: inherited.get(&page).copied().unwrap_or(0),
-                });
-                let (slots_before, place) = (history.slots.capacity(), records.add(parcel));
-                history.slots.push(Slot { lsn, place });
-                grown += (history.slots.capacity() - slots_before) * size_of::<Slot>();
-                history.chain = if place.is_base() { 0 } else { history.chain + 1 };
-                if history.chain >= LONG_CHAIN {
-                    history.chain = 0;
-                    cuts.push((page, lsn));
-                }
+        for (Apart(part), parcels) in self.parts.iter().zip(&by_part) {
+            for parcels in parcels.chunks(RECORDS_A_LOCK) {
+                // Waiting for memory is most of the work, and readers need not wait for that too.
+                part.read().touch(parcels);
+                part.write().insert(parcels, &self.inherited, &mut cuts);
             }
-            grown += (pages.capacity() - pages_before) * size_of::<(PageNo, History)>();
-            memory.add((grown + records.memory_bytes() - records_before) as u64);
         }
         cuts.dedup();
         cuts
@@ -127,13 +129,13 @@ impl OpenLayer {
 
     /// What this layer has of `page` above `after` and up to `lsn`, from its last base on.
     pub fn chain(&self, page: PageNo, after: Lsn, lsn: Lsn) -> Option<OpenChain> {
-        chain_in(&self.contents.read().pages.get(&page)?.slots, after, lsn)
+        chain_in(&self.part(page).read().pages.get(&page)?.slots, after, lsn)
     }
 
     /// Applies a chain to `out`, and returns the position of its last record.
     pub fn apply(&self, redo: &dyn Redo, page: PageNo, chain: &OpenChain, out: &mut Page) -> Lsn {
-        let contents = self.contents.read();
-        contents.apply(redo, page, &contents.pages[&page].slots[chain.versions.clone()], out)
+        let part = self.part(page).read();
+        part.apply(redo, page, &part.pages[&page].slots[chain.versions.clone()], out)
     }
 
     /// Finds a [chain](OpenLayer::chain) and [applies](OpenLayer::apply) it in one step.
@@ -144,10 +146,10 @@ impl OpenLayer {
         Range { start: after, end: lsn }: Range<Lsn>,
         out: &mut Page,
     ) -> Option<(OpenChain, Lsn)> {
-        let contents = self.contents.read();
-        let slots = &contents.pages.get(&page)?.slots;
+        let part = self.part(page).read();
+        let slots = &part.pages.get(&page)?.slots;
         let chain = chain_in(slots, after, lsn)?;
-        let last = contents.apply(redo, page, &slots[chain.versions.clone()], out);
+        let last = part.apply(redo, page, &slots[chain.versions.clone()], out);
         Some((chain, last))
     }
 
@@ -158,23 +160,28 @@ impl OpenLayer {
         versions: Range<usize>,
         visit: impl FnMut(Version) -> Result<(), E>,
     ) -> Result<(), E> {
-        let contents = self.contents.read();
-        contents.visit(page, &contents.pages[&page].slots[versions], visit)
+        let part = self.part(page).read();
+        part.visit(page, &part.pages[&page].slots[versions], visit)
     }
 
     /// Every page in order, with its number of versions.
     pub fn pages(&self) -> Vec<(PageNo, usize)> {
-        let count = |(&page, history): (_, &History)| (page, history.slots.len());
-        let mut pages: Vec<_> = self.contents.read().pages.iter().map(count).collect();
+        let mut pages = Vec::new();
+        for Apart(part) in &self.parts {
+            pages.extend(part.read().pages.iter().map(|(&page, it)| (page, it.slots.len())));
+        }
         pages.sort_unstable();
         pages
     }
 
-    /// What the next layer should know of the chains in this one.
-    pub fn chains(&self) -> Chains {
-        let contents = self.contents.read();
-        let chains = contents.pages.iter().map(|(&page, history)| (page, history.chain));
-        chains.filter(|&(_, chain)| chain >= REMEMBERED_CHAIN).collect()
+    pub fn legacy(&self) -> Legacy {
+        let mut chains = Vec::new();
+        for Apart(part) in &self.parts {
+            let part = part.read();
+            let all = part.pages.iter().map(|(&page, history)| (page, history.chain));
+            chains.extend(all.filter(|&(_, chain)| chain >= REMEMBERED_CHAIN));
+        }
+        Legacy { chains: chains.into_iter().collect(), memory_bytes: self.memory_bytes() }
     }
 
     /// Leaves a version to be replaced by a base later.
@@ -191,13 +198,22 @@ impl OpenLayer {
     pub fn cut(&self, page: PageNo, lsn: Lsn, base: &[u8]) {
         let mut parcels = Parcels::default();
         parcels.push(page, lsn, base, true);
-        let Contents { pages, records, memory, .. } = &mut *self.contents.write();
+        let Part { pages, records, memory } = &mut *self.part(page).write();
         let before = records.memory_bytes();
         let place = records.add(parcels.iter().next().expect("one was pushed"));
         memory.add((records.memory_bytes() - before) as u64);
         let slots = &mut pages.get_mut(&page).expect("the cut was asked for").slots;
         let end = slots.partition_point(|slot| slot.lsn <= lsn);
         slots[end - 1] = Slot { lsn, place };
+    }
+
+    fn part(&self, page: PageNo) -> &RwLock<Part> {
+        &self.parts[self.part_number(page)].0
+    }
+
+    fn part_number(&self, page: PageNo) -> usize {
+        let mixed = page.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        ((mixed * self.parts.len() as u64) >> 32) as usize
     }
 }
 
@@ -215,11 +231,41 @@ fn chain_in(slots: &[Slot], after: Lsn, lsn: Lsn) -> Option<OpenChain> {
     (start < end).then_some(OpenChain { versions: start..end, has_base })
 }
 
-impl Contents {
-    /// Brings into the processor's cache what adding a version to these pages will write.
-    fn touch(&self, pages: impl Iterator<Item = PageNo>) {
+impl Part {
+    fn insert(
+        &mut self,
+        parcels: &[Parcel],
+        inherited: &HashMap<PageNo, u32>,
+        cuts: &mut Vec<(PageNo, Lsn)>,
+    ) {
+        let Part { pages, records, memory } = self;
+        let (pages_before, records_before) = (pages.capacity(), records.memory_bytes());
+        let mut grown = 0;
+        for &parcel @ Parcel { page, lsn, .. } in parcels {
+            let history = pages.entry(page).or_insert_with(|| History {
+                slots: Vec::new(),
+                chain: inherited.get(&page).copied().unwrap_or(0),
+            });
+            let (slots_before, place) = (history.slots.capacity(), records.add(parcel));
+            history.slots.push(Slot { lsn, place });
+            grown += (history.slots.capacity() - slots_before) * size_of::<Slot>();
+            history.chain = if place.is_base() { 0 } else { history.chain + 1 };
+            if history.chain >= LONG_CHAIN {
+                history.chain = 0;
+                cuts.push((page, lsn));
+            }
+        }
+        grown += (pages.capacity() - pages_before) * size_of::<(PageNo, History)>();
+        grown += records.memory_bytes() - records_before;
+        if grown > 0 {
+            memory.add(grown as u64);
+        }
+    }
+
+    /// Brings into the processor's cache what adding these will write.
+    fn touch(&self, parcels: &[Parcel]) {
         let mut histories = [None; RECORDS_A_LOCK];
-        histories.iter_mut().zip(pages).for_each(|(found, page)| *found = self.pages.get(&page));
+        histories.iter_mut().zip(parcels).for_each(|(found, it)| *found = self.pages.get(&it.page));
         let lasts = histories.into_iter().flatten().filter_map(|history| history.slots.last());
         std::hint::black_box(lasts.fold(0, |all, last| all | last.lsn.0));
     }

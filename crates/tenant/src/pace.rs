@@ -1,4 +1,4 @@
-//! Two ways to share a resource fairly: first come, first served, by size or by rate.
+//! How background work shares memory, time and the disk: first come, first served, and readers first.
 
 use std::time::Duration;
 
@@ -57,5 +57,29 @@ impl Pacer {
         if turn > now + Self::SLACK {
             sleep_until(turn).await;
         }
+    }
+}
+
+/// Whether readers need so much of the disk that background work should leave it to them.
+#[derive(Default)]
+pub struct DiskPressure {
+    /// How many reads had needed the disk at the last look, and how many a second have lately.
+    reads: Mutex<(u64, f64)>,
+}
+
+impl DiskPressure {
+    /// About a fifth of what a cloud machine's disk can do.
+    const HIGH_READS_A_SECOND: f64 = 20_000.0;
+    const MEMORY: Duration = Duration::from_secs(1);
+
+    pub fn note(&self, reads_so_far: u64, elapsed: Duration) {
+        let (before, rate) = &mut *self.reads.lock();
+        let reads = (reads_so_far - std::mem::replace(before, reads_so_far)) as f64;
+        let memory = Self::MEMORY.as_secs_f64();
+        *rate = (*rate * memory + reads) / (memory + elapsed.as_secs_f64());
+    }
+
+    pub fn is_high(&self) -> bool {
+        self.reads.lock().1 > Self::HIGH_READS_A_SECOND
     }
 }

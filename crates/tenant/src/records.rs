@@ -50,11 +50,15 @@ impl Parcels {
         self.labels.push((page, lsn, (self.bytes.len() - start) as u16, flags));
     }
 
+    pub fn len(&self) -> usize {
+        self.labels.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.labels.is_empty()
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = Parcel<'_>> + Clone {
+    pub fn iter(&self) -> impl Iterator<Item = Parcel<'_>> {
         self.labels.iter().scan(&self.bytes[..], |rest, &(page, lsn, length, flags)| {
             Some(Parcel { page, lsn, bytes: rest.split_off(..usize::from(length))?, flags })
         })

@@ -44,6 +44,8 @@ impl<'a> Source<'a> {
     }
 }
 
+// Every read writes the counts of its `Arc`, so they get a cache line of their own.
+#[repr(align(128))]
 #[derive(Clone)]
 pub struct View {
     /// Everything up to the durable position.

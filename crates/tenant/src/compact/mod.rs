@@ -33,6 +33,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(2);
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(600);
 /// A tenant has outrun compaction when this many deltas of some size lie above its newest image.
 const OUTRUN_DEPTH: usize = 8 * DEPTH;
+/// While readers need the disk, a job waits until this many deltas lie above the newest image.
+const DEFERRED_DEPTH: usize = 4 * DEPTH;
+const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 
 /// A standing job.
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -48,6 +51,13 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
             continue;
         }
         sleep_until(context.started + context.config.compaction_delay).await;
+        let deferred_until = Instant::now() + LONGEST_DEFERRAL;
+        while context.disk_pressure.is_high()
+            && !has_deltas_on_top(&attachment.view.load(), DEFERRED_DEPTH)
+            && Instant::now() < deferred_until
+        {
+            sleep(LONGEST_DEFERRAL.mul_f64((1.0 + context.jitter()) / 100.0)).await;
+        }
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
         if let Err(error) = Box::pin(compact_once(&attachment)).await {
             attachment.check_live()?;
@@ -77,10 +87,15 @@ pub fn is_outrun(attachment: &Attachment) -> bool {
     let view = attachment.view.load();
     let newest = || view.index.map().iter().rev().take(OUTRUN_DEPTH);
     let least_bytes = attachment.context.config.layer_bytes / 8 * OUTRUN_DEPTH as u64;
-    newest().take_while(|stratum| stratum.kind() == StratumKind::Delta).count() == OUTRUN_DEPTH
+    has_deltas_on_top(&view, OUTRUN_DEPTH)
         && newest().map(Stratum::bytes).sum::<u64>() >= least_bytes
         && newest().last().is_some_and(|oldest| attachment.damage.is_below(oldest))
         && !*attachment.context.compaction_paused.borrow()
+}
+
+fn has_deltas_on_top(view: &View, count: usize) -> bool {
+    let newest = view.index.map().iter().rev().take(count);
+    newest.take_while(|stratum| stratum.kind() == StratumKind::Delta).count() == count
 }
 
 fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {

@@ -35,7 +35,9 @@ pub struct Reading<'a> {
 impl Reading<'_> {
     async fn pace(&self, bytes: u64) {
         if let Some(pacer) = self.pacer {
-            pacer.wait_for(bytes).await;
+            pacer
+                .wait_for(if self.context.disk_pressure.is_high() { 2 * bytes } else { bytes })
+                .await;
             // Flushes that fall behind hold up ingest and every read at the tip. This can wait.
             for _ in (0..MOST_COURTESIES).take_while(|_| self.context.flushes_are_behind()) {
                 tokio::time::sleep(COURTESY).await;
