@@ -11,7 +11,7 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -34,6 +34,7 @@ use crate::caller::Caller;
 use crate::inbox::{Arrival, Inbox};
 use crate::outbox::Outbox;
 use crate::server::Server;
+use crate::triage;
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
 /// A client that takes no answer, stops within a large frame or has closed its side keeps its
@@ -130,6 +131,8 @@ impl Connection {
                 let meters = [&self.server.waiting_reads, &self.caller.waiting[0]];
                 let _unsent = meters.map(|meter| meter.charge(self.outbox.bytes() as u64));
                 timeout(STALL_LIMIT, poll_fn(|context| self.poll_some_sent(context))).await??;
+                // The thread's other connections, and its reads of the disk, get their turn.
+                tokio::task::yield_now().await;
                 continue;
             }
 
@@ -165,7 +168,9 @@ impl Connection {
         }
         if !*client_finished {
             let read = poll_read_buf(Pin::new(&mut self.stream), context, self.inbox.room())?;
-            return read.map(|bytes| *client_finished = bytes == 0).map(|()| Ok(true));
+            *client_finished = ready!(read) == 0;
+            self.inbox.note_input();
+            return Poll::Ready(Ok(true));
         }
         if all_sent && self.tasks.is_empty() { Poll::Ready(Ok(false)) } else { Poll::Pending }
     }
@@ -196,6 +201,12 @@ impl Connection {
             Ok(wait) => wait,
             Err(error) => return self.outbox.push(id, refusal(error)),
         };
+        if let Operation::Read { pages, .. } = &operation
+            && !triage::admits(&target.tenant, pages.len())
+        {
+            let error = Error::overloaded("this tenant is asking for more than its share");
+            return self.outbox.push(id, refusal(error));
+        }
         // A caller may hold as much as is still free, so floods always leave room for others.
         let Server { config, waiting_reads, waiting_log, .. } = &*self.server;
         let (all, own) = match frame.is_read() {

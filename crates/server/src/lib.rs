@@ -14,6 +14,7 @@ mod resident;
 mod run;
 mod server;
 mod threads;
+mod triage;
 mod vitals;
 
 pub use config::Config;

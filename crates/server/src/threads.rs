@@ -10,6 +10,8 @@ use tidewell_residency::{Charge, Meter, serve_disk_reads};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::triage;
+
 const BACKGROUND_NICENESS: i32 = 5;
 
 /// Where to run things.
@@ -77,6 +79,8 @@ fn reader(stop: &CancellationToken) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread()
         .thread_name("disk")
         .max_blocking_threads(16)
+        .on_thread_park(triage::note_parking)
+        .on_thread_unpark(triage::note_unparked)
         .enable_all()
         .build()?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
@@ -85,7 +89,10 @@ fn reader(stop: &CancellationToken) -> io::Result<Handle> {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });
-    let run = move || runtime.block_on(stop.cancelled());
+    let run = move || {
+        triage::begin_on_this_thread();
+        runtime.block_on(stop.cancelled());
+    };
     thread::Builder::new().name("reader".into()).spawn(run)?;
     Ok(handle)
 }

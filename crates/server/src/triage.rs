@@ -1,0 +1,189 @@
+//! What a thread that reads does when it is asked for more than it can answer.
+//!
+//! Left alone, requests would queue in their sockets until every tenant's reads were too late to be of
+//! use. So once a queue has stood for a while, the thread puts one cap on each tenant's rate and refuses
+//! what is over it. The cap falls until the queue is gone, and so reaches only those who ask the most.
+
+use std::cell::RefCell;
+use std::hash::BuildHasher;
+use std::time::{Duration, Instant};
+
+use foldhash::fast::FixedState;
+use tidewell_types::TenantName;
+
+/// A queue that a stall has left clears faster by itself than through refusals and their retries.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// While there is a cap, it falls whenever no request in a whole period has waited less than this.
+const SHORT_WAIT: Duration = Duration::from_micros(700);
+const PERIOD: Duration = Duration::from_millis(5);
+const FALL: f32 = 0.95;
+const RISE: f32 = 1.015;
+/// What is left of a tenant's demand after a period.
+const FADING: f32 = 0.95;
+/// Tenants are counted by a hash of their name.
+const COUNTERS: usize = 1024;
+/// A thread that looks for events and is back sooner than this had some waiting.
+const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
+
+thread_local!(static TRIAGE: RefCell<Option<Triage>> = const { RefCell::new(None) });
+
+struct Triage {
+    parked_at: Instant,
+    /// No request can have been waiting since before this.
+    woke_at: Instant,
+    period_began: Instant,
+    shortest_wait: Duration,
+    /// Pages that were asked for lately. They are counted only while there is a cap, or is about to be.
+    demand: Vec<f32>,
+    cap: Option<f32>,
+    random: fastrand::Rng,
+}
+
+/// Has this thread refuse reads when it is behind. It must tell when it parks and unparks.
+pub fn begin_on_this_thread() {
+    TRIAGE.set(Some(Triage::new(Instant::now())));
+}
+
+pub fn note_parking() {
+    with_triage(|triage| triage.parked_at = Instant::now());
+}
+
+pub fn note_unparked() {
+    with_triage(|triage| {
+        let now = Instant::now();
+        if now - triage.parked_at >= SHORTEST_SLEEP {
+            triage.woke_at = now;
+        }
+    });
+}
+
+/// Whether to answer a read of this many pages.
+pub fn admits(tenant: &TenantName, pages: usize) -> bool {
+    with_triage(|triage| triage.admits(tenant, pages)).unwrap_or(true)
+}
+
+/// One connection's part: when its socket was last found with nothing more in it.
+#[derive(Default)]
+pub struct Queue(Option<Instant>);
+
+impl Queue {
+    /// Notes input from the socket, which `is_all` that it had.
+    pub fn note_input(&mut self, is_all: bool) {
+        with_triage(|triage| {
+            let now = Instant::now();
+            let empty_at = *self.0.get_or_insert(now);
+            triage.note_wait(now, now - empty_at.max(triage.woke_at));
+            self.0 = Some(if is_all { now } else { empty_at });
+        });
+    }
+}
+
+fn with_triage<T>(work: impl FnOnce(&mut Triage) -> T) -> Option<T> {
+    TRIAGE.with_borrow_mut(|triage| triage.as_mut().map(work))
+}
+
+impl Triage {
+    fn new(now: Instant) -> Triage {
+        Triage {
+            parked_at: now,
+            woke_at: now,
+            period_began: now,
+            shortest_wait: Duration::MAX,
+            demand: Vec::new(),
+            cap: None,
+            random: fastrand::Rng::with_seed(0),
+        }
+    }
+
+    fn note_wait(&mut self, now: Instant, wait: Duration) {
+        self.shortest_wait = self.shortest_wait.min(wait);
+        let periods = (now - self.period_began).div_duration_f32(PERIOD);
+        if periods < 1.0 {
+            return;
+        }
+        self.period_began = now;
+        let wait = std::mem::replace(&mut self.shortest_wait, Duration::MAX);
+        let greatest = self.demand.iter().copied().fold(0.0, f32::max);
+        let left = FADING.powf(periods);
+        self.demand.iter_mut().for_each(|demand| *demand *= left);
+        self.cap = match self.cap {
+            Some(cap) if wait > SHORT_WAIT => Some((cap.min(greatest) * FALL).max(1.0)),
+            Some(cap) => Some(cap * RISE.powf(periods)).filter(|&cap| cap < 2.0 * greatest),
+            None => (wait > PATIENCE && greatest > 0.0).then_some(greatest),
+        };
+        let is_counting = self.cap.is_some() || wait > PATIENCE / 2;
+        self.demand.resize(if is_counting { COUNTERS } else { 0 }, 0.0);
+    }
+
+    fn admits(&mut self, tenant: &TenantName, pages: usize) -> bool {
+        if self.demand.is_empty() {
+            return true;
+        }
+        let demand = &mut self.demand[FixedState::default().hash_one(tenant) as usize % COUNTERS];
+        let earlier = std::mem::replace(demand, *demand + pages as f32);
+        self.cap.is_none_or(|cap| self.random.f32() * earlier <= cap)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    /// For each of two tenants, how many reads were answered and refused, and the longest wait.
+    type Outcome = ([[u32; 2]; 2], Duration);
+
+    /// A thread that takes 10 µs for an answer and 1 for a refusal.
+    struct Thread {
+        triage: Triage,
+        now: Instant,
+        free_at: Instant,
+        queue: VecDeque<(Instant, usize)>,
+    }
+
+    impl Thread {
+        fn new() -> Thread {
+            let now = Instant::now();
+            Thread { triage: Triage::new(now), now, free_at: now, queue: VecDeque::new() }
+        }
+
+        /// Offers each tenant's `reads` in every 100 µs.
+        fn run(&mut self, reads: [usize; 2], millis: u32) -> Outcome {
+            let names = ["calm", "noisy"].map(|name| name.parse().unwrap());
+            let (mut counts, mut longest) = Outcome::default();
+            for _ in 0..10 * millis {
+                (0..2).for_each(|who| self.queue.extend(vec![(self.now, who); reads[who]]));
+                self.free_at = self.free_at.max(self.now);
+                self.now += Duration::from_micros(100);
+                while let Some((at, who)) = self.queue.pop_front_if(|_| self.free_at < self.now) {
+                    longest = longest.max(self.free_at - at);
+                    self.triage.note_wait(self.free_at, self.free_at - at);
+                    let is_answered = self.triage.admits(&names[who], 1);
+                    counts[who][usize::from(!is_answered)] += 1;
+                    self.free_at += Duration::from_micros(if is_answered { 10 } else { 1 });
+                }
+            }
+            (counts, longest)
+        }
+    }
+
+    #[test]
+    fn a_noisy_tenant_gets_what_a_calm_one_leaves_and_is_let_off_when_it_stops() {
+        let mut thread = Thread::new();
+        thread.run([2, 20], 2000);
+        let ([[_, calm_refused], [noisy_answered, _]], longest) = thread.run([2, 20], 2000);
+        assert_eq!(calm_refused, 0);
+        assert!(noisy_answered > 120_000, "{noisy_answered} of at most 133,333");
+        assert!(longest < Duration::from_millis(3), "{longest:?}");
+        thread.run([2, 7], 300);
+        assert_eq!(thread.run([2, 7], 1000).0, [[20_000, 0], [70_000, 0]]);
+    }
+
+    #[test]
+    fn a_short_burst_is_queued_and_not_refused() {
+        let mut thread = Thread::new();
+        let outcomes = [thread.run([2, 100], 20), thread.run([2, 2], 1000)];
+        assert!(outcomes.iter().flat_map(|it| it.0).all(|[_, refused]| refused == 0));
+    }
+}
