@@ -78,7 +78,7 @@ pub struct Chain {
 impl Table {
     /// What a read of `page` at `lsn` needs from this layer, if anything.
     pub fn chain(&self, page: PageNo, lsn: Lsn) -> Option<Chain> {
-        let first = self.pages.partition_point(|&other| other < page);
+        let first = self.first_run_from(page);
         if self.pages.get(first) != Some(&page) {
             return None;
         }
@@ -95,6 +95,22 @@ impl Table {
             base: oldest.is_base.then_some(oldest.first_lsn),
             records: runs.iter().map(|run| u32::from(run.records)).sum(),
         })
+    }
+
+    /// Pages tend to be spread evenly, so a guess spares most of a binary search's cache misses.
+    fn first_run_from(&self, page: PageNo) -> usize {
+        let pages = &self.pages[..];
+        let [lowest, .., highest] = *pages else { return pages.partition_point(|&it| it < page) };
+        let along = page.0.saturating_sub(lowest.0) as f64 / ((highest.0 - lowest.0) as f64 + 1.0);
+        let guess = ((along * pages.len() as f64) as usize).min(pages.len() - 1);
+        let (mut start, mut end, mut step) = (guess, guess, 8);
+        while start > 0 && pages[start - 1] >= page {
+            (start, end, step) = (start.saturating_sub(step), start, 4 * step);
+        }
+        while end < pages.len() && pages[end] < page {
+            (start, end, step) = (end, pages.len().min(end + step), 4 * step);
+        }
+        start + pages[start..end].partition_point(|&other| other < page)
     }
 
     /// The blocks that hold any version of `pages`.
@@ -223,5 +239,23 @@ impl Table {
             tail.extend_from_slice(field);
         }
         tail
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn the_search_from_a_guess_ends_where_a_binary_search_does(numbers: Vec<(u64, u8)>) {
+            let mut pages: Vec<_> = numbers.iter().map(|&(n, shift)| PageNo(n >> (shift % 64))).collect();
+            pages.sort_unstable();
+            let table = Table { pages: pages.clone(), ..Table::default() };
+            let near = pages.iter().flat_map(|it| [it.0.wrapping_sub(1), it.0, it.0.wrapping_add(1)]);
+            for page in near.chain([0, u64::MAX]).map(PageNo) {
+                assert_eq!(table.first_run_from(page), pages.partition_point(|&it| it < page));
+            }
+        }
     }
 }
