@@ -4,7 +4,7 @@
 //! connection lives for as long as some tenant's route leads to it.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -22,9 +22,8 @@ const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
 const RECENT_FAILURE: Duration = Duration::from_secs(1);
 /// However many tenants wait for a server that is lost, they try it no more often than this.
 const SHORTEST_TURN: Duration = Duration::from_millis(2);
-/// How many reads may join one that has not been sent yet. They save both sides a system call
-/// each, but one server thread then works through them in turn.
-const GATHERED_READS: usize = 8;
+/// A connection takes more while the server has yet to reach fewer pages than this on it.
+const SHORT_QUEUE: u64 = 6;
 
 /// Which kind of traffic a request is.
 #[derive(Clone, Copy, Debug)]
@@ -65,8 +64,8 @@ impl Pools {
         }
         let slots = (0..size.max(1)).map(|_| Mutex::default()).collect();
         let (network, address) = (self.network.clone(), address.clone());
-        let (current, turn) = Default::default();
-        let pool = Arc::new(Pool { network, address, slots, current, turn });
+        let (is_opened, turn) = Default::default();
+        let pool = Arc::new(Pool { network, address, slots, is_opened, turn });
         pools.insert(key, Arc::downgrade(&pool));
         pool
     }
@@ -80,13 +79,16 @@ impl Pools {
     }
 }
 
-/// Connections to one server that are used in turn.
+/// Connections to one server. A request takes the first whose queue is short, or else the shortest.
+///
+/// So light load keeps few of the server's threads awake and shares their system calls, heavy load
+/// spreads over all of them, and one that is held up is passed over.
 #[derive(Debug)]
 pub(crate) struct Pool {
     network: Network,
     address: String,
     slots: Box<[Mutex<Slot>]>,
-    current: AtomicUsize,
+    is_opened: AtomicBool,
     /// Held during a pause while the server is lost. Each request that waits for it has a clone.
     turn: Arc<tokio::sync::Mutex<()>>,
 }
@@ -111,11 +113,22 @@ impl Pool {
     }
 
     pub fn connection(&self) -> Result<Connection, ConnectionError> {
-        let mut index = self.current.load(Relaxed);
-        if self.slots.len() > 1 && !self.slots[index].lock().is_gathering() {
-            index = (index + 1) % self.slots.len();
-            self.current.store(index, Relaxed);
-        }
+        // The first requests open one each, so that none has to wait for that under load.
+        let is_opening = self.slots.len() > 1 && !self.is_opened.load(Relaxed);
+        let unopened = || self.slots.iter().position(|slot| slot.lock().connection.is_none());
+        let index = is_opening.then(unopened).flatten().unwrap_or_else(|| {
+            if is_opening {
+                self.is_opened.store(true, Relaxed);
+            }
+            let mut shortest = (u64::MAX, 0);
+            for (index, slot) in self.slots.iter().enumerate() {
+                shortest = shortest.min((slot.lock().queue(), index));
+                if shortest.0 < SHORT_QUEUE {
+                    break;
+                }
+            }
+            shortest.1
+        });
         self.slots[index].lock().connection(&self.network, &self.address)
     }
 }
@@ -140,9 +153,13 @@ impl Slot {
         }
     }
 
-    fn is_gathering(&self) -> bool {
-        let health = self.connection.as_ref().map(Connection::health);
-        matches!(health, Some(Health::Open { unsent_requests: 1..GATHERED_READS }))
+    /// One that is due to be replaced counts as empty, so that it is.
+    fn queue(&self) -> u64 {
+        match self.connection.as_ref().map(Connection::health) {
+            Some(Health::Open { unreached }) => unreached,
+            Some(Health::Failed { at, .. }) if at.elapsed() >= RECONNECT_INTERVAL => 0,
+            _ => u64::MAX,
+        }
     }
 
     fn connection(

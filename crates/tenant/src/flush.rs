@@ -28,6 +28,7 @@ const CONDENSE_LIMIT: Duration = Duration::from_secs(1);
 const UPLOAD_BUFFER_BYTES: u64 = 5 * EXTENT_BYTES;
 /// How many versions are copied before the output is drained.
 const VERSIONS_A_STEP: usize = 64;
+const PAGES_A_TOUCH: usize = 32;
 /// Flushes that are asked for wait while this many are unfinished, and then go together.
 const MAX_UNSAVED: usize = 8;
 
@@ -119,7 +120,11 @@ async fn write(attachment: &Attachment, layer: &OpenLayer, end: Lsn) -> Written 
     let _turn = attachment.context.flush_turns.acquire().await;
     let mut output = Output::new(attachment, Destination::Disk, layer.memory_bytes());
     output.reach(PageNo(0)).await;
-    for (page, versions) in layer.pages() {
+    let pages = layer.pages();
+    for (at, &(page, versions)) in pages.iter().enumerate() {
+        if at % PAGES_A_TOUCH == 0 {
+            layer.touch(&pages[at..pages.len().min(at + PAGES_A_TOUCH)]);
+        }
         output.reach(page).await;
         for first in (0..versions).step_by(VERSIONS_A_STEP) {
             let step = first..versions.min(first + VERSIONS_A_STEP);

@@ -34,6 +34,9 @@ use crate::tenant::Tenant;
 const BALANCE_PERIOD: Duration = Duration::from_millis(20);
 /// A tenant whose index cannot be read answers `corrupt` for this long, and is then tried again.
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(30);
+/// A flush costs requests to the store, and gives each of its pages one more layer to be read from.
+/// The requests are taken to cost as much as this many pages.
+const PAGES_A_FLUSH: u64 = 2500;
 const CONFIRM_RETRY: Duration = Duration::from_millis(100);
 const CONCURRENT_OWNER_CHECKS: usize = 64;
 
@@ -416,17 +419,20 @@ impl Host {
         }
     }
 
-    /// Largest first, because that frees the most memory for each request to the store.
+    /// First those that free the most for what their flush costs.
     fn freeze_largest(&self, target_bytes: u64, size: fn(&Stretch) -> u64) {
-        let open_bytes = |tenant: Tenant| {
-            let bytes = size(tenant.0.log.lock().open.as_ref()?);
-            Some((bytes, tenant))
+        let weigh = |tenant: Tenant| {
+            let log = tenant.0.log.lock();
+            let (bytes, pages) =
+                log.open.as_ref().map(|open| (size(open), open.layer.page_count()))?;
+            drop(log);
+            Some((bytes / (pages + PAGES_A_FLUSH), bytes, tenant))
         };
-        let mut open: Vec<_> = self.tenants().into_iter().filter_map(open_bytes).collect();
-        open.sort_unstable_by_key(|&(bytes, _)| bytes);
-        let mut total: u64 = open.iter().map(|&(bytes, _)| bytes).sum();
+        let mut open: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
+        open.sort_unstable_by_key(|&(worth, bytes, _)| (worth, bytes));
+        let mut total: u64 = open.iter().map(|&(_, bytes, _)| bytes).sum();
         while total > target_bytes / 32 * 31
-            && let Some((bytes, Tenant(attachment))) = open.pop()
+            && let Some((_, bytes, Tenant(attachment))) = open.pop()
         {
             squeeze(&attachment);
             total -= bytes;

@@ -15,6 +15,7 @@ use std::sync::OnceLock;
 
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
 use tidewell_layer::Version;
 use tidewell_residency::{Charge, Chunks, Meter};
 use tidewell_types::{Lsn, Page, PageNo, Redo};
@@ -172,6 +173,27 @@ impl OpenLayer {
         }
         pages.sort_unstable();
         pages
+    }
+
+    /// Brings the first records of a few pages into the processor's cache. Most pages have one or two,
+    /// so visiting them in turn would wait for memory at every step.
+    pub fn touch(&self, pages: &[(PageNo, usize)]) {
+        let parts: SmallVec<[_; MOST_PARTS as usize]> =
+            self.parts.iter().map(|it| it.0.read()).collect();
+        let find = |&(page, _): &(PageNo, _)| {
+            let part = &*parts[self.part_number(page)];
+            (part, &part.pages[&page].slots)
+        };
+        let found: SmallVec<[_; 32]> = pages.iter().map(find).collect();
+        std::hint::black_box(found.iter().fold(0, |all, (_, slots)| all | slots[0].lsn.0));
+        for (part, slots) in found {
+            part.records.touch(slots.iter().take(8).map(|slot| slot.place));
+        }
+    }
+
+    /// How many pages it has versions of.
+    pub fn page_count(&self) -> u64 {
+        self.parts.iter().map(|part| part.0.read().pages.len() as u64).sum()
     }
 
     pub fn legacy(&self) -> Legacy {

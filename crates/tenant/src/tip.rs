@@ -26,7 +26,7 @@ const MAX_LINGERING: usize = 4;
 /// Most reads that hold a view are over by then.
 const READ_TIME: Duration = Duration::from_millis(50);
 const LARGE_BYTES: u64 = 4 << 20;
-const PAGES_A_TURN: usize = 64;
+const PAGES_A_TURN: usize = 32;
 
 /// A job for each layer that is frozen. It retires the oldest, which is that one or is frozen too.
 pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -43,6 +43,7 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
     let pages = pages();
     let (redo, mut scratch) = (&*attachment.context.redo, Box::new([0; PAGE_BYTES]));
     for turn in layer.pages().chunks(PAGES_A_TURN) {
+        layer.touch(turn);
         for &(page, _) in turn {
             advance(redo, &layer, &pages, page, &mut scratch);
         }

@@ -18,7 +18,7 @@ pub fn fit_to(memory_mb: u32) {
     if memory_mb < HUGE_PAGES_FROM_MB {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    let delay_ms = if memory_mb < HUGE_PAGES_FROM_MB { memory_mb / 50 } else { 20_000 };
+    let delay_ms = if memory_mb < HUGE_PAGES_FROM_MB { memory_mb / 50 } else { 4000 };
     // SAFETY: this only stores a number, and a server calls it before it starts its threads.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, delay_ms.into()) }
 }

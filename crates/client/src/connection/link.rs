@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use slab::Slab;
-use tidewell_protocol::wire::{Request, Response};
+use tidewell_protocol::wire::{Operation, Request, Response};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -34,8 +34,15 @@ pub enum ConnectionError {
 #[derive(Clone, Debug)]
 pub(crate) enum Health {
     Connecting,
-    Open { unsent_requests: usize },
-    Failed { error: ConnectionError, at: Instant, was_silent: bool },
+    /// With the work, in pages, that was asked for after the last request to have been answered.
+    Open {
+        unreached: u64,
+    },
+    Failed {
+        error: ConnectionError,
+        at: Instant,
+        was_silent: bool,
+    },
 }
 
 #[derive(Debug)]
@@ -54,11 +61,16 @@ struct State {
     /// No call's deadline is earlier. The call that set it may be gone.
     first_deadline: Option<Instant>,
     driver: Option<Waker>,
+    /// The work that has been asked for in all, and up to the latest request that was answered.
+    asked: u64,
+    reached: u64,
 }
 
 #[derive(Debug)]
 struct Call {
     id: u64,
+    /// [`State::asked`] once this had been.
+    asked: u64,
     deadline: Instant,
     waker: Option<Waker>,
     outcome: Option<Result<Response, ConnectionError>>,
@@ -87,12 +99,19 @@ impl Link {
             serial: NonZeroU32::MIN,
             first_deadline: None,
             driver: None,
+            asked: 0,
+            reached: 0,
         };
         Link { address: address.into(), state: Mutex::new(state), room: Notify::new() }
     }
 
     pub fn health(&self) -> Health {
-        self.state.lock().health.clone()
+        match &*self.state.lock() {
+            State { health: Health::Open { .. }, calls, asked, reached, .. } => {
+                Health::Open { unreached: if calls.is_empty() { 0 } else { asked - reached } }
+            }
+            other => other.health.clone(),
+        }
     }
 
     /// Queues a request, unless the outbox is full.
@@ -103,15 +122,15 @@ impl Link {
     ) -> Result<Option<Ticket<'_>>, ConnectionError> {
         let mut state = self.state.lock();
         let full = state.outbox.len() >= OUTBOX_BYTES;
-        match &mut state.health {
+        match &state.health {
             Health::Failed { error, .. } => return Err(error.clone()),
             _ if full => return Ok(None),
-            Health::Open { unsent_requests } => *unsent_requests += 1,
-            Health::Connecting => {}
+            _ => state.asked += work(request),
         }
         state.serial = state.serial.checked_add(1).unwrap_or(NonZeroU32::MIN);
         let id = u64::from(state.serial.get()) << 32 | state.calls.vacant_key() as u64;
-        let key = state.calls.insert(Call { id, deadline, waker: None, outcome: None });
+        let asked = state.asked;
+        let key = state.calls.insert(Call { id, asked, deadline, waker: None, outcome: None });
         state.first_deadline = state.first_deadline.into_iter().chain([deadline]).min();
         request.encode(id, &mut state.outbox);
         let driver = state.driver.take();
@@ -132,10 +151,8 @@ impl Link {
     /// Returns `None` once the connection is closed.
     pub fn check_in(&self, driver: &Waker, sending: &mut BytesMut) -> Option<Agenda> {
         let mut state = self.state.lock();
-        match &mut state.health {
-            Health::Failed { .. } => return None,
-            Health::Open { unsent_requests } if sending.is_empty() => *unsent_requests = 0,
-            _ => {}
+        if let Health::Failed { .. } = state.health {
+            return None;
         }
         state.driver.get_or_insert_with(|| driver.clone());
         if sending.is_empty() && !state.outbox.is_empty() {
@@ -151,7 +168,7 @@ impl Link {
     pub fn greeted(&self) {
         let mut state = self.state.lock();
         if let Health::Connecting = state.health {
-            state.health = Health::Open { unsent_requests: 0 };
+            state.health = Health::Open { unreached: 0 };
         }
     }
 
@@ -159,7 +176,9 @@ impl Link {
     pub fn answer(&self, id: u64, response: Response) {
         let mut state = self.state.lock();
         let call = state.calls.get_mut(id as u32 as usize).filter(|call| call.id == id);
-        let waker = call.and_then(|call| call.settle(Ok(response)));
+        let (asked, waker) =
+            call.map(|call| (call.asked, call.settle(Ok(response)))).unwrap_or_default();
+        state.reached = state.reached.max(asked);
         drop(state);
         waker.into_iter().for_each(Waker::wake);
     }
@@ -199,6 +218,17 @@ impl Link {
         drop(state);
         self.room.notify_waiters();
         wakers.into_iter().for_each(Waker::wake);
+    }
+}
+
+/// About how many pages the server could read in the time that `request` takes it.
+fn work(request: &Request) -> u64 {
+    match request {
+        Request::Tenant { operation: Operation::Read { pages, .. }, .. } => pages.len() as u64,
+        Request::Tenant { operation: Operation::Append { entries, .. }, .. } => {
+            entries.len().div_ceil(4 << 10) as u64
+        }
+        _ => 0,
     }
 }
 

@@ -306,7 +306,8 @@ async fn connections_used(read_connections: ReadConnections) -> (Vec<HashSet<usi
 
 #[tokio::test]
 async fn reads_use_the_connections_that_were_asked_for_and_log_uses_none_of_them() {
-    let shared = vec![HashSet::from([0, 1, 2]); 3];
+    // Once all are open, the first is enough for one read at a time.
+    let shared = vec![HashSet::from([0, 1, 2]), HashSet::from([0]), HashSet::from([0])];
     assert_eq!(connections_used(ReadConnections::PerServer(3)).await, (shared, 3));
     let own = [0, 1, 2].map(|connection| HashSet::from([connection])).to_vec();
     assert_eq!(connections_used(ReadConnections::PerTenant).await, (own, 3));
@@ -331,4 +332,22 @@ async fn a_refused_read_backs_off_even_while_other_reads_of_its_tenant_succeed()
         }
     }
     assert!(started.elapsed() >= Duration::from_millis(300), "it did not pause");
+}
+
+#[tokio::test]
+async fn reads_pass_over_a_connection_that_is_held_up() {
+    let read_connections = ReadConnections::PerServer(2);
+    let mut scene = Scene::with(ClientOptions { read_connections, ..Default::default() }).await;
+    let (mut held, mut served) = (Vec::new(), 0);
+    for _ in 0..30 {
+        let (waiting, asked) = (read(&scene.tenant), scene.server.next().await);
+        if asked.connection == 0 && served > 1 {
+            held.push((waiting, asked));
+        } else {
+            asked.serve(1);
+            retries(waiting).await;
+            served += 1;
+        }
+    }
+    assert_eq!((held.len(), served), (6, 24));
 }
