@@ -12,7 +12,11 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::triage;
 
-const BACKGROUND_NICENESS: i32 = 5;
+/// Log comes first, since every read of a tenant whose log is late must wait, and costs more too.
+const READER_NICENESS: i32 = 3;
+const BACKGROUND_NICENESS: i32 = 10;
+/// A thread that asks for shorter turns than another takes the core from it as soon as it wakes.
+const READER_TURN: Duration = Duration::from_micros(100);
 
 /// Where to run things.
 #[derive(Clone)]
@@ -43,7 +47,7 @@ impl Threads {
             background: pool("background", cores.div_ceil(2).max(2), BACKGROUND_NICENESS)?,
         };
         // Each has a few descriptors of its own.
-        let readers = (3 * cores).div_ceil(4).min(open_files.div_ceil(128) as usize);
+        let readers = cores.min(open_files.div_ceil(128) as usize);
         let readers = (0..readers).map(|_| Ok((reader(&stop)?, Meter::default())));
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
@@ -89,7 +93,9 @@ fn reader(stop: &CancellationToken) -> io::Result<Handle> {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });
+    let priority = getpriority_process(None)? + READER_NICENESS;
     let run = move || {
+        take_short_turns(priority);
         triage::begin_on_this_thread();
         runtime.block_on(stop.cancelled());
     };
@@ -105,4 +111,21 @@ fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<Runtime> {
     builder.worker_threads(threads).thread_name(name).on_thread_start(lower_priority);
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()
+}
+
+/// Linux has heeded the length of a turn since 6.12. Without it this only sets the priority.
+#[expect(unsafe_code, reason = "no library wraps this call")]
+fn take_short_turns(priority: i32) {
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: libc::SCHED_OTHER as u32,
+        sched_flags: 0,
+        sched_nice: priority,
+        sched_priority: 0,
+        sched_runtime: READER_TURN.as_nanos() as u64,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel only reads `attributes`, which has the size that it states.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }

@@ -5,6 +5,8 @@ use std::time::Duration;
 /// Code, threads, connections to the store and the allocator's slack, as measured under load.
 const FIXED_MEMORY_BYTES: u64 = 300_000_000;
 /// Enough for thousands of slow tenants to be flushed by age alone. More does better in the cache.
+const AGED_LOG_BYTES: u64 = 1_400_000_000;
+/// With room for flushes to fall some seconds behind.
 const MOST_LOG_MEMORY_BYTES: u64 = 2_800_000_000;
 
 /// Limits and targets. [`Config::for_memory`] gives the defaults.
@@ -64,7 +66,8 @@ impl Config {
     /// Above this much memory in open layers, the largest are flushed. What remains below the limit is
     /// for flushes in progress, and the cache has the use of it while they keep up.
     pub(crate) fn open_memory_target(&self) -> u64 {
-        self.log_memory_bytes / 3 * 2
+        let affordable = (self.shared_memory_bytes / 5).max(AGED_LOG_BYTES);
+        affordable.min(self.log_memory_bytes / 3 * 2)
     }
 
     /// The same for the log that they hold, as it arrived.
