@@ -120,10 +120,6 @@ impl Pool {
             if is_opening {
                 self.is_opened.store(true, Relaxed);
             }
-            if tidewell_types::tries!("rotation") {
-                thread_local!(static TURN: std::cell::Cell<usize> = const { std::cell::Cell::new(0) });
-                return TURN.replace(TURN.get() + 1) % self.slots.len();
-            }
             let mut shortest = (u64::MAX, 0);
             for (index, slot) in self.slots.iter().enumerate() {
                 shortest = shortest.min((slot.lock().queue(), index));

@@ -18,11 +18,7 @@ const MAX_EXPANSION: usize = 255;
 pub fn put(out: &mut Vec<u8>, layer: LayerId, offset: u64, plain: &[u8]) {
     let start = out.len();
     out.resize(start + lz4_flex::block::get_maximum_output_size(plain.len()), 0);
-    let codec = match if tidewell_types::tries!("plain") {
-        Ok(plain.len())
-    } else {
-        lz4_flex::compress_into(plain, &mut out[start..])
-    } {
+    let codec = match lz4_flex::compress_into(plain, &mut out[start..]) {
         // A smaller gain is not worth decompressing at every read.
         Ok(length) if length < plain.len() - plain.len() / 16 => {
             out.truncate(start + length);

@@ -67,9 +67,7 @@ impl LayerWriter {
     pub fn add(&mut self, version: Version, is_base: bool) {
         let Version { page, lsn, record } = version;
         assert!(self.last <= Some((page, lsn)), "versions must be added in order");
-        let factor = if tidewell_types::tries!("large-blocks") { 4 } else { 1 };
-        let divisor = if tidewell_types::tries!("small-blocks") { 4 } else { 1 };
-        if self.block.len() + record.len() > BLOCK_BYTES * factor / divisor {
+        if self.block.len() + record.len() > BLOCK_BYTES {
             self.end_block();
         }
         let previous = self.last.filter(|_| !self.block.is_empty());

@@ -33,18 +33,13 @@ pub fn pack(plain: &[u8], out: &mut Vec<u8>) {
     let (start, (words, tail)) = (out.len(), plain.as_chunks::<WORD_BYTES>());
     let length = u16::try_from(plain.len()).expect("it is shorter than 64 KiB");
     SCRATCH.with_borrow_mut(|(compressed, runs)| {
-        if tidewell_types::tries!("lz4") {
-            *runs = vec![[0, words.len() as u16]];
-        } else {
-            find_runs(words, runs);
-        }
+        find_runs(words, runs);
         for &[first, count] in &*runs {
             out.extend_from_slice(words[first.into()..][..count.into()].as_flattened());
         }
         out.extend_from_slice(tail);
         let rest_bytes = out.len() - start;
-        let rest = Some(&out[start..])
-            .filter(|rest| tidewell_types::tries!("lz4") || !looks_like_noise(rest));
+        let rest = Some(&out[start..]).filter(|rest| !looks_like_noise(rest));
         let codec = match rest.map(|rest| lz4_flex::compress_into(rest, compressed)) {
             Some(Ok(bytes)) if bytes < rest_bytes - rest_bytes / 8 => {
                 out.truncate(start);

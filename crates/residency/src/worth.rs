@@ -83,9 +83,6 @@ impl Family {
         }
         let usual = (self.hits().at(now) + 1.0) / (self.items() as f32 + IMAGINED_ITEMS);
         let own = own.at(now);
-        if tidewell_types::tries!("own-hits") {
-            return own + 1.0;
-        }
         // The mean of a gamma prior after these hits. A scan must not drag a hot item down with it.
         ((own + FAMILY_WEIGHT) / (1.0 + FAMILY_WEIGHT / usual)).max(own - FAMILY_WEIGHT / 2.0)
     }

@@ -50,13 +50,7 @@ impl Threads {
         let readers = cores.min(open_files.div_ceil(128) as usize);
         let readers = (0..readers).map(|_| Ok((reader(&stop)?, Meter::default())));
         let threads = Threads {
-            readers: if tidewell_types::tries!("stealing") {
-                let shared =
-                    Builder::new_multi_thread().thread_name("reader").enable_all().build()?;
-                vec![(Box::leak(Box::new(shared)).handle().clone(), Meter::default())]
-            } else {
-                readers.collect::<io::Result<_>>()?
-            },
+            readers: readers.collect::<io::Result<_>>()?,
             ingest: running.ingest.handle().clone(),
             background: running.background.handle().clone(),
         };

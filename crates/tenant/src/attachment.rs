@@ -99,8 +99,7 @@ impl Attachment {
     pub fn new(context: Arc<Context>, committer: Committer, ended: CancellationToken) -> Self {
         let index = committer.index().clone();
         let (durable, horizon) = (index.durable(), index.horizon());
-        let kept =
-            (!tidewell_types::tries!("blocks")).then(|| context.residency.page_set(durable.lsn));
+        let kept = Some(context.residency.page_set(durable.lsn));
         Attachment {
             upload_share: context.upload_memory.half(),
             context,

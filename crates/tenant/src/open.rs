@@ -272,7 +272,7 @@ impl Part {
             history.slots.push(Slot { lsn, place });
             grown += (history.slots.capacity() - slots_before) * size_of::<Slot>();
             history.chain = if place.is_base() { 0 } else { history.chain + 1 };
-            if history.chain >= LONG_CHAIN && !tidewell_types::tries!("uncut") {
+            if history.chain >= LONG_CHAIN {
                 history.chain = 0;
                 cuts.push((page, lsn));
             }

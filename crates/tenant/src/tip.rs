@@ -36,10 +36,6 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
     let alone = attachment.retiring.lock().await;
     let layer = attachment.view.load().recent[0].clone();
     let end = layer.end().expect("layers are frozen in order");
-    if tidewell_types::tries!("blocks") {
-        attachment.view.rcu(|view| view.without_oldest_recent());
-        return Ok(());
-    }
     let pages = || attachment.view.load().kept.clone().expect("an attachment's view keeps pages");
     pages().raise_floor(end);
 

@@ -23,13 +23,3 @@ pub const PAGE_BYTES: usize = 8192;
 
 /// The contents of one page.
 pub type Page = [u8; PAGE_BYTES];
-
-/// Whether `TIDEWELL_TRY` names this design, which is then used in place of the usual one.
-#[macro_export]
-macro_rules! tries {
-    ($design:literal) => {{
-        static IS_TRIED: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("TIDEWELL_TRY").as_deref() == Ok($design));
-        *IS_TRIED
-    }};
-}
