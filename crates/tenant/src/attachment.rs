@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use tidewell_layer::{Namespace, ObjectName};
+use tidewell_layer::{Layer, Namespace};
 use tidewell_remote::{
     CommitError, Committer, Edit, Names, Ownership, Priority, ReadError, Sweeper, check_owner,
 };
@@ -280,7 +280,10 @@ impl Attachment {
             // The view keeps this owner from deleting it, but not a later one.
             residency::Error::Missing(object) => match self.check_owner().await {
                 Err(verdict) => verdict,
-                Ok(()) if view.has_saved(object) && self.is_missing(object).await => {
+                Ok(())
+                    if let Some(layer) = view.saved(object)
+                        && self.is_missing(layer).await =>
+                {
                     Error::corrupt(error)
                 }
                 Ok(()) => Error::unavailable(error),
@@ -291,8 +294,13 @@ impl Attachment {
     }
 
     /// Asks anew, since a reader may have joined a fetch that was made before the upload.
-    async fn is_missing(&self, object: &ObjectName) -> bool {
-        let read = self.context.store.read(object, 0..1, Priority::Reader).await;
+    /// An object that was cut short lacks its last byte.
+    async fn is_missing(&self, Layer { object, bytes, .. }: &Layer) -> bool {
+        let read = self
+            .context
+            .store
+            .read(object, bytes.saturating_sub(1)..*bytes, Priority::Reader)
+            .await;
         matches!(read, Err(ReadError::Missing { .. }))
     }
 

@@ -107,9 +107,10 @@ impl View {
         self.strata().flat_map(Stratum::tiles).map(|tile| &*tile.layer)
     }
 
-    /// Whether the index names `object`.
-    pub fn has_saved(&self, object: &ObjectName) -> bool {
-        self.index.map().iter().flat_map(Stratum::tiles).any(|tile| tile.layer.object == *object)
+    /// The layer in `object`, if the index names it.
+    pub fn saved(&self, object: &ObjectName) -> Option<&Layer> {
+        let tiles = self.index.map().iter().flat_map(Stratum::tiles);
+        tiles.map(|tile| &*tile.layer).find(|layer| layer.object == *object)
     }
 
     pub fn with_open(&self, layer: Arc<OpenLayer>) -> View {
