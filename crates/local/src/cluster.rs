@@ -321,6 +321,7 @@ impl Cluster {
             ("--disk-mb", self.options.disk_mb.map(|mb| mb.to_string())),
         ];
         command.arg("server");
+        command.env("TIDEWELL_SHARED_CORES", self.slot(node).launch.cpus.is_empty().to_string());
         for (flag, value) in flags {
             command.args(value.iter().flat_map(|value| [flag, value]));
         }

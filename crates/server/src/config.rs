@@ -43,6 +43,9 @@ pub struct Config {
     /// The memory that it may use, in MB
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(16..))]
     pub memory_mb: u32,
+    /// Other busy programs run on its cores, so it must tie no thread to any
+    #[arg(long, env = "TIDEWELL_SHARED_CORES")]
+    pub shared_cores: bool,
     /// The disk that it may use, in MB
     #[arg(long, default_value_t = 10_000)]
     pub disk_mb: u32,

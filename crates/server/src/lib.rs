@@ -5,6 +5,7 @@ mod buffer;
 mod caller;
 mod config;
 mod connection;
+mod cores;
 mod http;
 mod inbox;
 mod membership;

@@ -97,7 +97,8 @@ pub fn run(
 ) -> Result<(), StartError> {
     let _lock = lock_directory(&config.dir)?;
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
-    let (threads, running) = Threads::start(open_files).map_err(StartError::Threads)?;
+    let (threads, running) =
+        Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
     // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
     let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
     let served = own.block_on(async {

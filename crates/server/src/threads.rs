@@ -4,19 +4,12 @@ use std::io;
 use std::thread;
 use std::time::Duration;
 
-use rustix::process::{getpriority_process, setpriority_process};
-use rustix::thread::gettid;
 use tidewell_residency::{Charge, Meter, serve_disk_reads};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::cores::{Seat, Seating};
 use crate::triage;
-
-/// Log comes first, since every read of a tenant whose log is late must wait, and costs more too.
-const READER_NICENESS: i32 = 3;
-const BACKGROUND_NICENESS: i32 = 10;
-/// A thread that asks for shorter turns than another takes the core from it as soon as it wakes.
-const READER_TURN: Duration = Duration::from_micros(100);
 
 /// Where to run things.
 #[derive(Clone)]
@@ -38,17 +31,18 @@ pub struct Running {
 }
 
 impl Threads {
-    pub(crate) fn start(open_files: u64) -> io::Result<(Threads, Running)> {
-        let cores = thread::available_parallelism().map_or(1, usize::from);
+    pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
+        let Seating { readers, ingest, background, disk } = Seating::here(shares_cores)?;
         let stop = CancellationToken::new();
         let running = Running {
             _readers: stop.clone().drop_guard(),
-            ingest: pool("ingest", cores.div_ceil(4), 0)?,
-            background: pool("background", cores.div_ceil(2).max(2), BACKGROUND_NICENESS)?,
+            ingest: pool("ingest", &ingest)?,
+            background: pool("background", &background)?,
         };
         // Each has a few descriptors of its own.
-        let readers = cores.min(open_files.div_ceil(128) as usize);
-        let readers = (0..readers).map(|_| Ok((reader(&stop)?, Meter::default())));
+        let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
+        let readers =
+            readers.map(|seat| Ok((reader(seat, disk.clone(), &stop)?, Meter::default())));
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
             ingest: running.ingest.handle().clone(),
@@ -79,9 +73,10 @@ impl Running {
     }
 }
 
-fn reader(stop: &CancellationToken) -> io::Result<Handle> {
+fn reader(seat: Seat, disk: Seat, stop: &CancellationToken) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread()
         .thread_name("disk")
+        .on_thread_start(move || disk.take())
         .max_blocking_threads(16)
         .on_thread_park(triage::note_parking)
         .on_thread_unpark(triage::note_unparked)
@@ -93,9 +88,8 @@ fn reader(stop: &CancellationToken) -> io::Result<Handle> {
             tracing::debug!(%error, "no io_uring, so a pool of threads will read the disk");
         }
     });
-    let priority = getpriority_process(None)? + READER_NICENESS;
     let run = move || {
-        take_short_turns(priority);
+        seat.take();
         triage::begin_on_this_thread();
         runtime.block_on(stop.cancelled());
     };
@@ -103,29 +97,10 @@ fn reader(stop: &CancellationToken) -> io::Result<Handle> {
     Ok(handle)
 }
 
-fn pool(name: &str, threads: usize, niceness: i32) -> io::Result<Runtime> {
-    // On Linux a priority belongs to one thread. Threads start threads, so it is worked out here.
-    let priority = getpriority_process(None)? + niceness;
-    let lower_priority = move || _ = setpriority_process(Some(gettid()), priority);
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(threads).thread_name(name).on_thread_start(lower_priority);
+/// The `seats` are all alike.
+fn pool(name: &str, seats: &[Seat]) -> io::Result<Runtime> {
+    let (mut builder, seat) = (Builder::new_multi_thread(), seats[0].clone());
+    builder.worker_threads(seats.len()).thread_name(name).on_thread_start(move || seat.take());
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()
-}
-
-/// Linux has heeded the length of a turn since 6.12. Without it this only sets the priority.
-#[expect(unsafe_code, reason = "no library wraps this call")]
-fn take_short_turns(priority: i32) {
-    let attributes = libc::sched_attr {
-        size: size_of::<libc::sched_attr>() as u32,
-        sched_policy: libc::SCHED_OTHER as u32,
-        sched_flags: 0,
-        sched_nice: priority,
-        sched_priority: 0,
-        sched_runtime: READER_TURN.as_nanos() as u64,
-        sched_deadline: 0,
-        sched_period: 0,
-    };
-    // SAFETY: the kernel only reads `attributes`, which has the size that it states.
-    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
 }

@@ -43,6 +43,8 @@ pub struct Context {
     pub upload_memory: Pool,
     pub compaction_memory: Pool,
     pub compaction_pace: Pacer,
+    /// For tenants whose ingest will soon have to wait for their compaction.
+    pub urgent_compaction_pace: Pacer,
     pub disk_pressure: DiskPressure,
     pub compaction_paused: watch::Sender<bool>,
     pub heat_read_turns: Semaphore,
@@ -76,6 +78,7 @@ impl Context {
             upload_memory: Pool::new(config.upload_memory_bytes),
             compaction_memory: Pool::new(config.compaction_memory_bytes),
             compaction_pace: Pacer::new(config.compaction_rate),
+            urgent_compaction_pace: Pacer::new(config.compaction_rate / 2),
             disk_pressure: DiskPressure::default(),
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),

@@ -107,6 +107,12 @@ impl View {
         self.strata().flat_map(Stratum::tiles).map(|tile| &*tile.layer)
     }
 
+    /// Whether at least this many saved deltas lie above the newest image.
+    pub fn has_deltas_on_top(&self, count: usize) -> bool {
+        let newest = self.index.map().iter().rev().take(count);
+        newest.take_while(|stratum| stratum.kind() == StratumKind::Delta).count() == count
+    }
+
     /// The layer in `object`, if the index names it.
     pub fn saved(&self, object: &ObjectName) -> Option<&Layer> {
         let tiles = self.index.map().iter().flat_map(Stratum::tiles);

@@ -23,7 +23,6 @@ use self::scan::{Reading, WINDOWS_BYTES};
 use crate::attachment::Attachment;
 use crate::damage::Place;
 use crate::output::{Destination, Written};
-use crate::pace::Pacer;
 use crate::view::View;
 
 /// What a large job holds: its windows, and extents on their way to the disk and the store.
@@ -53,7 +52,7 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         sleep_until(context.started + context.config.compaction_delay).await;
         let deferred_until = Instant::now() + LONGEST_DEFERRAL;
         while context.disk_pressure.is_high()
-            && !has_deltas_on_top(&attachment.view.load(), DEFERRED_DEPTH)
+            && !attachment.view.load().has_deltas_on_top(DEFERRED_DEPTH)
             && Instant::now() < deferred_until
         {
             sleep(LONGEST_DEFERRAL.mul_f64((1.0 + context.jitter()) / 100.0)).await;
@@ -76,7 +75,7 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
         plan_thorough(index.map().iter(), horizon, tip, attachment.layer_bytes())
     };
     while let Some(plan) = next_step() {
-        run(&attachment, plan, None).await?;
+        run(&attachment, plan, false).await?;
     }
     Ok(())
 }
@@ -87,15 +86,10 @@ pub fn is_outrun(attachment: &Attachment) -> bool {
     let view = attachment.view.load();
     let newest = || view.index.map().iter().rev().take(OUTRUN_DEPTH);
     let least_bytes = attachment.context.config.layer_bytes / 8 * OUTRUN_DEPTH as u64;
-    has_deltas_on_top(&view, OUTRUN_DEPTH)
+    view.has_deltas_on_top(OUTRUN_DEPTH)
         && newest().map(Stratum::bytes).sum::<u64>() >= least_bytes
         && newest().last().is_some_and(|oldest| attachment.damage.is_below(oldest))
         && !*attachment.context.compaction_paused.borrow()
-}
-
-fn has_deltas_on_top(view: &View, count: usize) -> bool {
-    let newest = view.index.map().iter().rev().take(count);
-    newest.take_while(|stratum| stratum.kind() == StratumKind::Delta).count() == count
 }
 
 fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
@@ -115,17 +109,17 @@ async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
     let damaged = attachment.damage.to_avoid().map(|(place, _)| place);
     let Some(plan) = next_plan(attachment, damaged) else { return Ok(()) };
     let floor = attachment.view.load().index.durable().lsn;
-    let (pacer, done) = (Some(&attachment.context.compaction_pace), CancellationToken::new());
+    let done = CancellationToken::new();
     let is_long = input_bytes(&plan) > OUTRUN_DEPTH as u64 / 2 * attachment.layer_bytes();
     let job = async {
         let _done = done.drop_guard_ref();
-        run(attachment, plan, pacer).await
+        run(attachment, plan, true).await
     };
     let beside = async {
         while is_long && !done.is_cancelled() {
             let plan = plan_above(attachment.view.load().index.map().iter(), floor);
             match plan {
-                Some(plan) => run(attachment, plan, pacer).await?,
+                Some(plan) => run(attachment, plan, true).await?,
                 None => drop(done.run_until_cancelled(attachment.wake.compactor.notified()).await),
             }
         }
@@ -135,13 +129,13 @@ async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
     job.and(beside)
 }
 
-async fn run(attachment: &Attachment, plan: Plan, pacer: Option<&Pacer>) -> Result<(), Error> {
+async fn run(attachment: &Attachment, plan: Plan, is_paced: bool) -> Result<(), Error> {
     let context = &attachment.context;
     let wanted = (3 * input_bytes(&plan)).clamp(SMALLEST_JOB_MEMORY_BYTES, JOB_MEMORY_BYTES);
     let memory = context.compaction_memory.borrow(wanted).await;
     // Not the whole view, which would keep open layers in memory for as long as the job runs.
     let view = View::of_saved(attachment.view.load().index.clone());
-    let reading = Reading { context, pacer };
+    let reading = Reading { context, paced: is_paced.then_some(attachment) };
     let is_past = is_under_an_image(&view, &plan);
     let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };
     let (written, remove) = match &plan {

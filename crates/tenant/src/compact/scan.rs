@@ -10,8 +10,8 @@ use tidewell_layer::{Block, Layer, Stratum, Version};
 use tidewell_residency::{Error, OpenTable};
 use tidewell_types::{Lsn, Malformed, PageNo};
 
+use crate::attachment::Attachment;
 use crate::context::Context;
-use crate::pace::Pacer;
 
 /// What the windows of one job take together.
 pub const WINDOWS_BYTES: u64 = 24 << 20;
@@ -21,6 +21,8 @@ const FILE_COST_BYTES: u64 = 256 << 10;
 /// How many inputs load their first window at once.
 const CONCURRENT_OPENS: usize = 16;
 
+/// With this many deltas above its newest image, a tenant no longer waits for the others' jobs.
+const URGENT_DEPTH: usize = 28;
 const COURTESY: Duration = Duration::from_millis(20);
 const MOST_COURTESIES: usize = 10;
 
@@ -28,16 +30,21 @@ const MOST_COURTESIES: usize = 10;
 #[derive(Clone, Copy)]
 pub struct Reading<'a> {
     pub context: &'a Context,
-    /// None for a job that somebody is waiting for.
-    pub pacer: Option<&'a Pacer>,
+    /// Whose job it is, unless somebody is waiting for it.
+    pub paced: Option<&'a Attachment>,
 }
 
 impl Reading<'_> {
     async fn pace(&self, bytes: u64) {
-        if let Some(pacer) = self.pacer {
-            pacer
-                .wait_for(if self.context.disk_pressure.is_high() { 2 * bytes } else { bytes })
-                .await;
+        if let Some(attachment) = self.paced {
+            let Context { compaction_pace, urgent_compaction_pace, disk_pressure, .. } =
+                self.context;
+            let is_urgent = attachment.view.load().has_deltas_on_top(URGENT_DEPTH);
+            match (disk_pressure.is_high(), is_urgent) {
+                (false, _) => compaction_pace.wait_for(bytes).await,
+                (true, false) => compaction_pace.wait_for(3 * bytes).await,
+                (true, true) => urgent_compaction_pace.wait_for(bytes).await,
+            }
             // Flushes that fall behind hold up ingest and every read at the tip. This can wait.
             for _ in (0..MOST_COURTESIES).take_while(|_| self.context.flushes_are_behind()) {
                 tokio::time::sleep(COURTESY).await;

@@ -1,0 +1,111 @@
+//! Which cores each thread runs on, and who gives way to whom.
+//!
+//! Left to itself, the kernel wakes a reader on a core that another is using, or stops an append while it
+//! holds a lock that readers need. So each reader has a core, and the log has the rest. Background
+//! work runs anywhere, in the time that they leave.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use rustix::process::getpriority_process;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// Log comes first, since every read of a tenant whose log is late must wait, and costs more too.
+const READER_NICENESS: i32 = 3;
+const BACKGROUND_NICENESS: i32 = 10;
+/// A thread that asks for shorter turns than another takes the core from it as soon as it wakes.
+const READER_TURN: Duration = Duration::from_micros(100);
+
+/// How one thread is to be scheduled.
+#[derive(Clone, Debug)]
+pub struct Seat {
+    cores: Vec<usize>,
+    priority: i32,
+    /// Zero for the system's usual length.
+    turn: Duration,
+}
+
+/// A seat for each thread.
+pub struct Seating {
+    pub readers: Vec<Seat>,
+    pub ingest: Vec<Seat>,
+    pub background: Vec<Seat>,
+    /// For a thread that does a reader's blocking calls.
+    pub disk: Seat,
+}
+
+impl Seating {
+    /// For this process. If its cores `are_shared` with others, no thread is tied to any.
+    pub fn here(are_shared: bool) -> io::Result<Seating> {
+        let allowed = sched_getaffinity(None)?;
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        let usable = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        // A quota of fewer cores than it may run on means that others run there too.
+        let owns_them = !are_shared && usable == cores.len();
+        Ok(Seating::on(&cores, usable, owns_them, getpriority_process(None)?))
+    }
+
+    fn on(cores: &[usize], usable: usize, owns_them: bool, priority: i32) -> Seating {
+        let is_tied = owns_them && usable >= 4;
+        let seat = |own: &[usize], niceness, turn| Seat {
+            cores: if is_tied { own } else { cores }.to_vec(),
+            priority: priority + niceness,
+            turn,
+        };
+        let for_log = usable.div_ceil(4);
+        let readers = if is_tied { usable - for_log } else { (3 * usable).div_ceil(4) };
+        let (own, rest) = cores.split_at(readers.min(cores.len()));
+        Seating {
+            readers: own.chunks(1).map(|own| seat(own, READER_NICENESS, READER_TURN)).collect(),
+            ingest: vec![seat(rest, 0, Duration::ZERO); for_log],
+            background: vec![
+                seat(cores, BACKGROUND_NICENESS, Duration::ZERO);
+                usable.div_ceil(2).max(2)
+            ],
+            disk: seat(cores, READER_NICENESS, Duration::ZERO),
+        }
+    }
+}
+
+impl Seat {
+    /// Puts the calling thread here, as far as the system allows. Turns have a length since Linux 6.12.
+    #[expect(unsafe_code, reason = "no library wraps this call")]
+    pub fn take(&self) {
+        let mut cores = CpuSet::new();
+        self.cores.iter().for_each(|&core| cores.set(core));
+        let _ = sched_setaffinity(None, &cores);
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: libc::SCHED_OTHER as u32,
+            sched_flags: 0,
+            sched_nice: self.priority,
+            sched_priority: 0,
+            sched_runtime: self.turn.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel only reads `attributes`, which has the size that it states.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn readers_and_the_log_have_cores_of_their_own_only_where_the_server_has() {
+        let of = |seats: &[Seat]| seats.iter().map(|seat| seat.cores.clone()).collect::<Vec<_>>();
+        let tied = Seating::on(&[2, 3, 6, 7], 4, true, 0);
+        assert_eq!(
+            (of(&tied.readers), of(&tied.ingest)),
+            (vec![vec![2], vec![3], vec![6]], vec![vec![7]])
+        );
+        for (cores, owns_them) in [(&[2, 3, 6, 7][..], false), (&[2, 3], true), (&[2], true)] {
+            let Seating { readers, ingest, .. } = Seating::on(cores, cores.len(), owns_them, 0);
+            assert!(!readers.is_empty() && !ingest.is_empty());
+            assert!(readers.iter().chain(&ingest).all(|seat| seat.cores == cores));
+        }
+    }
+}
