@@ -38,6 +38,8 @@ pub struct Health {
     pub is_full: bool,
     /// The chance that any call fails.
     pub errors: f64,
+    /// The chance that a write stores other bytes than it was given.
+    pub garbling: f64,
     pub extra_delay: u64,
     /// The power fails after this many more changes.
     pub changes_left: Option<u64>,
@@ -309,6 +311,10 @@ impl OpenFile for Opened {
             let length = file.bytes.len().max(end);
             file.bytes.resize(length, 0);
             file.bytes[offset as usize..end].copy_from_slice(bytes);
+            if dice::chance(state.health.garbling) {
+                count("fault: disk: a write garbled");
+                dice::garble(&mut file.bytes[offset as usize..end]);
+            }
             (file.written_at, file.last_write) = (world::now(), (offset as usize, false));
             Ok(())
         })

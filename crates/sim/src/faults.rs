@@ -58,6 +58,9 @@ const FAULTS: &[(&str, Fault)] = &[
     ("disk: failing", |it, cluster| {
         it.ail(cluster, Health { errors: one_of(&[0.05, 0.3, 1.0]), ..Health::default() })
     }),
+    ("disk: garbling", |it, cluster| {
+        it.ail(cluster, Health { garbling: one_of(&[0.2, 1.0]), ..Health::default() })
+    }),
     ("disk: slow", |it, cluster| {
         it.ail(cluster, Health { extra_delay: scale(4000), ..Health::default() })
     }),

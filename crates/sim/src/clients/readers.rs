@@ -19,19 +19,20 @@ use crate::plan::Build;
 pub async fn through_the_controller(job: Job) {
     let http = job.user.network.http(&HttpOptions::default()).expect("it needs no certificates");
     let stampedes = if let Build::Bulky(_) = job.plan.build { 0.1 } else { 0.004 };
-    let mut is_there = true;
+    // A reader that is never handed a generation has only the controller to keep it from stale owners.
+    let (bare, mut is_there) = (one_of(&[0.2, 1.0]), true);
     while is_there && rest(job.plan.pace).await {
         is_there = match chance(stampedes) {
-            true => join_all((0..number(33..50)).map(|_| with_the_library(&job))).await[0],
+            true => join_all((0..number(33..50)).map(|_| with_the_library(&job, bare))).await[0],
             false if chance(0.1) => over_http(&job, &http).await.unwrap_or(true),
-            false => with_the_library(&job).await,
+            false => with_the_library(&job, bare).await,
         };
     }
 }
 
-async fn with_the_library(job: &Job) -> bool {
+async fn with_the_library(job: &Job, bare: f64) -> bool {
     let (mut position, pages) = (any_position(job), any_pages(job));
-    if chance(0.4) {
+    if chance(bare) {
         position = position.lsn.into();
     }
     let question = Question::new(&job.id, position.generation, position.lsn, &pages);

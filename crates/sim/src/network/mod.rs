@@ -270,9 +270,11 @@ impl Wires {
         far.received.extend_from_slice(&waiting[..piece]);
         near.unsent.drain(..piece);
         far.reader.take().into_iter().for_each(Waker::wake);
-        match near.unsent.is_empty() {
+        // A request that arrives together with its sender's farewell is seldom acted on.
+        let is_farewell_late = near.finished.0 && piece > 0 && dice::chance(0.5);
+        match near.unsent.is_empty() && !is_farewell_late {
             true => near.finished.1 = near.finished.0,
-            false => self.send_soon(end, 1),
+            false => self.send_soon(end, self.delay()),
         }
     }
 }
