@@ -1,5 +1,6 @@
 //! The client itself, and the calls that concern the cluster and not one tenant's owner.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -80,23 +81,36 @@ impl Client {
     }
 
     /// Deletes a tenant and, in time, its objects.
+    ///
+    /// Each request names the incarnation, so none that comes late deletes the name's next tenant.
     pub async fn delete_tenant(&self, name: &TenantName) -> Result<(), Error> {
         let Context { router, backoff, .. } = &self.context;
-        let call = Call::new(Method::DELETE, format!("/v1/tenants/{name}"));
+        let (whereabouts, meant) = (router.whereabouts(name), OnceLock::new());
         let attempts = AtomicU32::new(0);
-        let attempt = || {
+        let attempt = || async {
             attempts.fetch_add(1, Relaxed);
-            router.controllers.ask::<IgnoredAny>(&call)
+            // One that is being created, or whose index is unreadable, has no route.
+            if meant.get().is_none()
+                && let Ok(owner) = router.look_up(&whereabouts).await
+            {
+                meant.get_or_init(|| owner.route.incarnation);
+            }
+            let incarnation = meant.get().copied().unwrap_or_default();
+            let path = format!("/v1/tenants/{name}?incarnation={incarnation}");
+            match router.controllers.ask::<IgnoredAny>(&Call::new(Method::DELETE, path)).await {
+                Err(error) if error.code == ErrorCode::Conflict && meant.get().is_none() => {
+                    Err(Error::unavailable(error.message))
+                }
+                outcome => outcome,
+            }
         };
-        match backoff
-            .retry(&router.controllers.name, self.context.deadline_of(&call), attempt)
-            .await
-        {
+        let deadline = Instant::now() + self.context.work_deadline;
+        match backoff.retry(&router.controllers.name, deadline, attempt).await {
             // An earlier attempt may have succeeded and lost its answer.
             Err(error) if error.code == ErrorCode::NoSuchTenant && attempts.into_inner() > 1 => {}
             outcome => drop(outcome?),
         }
-        router.whereabouts(name).forget_owner();
+        whereabouts.forget_owner();
         Ok(())
     }
 

@@ -18,7 +18,8 @@ use tidewell_protocol::control::{
     Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
 };
 use tidewell_protocol::http::{
-    Deleted, Leader, Located, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo, TenantState,
+    Deleted, Leader, Located, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo, TargetQuery,
+    TenantState,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, ServerId, TenantName};
@@ -168,8 +169,9 @@ async fn create(api: Shared, Named(name): Named, body: Body) -> Answer<TenantSta
     Ok(Json(api.lifecycle.create(&name, &parse(body).await?).await?))
 }
 
-async fn delete(api: Shared, Named(name): Named) -> Answer<Deleted> {
-    api.lifecycle.delete(&name).await?;
+async fn delete(api: Shared, Named(name): Named, uri: Uri) -> Answer<Deleted> {
+    let Query(meant) = Query::<TargetQuery>::try_from_uri(&uri).map_err(Error::invalid)?;
+    api.lifecycle.delete(&name, meant.incarnation).await?;
     Ok(Json(Deleted { tenant: name, deleted: true }))
 }
 

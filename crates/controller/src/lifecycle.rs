@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
-use tidewell_types::{Error, ErrorCode, TenantName};
+use tidewell_types::{Error, ErrorCode, Incarnation, TenantName};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::config::Timing;
@@ -61,18 +61,24 @@ impl Lifecycle {
         }
     }
 
-    /// Answers once the tombstone is in the store.
-    pub(crate) async fn delete(&self, name: &TenantName) -> Result<(), Error> {
+    /// Answers once the tombstone is in the store. A later tenant than is `meant` is spared.
+    pub(crate) async fn delete(
+        &self,
+        name: &TenantName,
+        meant: Option<Incarnation>,
+    ) -> Result<(), Error> {
         let deadline = Instant::now() + self.timing.operation;
-        self.ledger
-            .wait_for(name, deadline, |placement| Ok(placement.delete(name)?.then_some(())))
-            .await?;
+        let wanted = self.ledger.wait_for(name, deadline, |placement| {
+            match meant.and_then(|meant| placement.later_than(name, meant)) {
+                Some(later) => Err(spared(name, later)),
+                None => Ok(placement.delete(name)?.then_some(())),
+            }
+        });
+        wanted.await?;
         let buried = self.ledger.wait_for(name, deadline, |placement| {
             match placement.record(name).map(|record| record.life) {
                 None | Some(Life::Deleting(_)) => Ok(None),
-                Some(Life::Attaching(later) | Life::Attached(later)) => Err(Error::conflict(format!(
-                    "{name} is now a later tenant, incarnation {later}; delete again to remove that"
-                ))),
+                Some(Life::Attaching(later) | Life::Attached(later)) => Err(spared(name, later)),
                 Some(_) => Ok(Some(())),
             }
         });
@@ -130,4 +136,10 @@ impl Lifecycle {
             }
         }
     }
+}
+
+fn spared(name: &TenantName, later: Incarnation) -> Error {
+    Error::conflict(format!(
+        "{name} is now a later tenant, incarnation {later}; delete again to remove that"
+    ))
 }

@@ -9,7 +9,9 @@ use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use tidewell_client::{Client, ClientOptions};
-use tidewell_protocol::http::{CreateTenant, ErrorBody, RaiseHorizon, TargetQuery, TenantState};
+use tidewell_protocol::http::{
+    CreateTenant, ErrorBody, RaiseHorizon, Route, TargetQuery, TenantState,
+};
 use tidewell_types::{Digest, Error, ErrorCode, Generation, Incarnation, Lsn, ServerId};
 
 use crate::peers::{Controller, name, route, serve_http};
@@ -67,6 +69,33 @@ async fn a_delete_whose_answer_was_lost_still_succeeds() {
     let client = controller.client(ClientOptions::default());
     assert_eq!(client.delete_tenant(&name("t")).await, Ok(()));
     assert_eq!(client.delete_tenant(&name("t")).await, Err(Error::no_such_tenant("gone")));
+}
+
+#[tokio::test]
+async fn every_attempt_at_a_delete_names_the_incarnation_that_the_first_found() {
+    let (named, mut heard) = tokio::sync::mpsc::channel(1);
+    let answer = async move |Query(target): Query<TargetQuery>| {
+        named.send(target.incarnation).await.unwrap();
+        StatusCode::GATEWAY_TIMEOUT
+    };
+    let controller = Controller::start(Router::new().route("/v1/tenants/t", delete(answer))).await;
+    let first = route("t", "127.0.0.1:1", 1);
+    controller.set(first.clone());
+    let (client, tenant) = (controller.client(ClientOptions::default()), name("t"));
+    let listen = async {
+        for _ in 0..4 {
+            assert_eq!(heard.recv().await.unwrap(), Some(first.incarnation));
+            controller.set(Route {
+                incarnation: Incarnation(9),
+                generation: Generation(9),
+                ..first.clone()
+            });
+        }
+    };
+    tokio::select! {
+        ended = client.delete_tenant(&tenant) => panic!("{ended:?}"),
+        () = listen => {}
+    }
 }
 
 #[tokio::test]

@@ -207,3 +207,24 @@ async fn a_listing_of_the_bucket_is_asked_for_again_when_its_server_restarts_wit
     server.expect(CENSUS_PATH, None).await.answer(json!({"living": [], "deleted": []}));
     assert_eq!(rig.get("/v1/tenants/a/route").await.status, 404);
 }
+
+#[tokio::test]
+async fn a_delete_that_comes_late_spares_a_later_tenant_than_it_names() {
+    let rig = Rig::new(Timing { operation: BRIEF, ..TIMELESS }).await;
+    let mut server = rig.add_server(0).await;
+    let created = rig.start("PUT", TENANT, Value::Null);
+    server.expect(ATTACH_PATH, Some(1)).await.answer(json!({"outcome": "superseded", "stored": 4}));
+    let attach = server.expect(ATTACH_PATH, Some(5)).await;
+    let delete = async |meant| {
+        rig.ask("DELETE", &format!("{TENANT}?incarnation={meant}"), Value::Null).await.status
+    };
+    assert_eq!(delete(3).await, 409, "while it is being created");
+    attach.answer(attached(5));
+    drop(created);
+    rig.converged().await;
+    assert_eq!([delete(0).await, delete(3).await], [409; 2]);
+    assert_eq!(rig.get("/v1/tenants/a/route").await.body["incarnation"], 5);
+
+    assert_eq!(delete(5).await, 503, "no server writes the tombstone");
+    assert_eq!(rig.get("/v1/tenants/a/route").await.status, 404);
+}
