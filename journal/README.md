@@ -44,6 +44,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Launching child processes](launching-child-processes.md)
 - [A console for 40,000 tenants, and counting every read](console.md)
 - [A model of the index protocol](index-model.md)
+- [Fuzzing](fuzzing.md)
 - [The deterministic simulation](simulation.md)
 - [Checking the promises from outside](promise-check.md)
 - [Bugs](bugs.md)

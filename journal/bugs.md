@@ -52,6 +52,8 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 319f89b | In an outage, each read that was served ended the pause of the refused ones, which then retried without rest. |
 | 3561161 | Time spent on a silent connection counted towards a read's pause, so a lost tenant's reads retried with no gap. |
 | 2306892 | The connections that a power loss left open each failed a probe, so a server that was back at once was failed over. |
+| 9a5333a | An index with a good checksum could give a layer any size, which overflowed a sum and hung the listing of layers. |
+| c323ba2 | On a fresh machine, whose logins may open 1,024 files, the tests that run clusters side by side ran out. |
 | ff77c5c | A server that had come back empty was given every tenant of the next one to fail. |
 
 ## A writer that never recovered
