@@ -28,7 +28,7 @@ run that reaches none of them shows it.
 
 ## What it found
 
-No wrong byte and no lost durable log. A run of 300 s with seed 2, just before ae18a25, had 4,152 violations
+No wrong page, and no living tenant lost durable log. A run of 300 s with seed 2, just before ae18a25, had 4,152 violations
 from three bugs, and the short run found a fourth. All four needed a controller on old or lost records, and
 are in [bugs.md](bugs.md). The worst left a living tenant's writer stopped for good.
 
@@ -52,3 +52,18 @@ Near the end of each, `tidewell scrub --deep` found no damage, and no process pa
 |---|---|---|---|---|---|---|
 | ae18a25 | separate machines, release build | 480 | 9,277,087 | 2,333,834 | 464 | 0 |
 | 9fb0995 | separate machines, debug assertions | 480 | 10,278,798 | 2,341,049 | 456 | 0 |
+| 9fb0995 | one machine, a lone controller, seed 2, 963 faults | 1,800 | 10,690,977 | 4,954,544 | 1,240 | **5,545** |
+| 9fb0995 | one machine, etcd, tokens and TLS, seed 2, 1,105 faults | 1,800 | 9,192,930 | 4,471,162 | 1,063 | **246** |
+
+The last two ran side by side on a busy machine, and ended 19 s after their time was up. Together they took
+1.6 GB of memory in the check, and at most 2.2 GB of files when looked at every 30 s.
+
+## Open: the 30-minute run has not passed
+
+Its violations come from three events, none of which is mended yet.
+
+1. **A confirmed creation was lost.** A tenant was deleted, and the controller wiped at once. A `PUT` of the name was
+   answered with the deleted tenant's state, it seems from a former owner that had been cut off. Then the name did not exist.
+2. **Six living tenants were `no_such_tenant` for 1.4 s,** six seconds after etcd was wiped under running controllers,
+   and just after one of those was terminated.
+3. **A new tenant was placed on a drained server,** five seconds after the drain was answered.
