@@ -23,6 +23,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [One conditionally written index](one-conditional-index.md)
 - [An index whose commits cost what changed](chunked-index.md)
 - [What the disk keeps](cache-policy.md)
+- [A restart among 230,000 layers](restart.md)
 
 ## The cluster
 
