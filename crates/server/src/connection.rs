@@ -214,7 +214,7 @@ impl Connection {
             false => (waiting_log, &self.caller.waiting[1]),
         };
         let may_wait = own.bytes() <= config.waiting_bytes().saturating_sub(all.bytes())
-            || frame.is_read() && self.server.is_modest(&target.tenant, bytes as u64);
+            || frame.is_read() && self.server.is_modest(&target.tenant, own, bytes as u64);
         // A caller that holds nothing always gets in, but a crowd of them must not hold megabytes each.
         if bytes > UNSENT_BYTES && (!may_wait || all.bytes() > 2 * config.waiting_bytes()) {
             return self.outbox.push(id, too_many_waiting());

@@ -55,11 +55,16 @@ impl Server {
 
     /// A tenant whose log is late fills the budget of every caller that it shares with others. Those
     /// that hold little may pass the budget by a little, so that their reads of the disk go on.
-    pub fn is_modest(&self, name: &TenantName, more_bytes: u64) -> bool {
+    ///
+    /// After a restart thousands of tenants hold little. So that the excess does not go by lot, what
+    /// counts as little shrinks as it is used, and a `caller` that holds little has a claim too.
+    pub fn is_modest(&self, name: &TenantName, caller: &Meter, more_bytes: u64) -> bool {
         let budget = self.config.waiting_bytes();
-        let holds_little = |it: Tenant| it.waiting().bytes() + more_bytes <= budget / 256;
-        self.waiting_reads.bytes() <= budget + budget / 16
-            && self.host.attached(name).is_some_and(holds_little)
+        let left = (budget + budget / 16).saturating_sub(self.waiting_reads.bytes());
+        let most = if caller.bytes() + more_bytes <= left { budget / 16 } else { left };
+        let holds_little =
+            |it: Tenant| it.waiting().bytes() + more_bytes <= most.min(budget / 16) / 16;
+        self.host.attached(name).is_some_and(holds_little)
     }
 
     pub async fn wait_until_registered(&self, wait: Duration) -> Result<(), Error> {
