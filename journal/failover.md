@@ -115,6 +115,22 @@ One run each at `00c2ad1`, on an idle machine with 32 cores. No read failed and 
 | `fleet.toml`, seed 4038 | 7.7 s | Passed, with a calm p99 of 0.97 ms. |
 | `failover.toml`, seed 972 | 8.8 s | Missed one bound: the tenants that stay put had a p99 of 11.2 ms against 5 while their server took over others. |
 
+Later runs of `failover.toml` on such a machine were worse, and **it still misses two bounds**:
+
+| Change | Every tenant served after | p99 of those that stay put |
+|---|---|---|
+| Before any of these | 13.7 s | 52 ms |
+| The cache and the log share memory; a lost tenant's reads are woken a few at a time | 10.5 s | 16 ms |
+| The tenants of a lost server take turns at it (busy host; 55 reads failed) | 13.1 s | 80 ms |
+| The same, with background threads at idle priority (busy host; not kept) | 15.0 s | 6.3 ms |
+| The last room for waiting reads goes to those who hold least | 11.0 s | 21 ms |
+
+Each is one run, so they rank nothing. They do show two causes. For 3 s a survivor's background threads take up to
+two of its four cores, its readers wait for a core about as long as they run, and its own tenants' log falls over
+100 ms behind. Idle priority cured both and starved the takeover. And before any tenant has moved, the load tool
+itself sends 5 to 11 ms late. We blamed retries and cut them to a third, which did not help. One run did not have
+that lateness, and we suspect the tool's huge pages as its backlog grows, but have not shown it.
+
 On a shared machine neither had passed. In four runs of `failover.toml`, the load
 tool was short of a processor: 0.4 to 15 s behind before any fault, and seconds behind after it. The one
 run of `fleet.toml` was failing reads before its fault too. No run whose report was read had a wrong byte.

@@ -62,6 +62,6 @@ A row with one figure is one run.
   for a miss, and more of the memory for pages.
 - **The disk, in `restart.toml`.** A tenant's first read opens about twenty of its 56 tiny files, and
   the run needs nearly all 230,000. At the disk's rate that alone is over 2 s. Keeping a tenant's tiny
-  layers together in one local file would make it one read.
+  layers together in one local file would make it one read. [That was tried](restart.md), and the disk was not the limit.
 - **Overload feeds itself.** Once reads are refused, their retries take the cores that would have
   cleared the backlog.

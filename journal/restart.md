@@ -14,8 +14,8 @@ kill at 0, gave this:
 | to the end | The reads that piled up, and 40,000 new ones a second, all with nothing in memory. |
 
 The last row is most of it. A page's chain usually reaches down through all 56 deltas, so a tenant's first
-read opened and read 57 files, each through a pool of threads. No tenant is safely served until that
-backlog is nearly gone, because its read waits in the same queues as the rest.
+read opened and read 57 files, each through a pool of threads. A tenant's first read also waits in the same
+queues as that backlog, and is refused like the rest when they are full.
 
 ## What we chose: bundles
 
@@ -38,7 +38,7 @@ These were thought through and not built:
 
 ## Steps
 
-One run each. The first column is an idle machine of 32 cores. The second is a shared one, where the server
+Each figure is one run. The first column is an idle machine of 32 cores. The second is a shared one, where the server
 and the load tool had the same 16 cores, apart from the first row.
 
 | Change | Idle | Shared |
@@ -47,6 +47,10 @@ and the load tool had the same 16 cores, apart from the first row.
 | Bundles, with slots of 4 KiB | 7.1 s | 6.5 s |
 | Slots of one sector, names parsed in parallel, and a cache of 3.2 GB in place of 1.3 | 5.6 s | |
 | One reader loads a tenant's bundles for all | 5.4 s, on a busy host | 3.9 s |
+| The last room for waiting reads goes to those who hold least, and not by lot | 4.0 and 4.6 s | 3.1 s |
+
+The last change also had a run of 6.5 s on the shared machine, in which the server got under 7 cores, and the third had one
+of 7.8 s likewise. On the idle machine no read failed, and the p99 afterwards was 2.5 to 3.6 ms against a bound of 2.
 
 ## Wrong guesses
 
@@ -63,5 +67,5 @@ and the load tool had the same 16 cores, apart from the first row.
 
 The bound is **not met**. The server now spends 12 to 14 of its 16 cores on the backlog, on 57 tables
 and some twenty blocks for each page that it builds, and an eighth of that on clearing fresh memory. The disk is no longer
-what it waits for on the idle machine. Two things would help: a cheaper walk through many tiny layers, and
-letting each tenant's first read go ahead of the other tenants' later ones.
+what it waits for on the idle machine. What should help next: a cheaper walk through many tiny layers,
+and attaching while the disk is still being listed.
