@@ -89,7 +89,8 @@ impl Client {
         let attempts = AtomicU32::new(0);
         let attempt = || async {
             attempts.fetch_add(1, Relaxed);
-            // One that is being created, or whose index is unreadable, has no route.
+            // Naming none, it waits for a deletion or a creation that is under way, and deletes only
+            // a tenant that has no route because its index is unreadable.
             if meant.get().is_none()
                 && let Ok(owner) = router.look_up(&whereabouts).await
             {

@@ -99,12 +99,12 @@ impl Placement {
         Ok(true)
     }
 
-    /// The name's tenant, if it is later than `meant`. Zero means one that has no route yet.
+    /// The name's tenant, if it is later than `meant`.
     pub(crate) fn later_than(&self, name: &TenantName, meant: Incarnation) -> Option<Incarnation> {
         let record = self.record(name)?;
         match record.life {
             Life::Attaching(present) | Life::Attached(present) => Some(present),
-            Life::Creating(_) if meant.0 > 0 => Some(Incarnation(record.generation.0)),
+            Life::Creating(_) => Some(Incarnation(record.generation.0)),
             _ => None,
         }
         .filter(|&present| present > meant)

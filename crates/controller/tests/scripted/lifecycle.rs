@@ -218,7 +218,7 @@ async fn a_delete_that_comes_late_spares_a_later_tenant_than_it_names() {
     let delete = async |meant| {
         rig.ask("DELETE", &format!("{TENANT}?incarnation={meant}"), Value::Null).await.status
     };
-    assert_eq!(delete(3).await, 409, "while it is being created");
+    assert_eq!([delete(0).await, delete(3).await], [409; 2], "while it is being created");
     attach.answer(attached(5));
     drop(created);
     rig.converged().await;
