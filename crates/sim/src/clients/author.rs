@@ -1,4 +1,4 @@
-//! Makes up log. No two entries are alike, so a lost, repeated or misplaced one changes some page.
+//! Makes up log. A lost, repeated or misplaced entry nearly always changes some page.
 
 use bytes::Bytes;
 use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo};

@@ -46,6 +46,9 @@ impl History {
         let mut encoded = Vec::new();
         entry.encode(&mut encoded).expect("the author's entries are valid");
         let mark = Mark { lsn: entry.lsn, digest: self.mark(parent).digest.then(&encoded) };
+        if let Some(twin) = self.find(mark) {
+            return twin;
+        }
         let mut pages: Vec<(PageNo, Vec<u8>)> = Vec::new();
         for (page, change) in &entry.changes {
             let place =
