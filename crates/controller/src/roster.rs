@@ -33,8 +33,8 @@ struct Server {
     record: ServerRecord,
     signs: Signs,
     status: ServerStatus,
-    /// Whether it has told this controller what it holds.
-    has_registered: bool,
+    /// The attempt in which it told this controller what it holds, if it has.
+    registration: Option<u64>,
 }
 
 /// What a server is to own.
@@ -56,13 +56,19 @@ impl Roster {
     pub(crate) fn new(saved: Vec<(ServerId, ServerRecord)>, timing: Timing, now: Instant) -> Self {
         let (servers, unsaved, burdens) = Default::default();
         let mut roster = Roster { timing, servers, unsaved, burdens, is_complete: false };
-        saved.into_iter().for_each(|(id, record)| roster.enter(id, record, false, now));
+        saved.into_iter().for_each(|(id, record)| roster.enter(id, record, None, now));
         roster
     }
 
-    fn enter(&mut self, id: ServerId, record: ServerRecord, has_registered: bool, now: Instant) {
+    fn enter(
+        &mut self,
+        id: ServerId,
+        record: ServerRecord,
+        registration: Option<u64>,
+        now: Instant,
+    ) {
         let (signs, status) = (Signs::new(&self.timing, now), ServerStatus::default());
-        self.servers.insert(id, Server { record, signs, status, has_registered });
+        self.servers.insert(id, Server { record, signs, status, registration });
     }
 
     /// Makes the sender its server's current run, and says whether it was not that already.
@@ -70,13 +76,13 @@ impl Roster {
     /// A run that was replaced must wait for its replacement to fall silent. Refusing it for ever
     /// would be wrong: the "replacement" may be a late message from a run that died before it.
     pub(crate) fn register(&mut self, message: &Register, now: Instant) -> Result<bool, Error> {
-        let &Register { server: id, boot, ref address, ref url, .. } = message;
+        let &Register { server: id, boot, attempt, ref address, ref url, .. } = message;
         let alive = self.health(id, now) != Health::Silent;
         let mut replaced_boots = Vec::new();
-        if let Some(Server { record, signs, has_registered, .. }) = self.servers.get_mut(&id) {
+        if let Some(Server { record, signs, registration, .. }) = self.servers.get_mut(&id) {
             if record.boot == boot {
                 signs.hear(StoreReach::Untested, now);
-                *has_registered = true;
+                *registration = Some(attempt);
                 return Ok(false);
             }
             if alive && record.replaced_boots.contains(&boot) {
@@ -90,7 +96,7 @@ impl Roster {
         let (address, url) = (address.clone(), url.clone());
         let duty = self.duty(id).unwrap_or(Duty::Serving);
         let record = ServerRecord { boot, replaced_boots, address, url, duty };
-        self.enter(id, record, true, now);
+        self.enter(id, record, Some(attempt), now);
         self.unsaved.insert(id);
         Ok(true)
     }
@@ -104,7 +110,7 @@ impl Roster {
                     server.signs.note_visit(now);
                 }
                 server.status = heartbeat.status.clone();
-                server.has_registered
+                server.registration == Some(heartbeat.attempt)
             }
             _ => false,
         }

@@ -44,6 +44,9 @@ pub struct Register {
     pub server: ServerId,
     /// Tells this run of the server from every other.
     pub boot: u64,
+    /// Counts this run's attempts to register.
+    #[serde(default)]
+    pub attempt: u64,
     /// Its `host:port` for the binary protocol.
     pub address: String,
     /// Its base URL for HTTP.
@@ -78,6 +81,9 @@ pub struct Heartbeat {
     pub server: ServerId,
     /// As in [`Register`].
     pub boot: u64,
+    /// The [`Register::attempt`] that it follows, so that one from an earlier term vouches for nothing.
+    #[serde(default)]
+    pub attempt: u64,
     /// How it is doing.
     pub status: ServerStatus,
     /// Attachments that it could not make or keep. They are repeated until a reply arrives.

@@ -73,6 +73,7 @@ impl Membership {
         let mut complained = false;
         // An attach that was under way at the registration may be one that the controller forgot.
         let mut has_told_all = true;
+        let mut attempt = 0;
         loop {
             let began = Instant::now();
             // This comes first, so that the losses include all that the check has found.
@@ -82,11 +83,13 @@ impl Membership {
             }
             let contact = match known {
                 Some(_) => {
-                    self.beat(lost.values().cloned().collect(), is_sure, store, &mut meter).await
+                    self.beat(attempt, lost.values().cloned().collect(), is_sure, store, &mut meter)
+                        .await
                 }
                 None => {
                     has_told_all = self.server.host.is_settled();
-                    self.register().await.map(|()| true)
+                    attempt += 1;
+                    self.register(attempt).await.map(|()| true)
                 }
             };
             match contact {
@@ -121,14 +124,14 @@ impl Membership {
         }
     }
 
-    async fn register(&self) -> Result<(), HttpError> {
+    async fn register(&self, attempt: u64) -> Result<(), HttpError> {
         let held = |tenant: Tenant| Held {
             tenant: tenant.namespace().tenant.clone(),
             incarnation: tenant.namespace().incarnation,
             generation: tenant.generation(),
         };
         let holding = self.server.host.tenants().into_iter().map(held).collect();
-        let register = Register { holding, ..self.identity.clone() };
+        let register = Register { holding, attempt, ..self.identity.clone() };
         let Assignments { tenants } = self.post(REGISTER_PATH, &register, REGISTER_LIMIT).await?;
         tracing::info!(tenants = tenants.len(), "registered with the controller");
         tenants.into_iter().for_each(|assignment| drop(attach(&self.server, assignment)));
@@ -139,6 +142,7 @@ impl Membership {
     /// Returns whether the controller knows this run of the server.
     async fn beat(
         &self,
+        attempt: u64,
         lost: Vec<Lost>,
         is_sure: bool,
         store: &StoreWatch,
@@ -147,8 +151,17 @@ impl Membership {
         let Register { server, boot, .. } = self.identity;
         let (status, loads) = (self.server.status(), meter.report(&self.server.host));
         let (reach, has_clients) = (store.reach(), self.server.visits.take());
-        let heartbeat =
-            Heartbeat { server, boot, status, lost, is_sure, store: reach, has_clients, loads };
+        let heartbeat = Heartbeat {
+            server,
+            boot,
+            attempt,
+            status,
+            lost,
+            is_sure,
+            store: reach,
+            has_clients,
+            loads,
+        };
         let reply: HeartbeatReply = self.post(HEARTBEAT_PATH, &heartbeat, HEARTBEAT_LIMIT).await?;
         store.ask(reply.try_store);
         Ok(reply.registered)

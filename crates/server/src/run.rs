@@ -152,6 +152,7 @@ pub async fn serve(
     let identity = Register {
         server: config.id,
         boot: *boot,
+        attempt: 0,
         address: config.advertise.clone().unwrap_or_else(|| binary.address().to_string()),
         url: config.advertise_url.clone().unwrap_or_else(|| guard.url_of(http.address())),
         holding: Vec::new(),

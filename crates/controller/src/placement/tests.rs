@@ -43,7 +43,8 @@ impl World {
 
     fn register(&mut self, server: u32, boot: u64) -> Result<Vec<Attach>, Error> {
         let (address, url) = (String::new(), format!("http://{server}"));
-        let run = Register { server: ServerId(server), boot, address, url, holding: vec![] };
+        let run =
+            Register { server: ServerId(server), boot, attempt: 0, address, url, holding: vec![] };
         let assignments = self.placement.register(&run, self.now)?;
         self.boots[server as usize] = boot;
         Ok(assignments.tenants)
@@ -58,7 +59,7 @@ impl World {
         let (boot, store) = (self.boots[server as usize], StoreReach::Untested);
         let (server, (status, lost, is_sure, has_clients, loads)) =
             (ServerId(server), <_>::default());
-        Heartbeat { server, boot, status, lost, is_sure, store, has_clients, loads }
+        Heartbeat { server, boot, attempt: 0, status, lost, is_sure, store, has_clients, loads }
     }
 
     fn create(&mut self, name: &TenantName, server: Option<u32>) -> bool {

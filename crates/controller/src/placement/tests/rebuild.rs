@@ -14,6 +14,7 @@ impl World {
         let run = Register {
             server: ServerId(server),
             boot: self.boots[server as usize],
+            attempt: 0,
             address: String::new(),
             url: String::new(),
             holding: vec![Held { tenant: name("a"), incarnation, generation }],
@@ -197,4 +198,22 @@ fn a_tenant_whose_servers_record_was_not_saved_is_not_denied_and_finds_an_owner(
     world.converge(&mut bucket);
     let route = world.placement.served_route(&tenant).unwrap().unwrap();
     assert_eq!((route.server.0, route.incarnation.0, route.generation.0), (0, 1, 2));
+}
+
+#[test]
+fn a_heartbeat_from_before_a_registration_vouches_for_nobody() {
+    let (mut world, tenant) = (World::new(1), name("a"));
+    world.create(&tenant, None);
+    world.attach(&tenant);
+    let late = Heartbeat { is_sure: true, ..world.plain_heartbeat(0) };
+    let saved = world.placement.take_changed();
+    world.restore(saved);
+    let (Heartbeat { server, boot, .. }, (address, url, holding)) = (late.clone(), <_>::default());
+    let again = Register { server, boot, attempt: 1, address, url, holding };
+    world.placement.register(&again, world.now).unwrap();
+
+    world.placement.heartbeat(&late, world.now);
+    assert!(!world.placement.is_confirmed(&tenant));
+    world.placement.heartbeat(&Heartbeat { attempt: 1, ..late }, world.now);
+    assert!(world.placement.is_confirmed(&tenant));
 }
