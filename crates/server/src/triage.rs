@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
-use foldhash::fast::FixedState;
+use foldhash::quality::FixedState;
 use tidewell_types::TenantName;
 
 /// A queue that a stall has left clears faster by itself than through refusals and their retries.
@@ -20,8 +20,10 @@ const FALL: f32 = 0.95;
 const RISE: f32 = 1.015;
 /// What is left of a tenant's demand after a period.
 const FADING: f32 = 0.95;
-/// Tenants are counted by a hash of their name.
-const COUNTERS: usize = 1024;
+/// Tenants are counted by a hash of their name. Thousands share the counters, so each has one in
+/// every row and is judged by the least, which a noisy tenant will hardly have too.
+const COUNTERS_A_ROW: usize = 1024;
+const ROWS: usize = 4;
 /// A thread that looks for events and is back sooner than this had some waiting.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 
@@ -112,15 +114,19 @@ impl Triage {
             None => (wait > PATIENCE && greatest > 0.0).then_some(greatest),
         };
         let is_counting = self.cap.is_some() || wait > PATIENCE / 2;
-        self.demand.resize(if is_counting { COUNTERS } else { 0 }, 0.0);
+        self.demand.resize(if is_counting { ROWS * COUNTERS_A_ROW } else { 0 }, 0.0);
     }
 
     fn admits(&mut self, tenant: &TenantName, pages: usize) -> bool {
         if self.demand.is_empty() {
             return true;
         }
-        let demand = &mut self.demand[FixedState::default().hash_one(tenant) as usize % COUNTERS];
-        let earlier = std::mem::replace(demand, *demand + pages as f32);
+        let (mut hash, mut earlier) = (FixedState::default().hash_one(tenant) as usize, f32::MAX);
+        for row in self.demand.chunks_mut(COUNTERS_A_ROW) {
+            let demand = &mut row[hash % COUNTERS_A_ROW];
+            earlier = earlier.min(std::mem::replace(demand, *demand + pages as f32));
+            hash /= COUNTERS_A_ROW;
+        }
         self.cap.is_none_or(|cap| self.random.f32() * earlier <= cap)
     }
 }
@@ -137,6 +143,7 @@ mod tests {
     /// A thread that takes 10 µs for an answer and 1 for a refusal.
     struct Thread {
         triage: Triage,
+        names: [TenantName; 2],
         now: Instant,
         free_at: Instant,
         queue: VecDeque<(Instant, usize)>,
@@ -145,12 +152,12 @@ mod tests {
     impl Thread {
         fn new() -> Thread {
             let now = Instant::now();
-            Thread { triage: Triage::new(now), now, free_at: now, queue: VecDeque::new() }
+            let names = ["calm", "noisy"].map(|name| name.parse().unwrap());
+            Thread { triage: Triage::new(now), names, now, free_at: now, queue: VecDeque::new() }
         }
 
         /// Offers each tenant's `reads` in every 100 µs.
         fn run(&mut self, reads: [usize; 2], millis: u32) -> Outcome {
-            let names = ["calm", "noisy"].map(|name| name.parse().unwrap());
             let (mut counts, mut longest) = Outcome::default();
             for _ in 0..10 * millis {
                 (0..2).for_each(|who| self.queue.extend(vec![(self.now, who); reads[who]]));
@@ -159,7 +166,7 @@ mod tests {
                 while let Some((at, who)) = self.queue.pop_front_if(|_| self.free_at < self.now) {
                     longest = longest.max(self.free_at - at);
                     self.triage.note_wait(self.free_at, self.free_at - at);
-                    let is_answered = self.triage.admits(&names[who], 1);
+                    let is_answered = self.triage.admits(&self.names[who], 1);
                     counts[who][usize::from(!is_answered)] += 1;
                     self.free_at += Duration::from_micros(if is_answered { 10 } else { 1 });
                 }
@@ -178,6 +185,18 @@ mod tests {
         assert!(longest < Duration::from_millis(3), "{longest:?}");
         thread.run([2, 7], 300);
         assert_eq!(thread.run([2, 7], 1000).0, [[20_000, 0], [70_000, 0]]);
+    }
+
+    #[test]
+    fn none_of_thousands_of_calm_tenants_is_refused_for_a_noisy_ones_reads() {
+        let mut thread = Thread::new();
+        thread.run([2, 20], 2000);
+        for number in 0..4000 {
+            thread.names[0] = format!("calm-{number}").parse().unwrap();
+            let [[_, calm_refused], _] = thread.run([2, 20], 1).0;
+            assert_eq!(calm_refused, 0, "{}", thread.names[0]);
+        }
+        assert!(thread.triage.cap.is_some());
     }
 
     #[test]
