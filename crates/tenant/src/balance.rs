@@ -21,14 +21,17 @@ pub struct Balance {
 
 impl Balance {
     /// Divides what is left once `withheld_bytes` are kept from both. It was last done `elapsed` ago.
-    pub fn divide(&mut self, context: &Context, withheld_bytes: u64, elapsed: Duration) {
+    /// False while there is still memory to give back to the system, which takes several calls.
+    pub fn divide(&mut self, context: &Context, withheld_bytes: u64, elapsed: Duration) -> bool {
         let Context { config, residency, .. } = context;
         let (whole, log) = (config.shared_memory_bytes, context.log_memory_bytes());
         let limit = self.cache_limit(config, log, withheld_bytes, elapsed);
         residency.set_cache_limit(limit);
         let free = whole.saturating_sub(withheld_bytes + log + residency.cache_taken_bytes());
         let ready = if log == 0 { 0 } else { whole / READY_SHARE };
-        residency.chunks().keep_spare(ready, free + whole / LEEWAY_SHARE);
+        let most = free + whole / LEEWAY_SHARE;
+        residency.chunks().keep_spare(ready, most);
+        residency.chunks().spare_bytes() <= most
     }
 
     fn cache_limit(&mut self, config: &Config, log: u64, withheld: u64, elapsed: Duration) -> u64 {

@@ -33,8 +33,8 @@ pub struct Context {
     pub layer_memory: Meter,
     /// Log that has been acknowledged and is not durable.
     pub undurable: Meter,
-    /// Tells the host that a tenant has opened a layer.
-    pub log_arrived: Notify,
+    /// Tells the host that a tenant has opened a layer, or that the process takes too much.
+    pub memory_wanted: Notify,
     /// Appends that wait for room queue here, so that only the first has to watch for it.
     pub room_queue: tokio::sync::Mutex<()>,
 
@@ -72,7 +72,7 @@ impl Context {
             metrics: Metrics::default(),
             layer_memory: Meter::default(),
             undurable: Meter::default(),
-            log_arrived: Notify::new(),
+            memory_wanted: Notify::new(),
             room_queue: tokio::sync::Mutex::new(()),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             upload_memory: Pool::new(config.upload_memory_bytes),

@@ -306,6 +306,9 @@ impl Host {
         let others = resident_bytes.saturating_sub(shared);
         let excess = (others + config.shared_memory_bytes).saturating_sub(aim_bytes);
         self.withheld_bytes.store(excess, Ordering::Relaxed);
+        if resident_bytes > aim_bytes {
+            self.context.memory_wanted.notify_one();
+        }
     }
 
     /// Stops or resumes starting compactions that nobody asked for.
@@ -397,7 +400,7 @@ impl Host {
             (&self.context.config, Balance::default(), Instant::now());
         loop {
             let log_bytes = self.context.log_memory_bytes();
-            balance.divide(
+            let is_settled = balance.divide(
                 &self.context,
                 self.withheld_bytes.load(Ordering::Relaxed),
                 last.elapsed(),
@@ -412,8 +415,8 @@ impl Host {
             if self.context.undurable.bytes() > config.open_log_target() {
                 self.freeze_largest(config.open_log_target(), |open| open.undurable[0].bytes());
             }
-            if log_bytes == 0 {
-                let _ = timeout(100 * BALANCE_PERIOD, self.context.log_arrived.notified()).await;
+            if log_bytes == 0 && is_settled {
+                let _ = timeout(100 * BALANCE_PERIOD, self.context.memory_wanted.notified()).await;
             }
             sleep(BALANCE_PERIOD).await;
         }

@@ -84,7 +84,7 @@ fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut Stretc
         let layer = Arc::new(OpenLayer::new(ingested.lsn, legacy, chunks, &context.layer_memory));
         attachment.view.rcu(|view| view.with_open(layer.clone()));
         attachment.wake.flush_timer.notify_one();
-        context.log_arrived.notify_one();
+        context.memory_wanted.notify_one();
         Stretch { layer, undurable: [context.undurable.charge(0), attachment.undurable.charge(0)] }
     })
 }

@@ -9,6 +9,7 @@ mod durability;
 mod horizon;
 mod leaks;
 mod limits;
+mod memory;
 mod model;
 mod random;
 mod reads;

@@ -134,6 +134,7 @@ impl Setup {
 
 pub struct Server {
     pub host: Arc<Host>,
+    pub residency: Arc<Residency>,
     /// This run's own view of the bucket.
     pub bucket: Arc<TestBucket>,
     pub store: Store,
@@ -183,9 +184,9 @@ impl Server {
         };
         let residency = Residency::open(&cache, store.clone(), Handle::current()).unwrap();
         let (config, redo) = (setup.config.clone(), Arc::new(SyntheticRedo));
-        let host = Host::start(config, store.clone(), residency, redo, Handle::current());
+        let host = Host::start(config, store.clone(), residency.clone(), redo, Handle::current());
         host.pause_compaction(!setup.compacts);
-        Server { host, bucket, store, clock_skew, setup, directory }
+        Server { host, residency, bucket, store, clock_skew, setup, directory }
     }
 
     /// Crashes, and starts again on the same disk. Requests that are in flight may land later.
