@@ -55,6 +55,8 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 9a5333a | An index with a good checksum could give a layer any size, which overflowed a sum and hung the listing of layers. |
 | c323ba2 | On a fresh machine, whose logins may open 1,024 files, the tests that run clusters side by side ran out. |
 | ff77c5c | A server that had come back empty was given every tenant of the next one to fail. |
+| 045336a | Under overload, a calm tenant whose name had the same counter as a noisy one's was refused as often. |
+| ede3184 | A server that took no log gave memory back at 4 MB a second, however far it was over its budget. |
 
 ## A writer that never recovered
 
