@@ -44,7 +44,9 @@ resident. **The allocator's slack is about 500 MB,** in partly used pages of man
   each read loaded its own, the process grew to 2.1 GB of 1.5, and so the cache never grew back. It now
   keeps half.
 
-## Open
+## What was open then
+
+[owned-memory.md](owned-memory.md) has what came of it, and replaces "What there is now".
 
 Under more load than it can hold, a server still passes its budget, by a fifth in that test and by half
 in `peak.toml` (12.0 GB, before the last two changes). Shrinking the cache then adds disk reads to a

@@ -35,7 +35,9 @@ alternative. The work-stealing runtime with blocks alone is the tag `baseline`; 
 - That cache and log could share memory freely ([memory.md](memory.md)).
 - That the audit of `restart.toml` was slow because of cold reads. It was the erasing of 230,000 files.
 
-## Where it stands
+## Where it stood
+
+[peak.md](peak.md) goes on from here.
 
 On the baseline's kind of machine, idle, with fresh seeds. No answer was wrong. These runs did not
 alternate with the baseline's.
@@ -54,7 +56,7 @@ alternate with the baseline's.
 
 A row with one figure is one run.
 
-## What binds now
+## What bound then
 
 - **The disk, in `peak.toml`.** Its pages are 7.4 GB compressed, and the cache gets 3.1 GB of the 8. In
   the ramp, at half the reads, the server already reads 330 to 440 MB/s, about 45,000 I/Os a second of
