@@ -69,3 +69,9 @@ about to attach. If the controller is then restored from a backup, that generati
 true owner refuses the client for good. Now only a server's answer is remembered for good. We found this by
 reading, and did not see the stuck clients' state. Our first guess, a loss that a restored controller
 ignored, was a real bug too (`fa0ec8d`), but not this one.
+
+## A move that was answered too early
+
+`an_owner_that_handed_a_tenant_over_sends_its_clients_on` failed once under load. A move was answered as soon as
+the new owner served, and the former one could be asked before its detach had arrived. Its bytes were right.
+A move now waits up to 2 s for that detach. We found the cause by reading, and did not reproduce it.

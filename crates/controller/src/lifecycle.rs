@@ -12,9 +12,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::config::Timing;
 use crate::ledger::Ledger;
 use crate::mover::Mover;
+use crate::placement::{Action, Placement};
 use crate::records::Life;
 use crate::servers::Servers;
 
+const DETACH_WAIT: Duration = Duration::from_secs(2);
 const STATE_RETRY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Lifecycle {
@@ -100,6 +102,12 @@ impl Lifecycle {
             let other = state.server;
             return Err(Error::conflict(format!("another request moved {name} to server {other}")));
         }
+        // The index has fenced the former owner already, so one that is slow is not waited for.
+        let is_told = |placement: &mut Placement| {
+            let call = placement.next_call(name, Instant::now());
+            Ok(call.is_none_or(|call| call.action != Action::Detach).then_some(()))
+        };
+        let _ = self.ledger.wait_for(name, Instant::now() + DETACH_WAIT, is_told).await;
         Ok(state)
     }
 
