@@ -58,6 +58,18 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 045336a | Under overload, a calm tenant whose name had the same counter as a noisy one's was refused as often. |
 | ede3184 | A server that took no log gave memory back at 4 MB a second, however far it was over its budget. |
 
+## Found by the simulation
+
+| Fixed in | Bug | Its test begins |
+|---|---|---|
+| 9493fb1, 5ef586a | **Lost data.** A deletion named no incarnation. One that its client had given up and repeated could arrive late, and delete the next tenant of that name. | `a_delete_that_comes_late`, `every_attempt_at_a_delete` |
+| 63ac5ae | A heartbeat that was sent before a change of leader and came late confirmed the routes of a replaced owner. | `a_heartbeat_from_before` |
+| 0d8c1fb | A server left attaches that were under way out of its registration. A controller on old records never heard of them, and went on vouching for the replaced owner. | `a_restored_controller_learns` |
+| f84dc48 | A controller on old records confirmed a creation with the state of the deleted tenant, which a former owner still held. | `a_restored_controller_takes_no` |
+| cd1e5eb | Tenants' records are saved before servers'. After a term that ended between the two, a living tenant was `no_such_tenant`. | `a_tenant_whose_servers_record` |
+| da7e4b1 | A local copy was lost before its upload. A reader who came after the commit joined a fetch from before it, and was told `corrupt`. | `a_fetch_from_before` |
+| e1fe7ff | The server that was listing the bucket lost power and was back at once. No name could be created or denied until the call failed: ten minutes in the simulation, which has no TCP keepalive. | `a_listing_of_the_bucket` |
+
 ## A writer that never recovered
 
 At `7e17198` the recorded-history test failed on two cores: one writer had not saved its log two minutes

@@ -31,3 +31,120 @@ simulation's binary defines `getrandom` itself, and each seed gets a fresh proce
 every static and thread-local. That left 4 of the first 40 seeds differing between runs. `foldhash` and
 `quick_cache` seed themselves from addresses, and three places depended on their order: the host's
 tenants, the heat tally and the cache of descriptors. With those fixed, 60 of 60 repeated.
+A fourth turned up when the simulation began to read `/metrics`, whose gauge of resident memory came
+from the real process. The test that seeds replay caught it. Seeds that failed on other machines
+have all replayed here.
+
+## 100,000 seeds
+
+Seeds 0 to 99,999 pass at `63ac5ae`. They took four minutes on 16 machines of 8 cores, about 0.25 s of
+a core each. They simulated 42 days, with 1.3 million attaches, 13 million commits and 2.5 million
+compactions, and checked 120 million pages and 31 million reports of marks.
+
+There were 2,448,460 faults of the 42 kinds in `faults.rs`: at least 57,093 of each, in at least
+15,003 seeds. Those, and each seed's everyday weather, struck single calls as follows.
+
+| Fault | Times | In seeds |
+|---|--:|--:|
+| disk: a call failed | 713,650 | 7,711 |
+| disk: a change of a name undone | 2,660,191 | 34,388 |
+| disk: a file damaged | 361,265 | 10,559 |
+| disk: a file torn | 188,754 | 18,188 |
+| disk: a write found it full | 650,331 | 7,353 |
+| disk: a write garbled | 266,291 | 6,791 |
+| network: bytes sent again | 1,204,100 | 38,809 |
+| store: a body cut | 450,653 | 34,916 |
+| store: a body garbled | 454,203 | 35,207 |
+| store: a reply lost | 232,429 | 26,562 |
+| store: a request lost | 806,966 | 36,992 |
+| store: a request refused | 4,694,964 | 50,827 |
+| store: a request stalled | 557,306 | 39,524 |
+| store: a write found it full | 1,111,134 | 11,278 |
+| store: an error before the effect | 1,222,582 | 43,660 |
+| store: an error, and the effect all the same | 609,951 | 41,726 |
+| store: conditions ignored at the start | 2,015 | 2,015 |
+
+Rare branches are counted from outside: by what the store and the clients see, by log lines, and by
+the servers' own counters.
+
+| Branch | Times | In seeds |
+|---|--:|--:|
+| a compaction failed | 9,500 | 5,439 |
+| a controller found tenants that it did not know | 26,316 | 17,567 |
+| a damaged local copy was dropped | 380,226 | 38,823 |
+| a deletion landed after its sender had given up | 32,097 | 18,445 |
+| a failover | 29,803 | 22,989 |
+| a file was evicted for room | 2,111,128 | 20,832 |
+| a leader stepped down | 106,545 | 57,258 |
+| a local copy could not be removed | 78,586 | 5,322 |
+| a long chain was cut | 427,858 | 73,320 |
+| a move went on without its flush | 28,583 | 20,000 |
+| a multipart upload | 303,590 | 44,552 |
+| a replaced owner answered a read | 211,370 | 45,323 |
+| a replaced owner reported its marks | 209,272 | 47,146 |
+| a server did without its disk | 39,562 | 13,364 |
+| a server refused a store that ignores conditions | 16,463 | 2,014 |
+| a server took the store for down | 38,424 | 15,853 |
+| a slow fetch was hedged | 616,443 | 47,319 |
+| an append to another history was refused | 2,288,327 | 71,273 |
+| an append was held back | 342,244 | 37,129 |
+| an attach left acknowledged log behind | 207,086 | 72,606 |
+| an index with chunks | 150,157 | 4,212 |
+| an index write landed after its sender had given up | 119,497 | 39,228 |
+| an index write refused because another had won | 283,051 | 68,727 |
+| an index write refused because it had landed already | 151,170 | 37,899 |
+| an only copy was lost, and its attachment given up | 1,100 | 552 |
+| an owner found itself fenced | 152,846 | 57,941 |
+| an upload landed after its sender had given up | 560,245 | 70,216 |
+| retention moved a horizon | 1,835,757 | 58,747 |
+
+## What it found
+
+Seven bugs, which [bugs.md](bugs.md#found-by-the-simulation) lists. Six were in the controller's
+dealings with servers and clients, and none in the index protocol. It also met two that the history
+check had found minutes before. Four batches of 100,000 were run: 7 seeds failed in the first, 19 in
+the second after the network had been made crueller, 2 in the third and none in the last.
+
+The worst bug did not show in the first 100,000. From reading the code we suspected that a deletion
+which its client had given up could arrive after the name was in use again. Our network delivered a
+request together with its sender's close, and `hyper` then seems to drop the request. Once the two
+could arrive apart, one seed in 300 lost a tenant. The first fix left a gap, which about one in 6,000 found.
+
+Three times the check was wrong and not the system. It demanded that the owner before a forced move
+let go unasked, though nobody tells it; now it is asked for the newer generation and must let go then.
+It demanded that a `clientless` server be well within two minutes, though it rests for five; now it is
+filled, as an operator is told to do, and must be well within the same two. And the model took two equal entries
+for different ones.
+
+## Planted bugs
+
+Each is a patch in `crates/sim/planted`. `scripts/plant-bugs` applies them one at a time to a copy of
+the sources and runs three checks: the simulation from seed 0; the tests of `layer`, `remote`,
+`residency`, `tenant` and `client`, which take half a minute; and one 60 s run of the history check.
+These are from 8 cores, at `9493fb1`. With nothing planted, the simulation and the history check
+passed. One test of bundles failed regardless, and is not counted.
+
+| Bug | First seed | After | Rule | Tests that fail | History check |
+|---|--:|--:|---|--:|---|
+| Report durable before the commit | 0 | 0.1 s | *Durability* | 16 | caught |
+| Delete before the commit | 0 | 0.2 s | *Bucket* | 6, and a hang | stopped by us before a verdict |
+| Take a fresh token | 0 | 0.6 s | *Fencing* | 6 | caught |
+| Skip a missing layer | 2 | 1.5 s | *ExactReads* | 5 | in one run of two |
+| Skip a checksum | 7 | 1.0 s | *RetryableRefusals* | 12 | caught |
+| Read an entry past the position | 1 | 0.3 s | *ExactReads* | 31 | caught |
+| Let the horizon fall | 2 | 0.9 s | *Horizon* | 3 | caught once, hung once |
+| Keep a cache across attachments | 2 | 0.8 s | *ExactReads* | 7 | caught |
+| Take a refused commit for a success | 0 | 0.5 s | *Horizon* | 5 | caught |
+| Retain by one clock | 7 | 0.9 s | *Horizon* | 2 | missed |
+| Sweep uploads that await their commit | 8 | 0.8 s | *Bucket* | 4 | in one run of two |
+| Attach over an equal generation | 284 | 15 s | *Fencing* | 2 | missed |
+| Upload a layer without checking it | 375 | 15 s | *RetryableRefusals* | 2 | missed |
+| Trust a stale route at a bare position | 393 | 18 s | *ExactReads* | 0 | caught |
+
+The model of the index protocol runs none of this code, so no patch can reach it. It has its own
+planted flaws in `crates/model/src/flaw.rs`, among them the first four, the horizon's fall, the refused
+commit, the sweep and the equal generation.
+
+At first the simulation missed the unchecked upload in 2,500 seeds: a file had to rot in the moment
+between its write and its upload. Disks can now garble what they write. The stale route took 1,576
+seeds, because every reader soon learned the new generation from some position. Now half never get one.
