@@ -217,3 +217,24 @@ fn a_heartbeat_from_before_a_registration_vouches_for_nobody() {
     world.placement.heartbeat(&Heartbeat { attempt: 1, ..late }, world.now);
     assert!(world.placement.is_confirmed(&tenant));
 }
+
+/// The records were lost, and the term that began to rebuild them ended in the middle of a save.
+#[test]
+fn a_claimed_tenant_whose_server_was_not_saved_is_not_denied_even_after_the_census() {
+    let (mut world, mut bucket, tenant) = (World::new(2), Bucket::default(), name("a"));
+    world.create(&tenant, Some(1));
+    world.converge(&mut bucket);
+    world.restore(Records::default());
+    world.register(0, 100).unwrap();
+    let servers = world.placement.take_changed().servers;
+    world.claim(1, (1, 1));
+    let tenants = world.placement.take_changed().tenants;
+    world.restore(Records { tenants, servers });
+
+    world.take_census(&bucket);
+    assert!(!world.placement.knows_route(&tenant));
+    assert_eq!(world.placement.served_route(&tenant), Ok(None));
+    world.claim(1, (1, 1));
+    world.converge(&mut bucket);
+    assert_eq!(world.placement.answer(&tenant).unwrap().route.generation, bucket.generation);
+}
