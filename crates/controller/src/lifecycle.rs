@@ -45,15 +45,17 @@ impl Lifecycle {
                 let is_wanted = placement.create(name, request, Instant::now())?;
                 Ok(is_wanted.then(|| placement.is_confirmed(name)))
             });
-            let was_confirmed = wanted.await?;
-            // An owner that old records name may still serve a tenant that has been deleted since.
-            let confirmed = self.ledger.wait_for(name, deadline, |placement| {
-                Ok(placement.is_confirmed(name).then_some(()))
+            let mut was_doubted = !wanted.await?;
+            // An owner that old records name may still serve a tenant that has been deleted since,
+            // and so may one that registers while this waits.
+            let state = self.state_once_served(name, deadline, |placement| {
+                let is_confirmed = placement.is_confirmed(name);
+                was_doubted |= !is_confirmed;
+                is_confirmed
             });
-            confirmed.await?;
-            match self.state_once_served(name, deadline).await {
+            match state.await {
                 // The record was older than a deletion, so there is a tenant to create after all.
-                Err(why) if why.code == ErrorCode::NoSuchTenant && !was_confirmed => {}
+                Err(why) if why.code == ErrorCode::NoSuchTenant && was_doubted => {}
                 Err(why) if why.code == ErrorCode::NoSuchTenant => {
                     let why = format!("tenant {name} was deleted while it was being created");
                     return Err(Error::conflict(why));
@@ -72,7 +74,9 @@ impl Lifecycle {
         let deadline = Instant::now() + self.timing.operation;
         let wanted = self.ledger.wait_for(name, deadline, |placement| {
             match meant.and_then(|meant| placement.later_than(name, meant)) {
-                Some(later) => Err(spared(name, later)),
+                Some(later) if placement.knows_route(name) => Err(spared(name, later)),
+                // A create that an earlier controller began may have made the tenant that is meant.
+                Some(_) => Ok(None),
                 None => Ok(placement.delete(name)?.then_some(())),
             }
         });
@@ -96,8 +100,13 @@ impl Lifecycle {
         self.know(name).await?;
         self.mover.prepare(name, request).await?;
         let deadline = Instant::now() + self.timing.operation;
-        self.ledger.with(|placement| placement.migrate(name, request)).await??;
-        let state = self.state_once_served(name, deadline).await?;
+        let has_moved = self.ledger.with(|placement| placement.migrate(name, request)).await??;
+        // A move's attach goes through the index. Without one, nothing may have checked the record.
+        let state = self.state_once_served(name, deadline, |placement| {
+            let is_there = placement.record(name).is_some_and(|it| it.server == request.server);
+            has_moved && is_there || placement.is_confirmed(name)
+        });
+        let state = state.await?;
         if state.server != request.server {
             let other = state.server;
             return Err(Error::conflict(format!("another request moved {name} to server {other}")));
@@ -111,14 +120,18 @@ impl Lifecycle {
         Ok(state)
     }
 
+    /// Asks only an owner whose record `is_trusted`, and asks again if the record changes meanwhile.
     async fn state_once_served(
         &self,
         name: &TenantName,
         deadline: Instant,
+        mut is_trusted: impl FnMut(&Placement) -> bool,
     ) -> Result<TenantState, Error> {
         loop {
-            let route =
-                self.ledger.wait_for(name, deadline, |placement| placement.served_route(name));
+            let route = self.ledger.wait_for(name, deadline, |placement| {
+                let is_trusted = is_trusted(placement);
+                Ok(placement.served_route(name)?.filter(|_| is_trusted))
+            });
             let route = route.await?;
             let rerouted = self.ledger.wait_for(name, deadline, |placement| {
                 Ok((placement.route(name).as_ref() != Some(&route)).then_some(()))

@@ -142,10 +142,11 @@ impl Placement {
         Ok(self.served_route(name)?.filter(|_| flush))
     }
 
-    /// Wants the tenant on another server, and pins it there.
-    pub(crate) fn migrate(&mut self, name: &TenantName, request: &Migrate) -> Result<(), Error> {
+    /// Wants the tenant on another server, and pins it there. False if it is there already.
+    pub(crate) fn migrate(&mut self, name: &TenantName, request: &Migrate) -> Result<bool, Error> {
         let mut record = self.wanted(name)?.clone();
-        if record.server != request.server {
+        let moves = record.server != request.server;
+        if moves {
             if !request.force {
                 release(&mut record);
             }
@@ -153,7 +154,7 @@ impl Placement {
             reissue(&mut record, Generation(0));
         }
         self.put(name, TenantRecord { pin: Some(request.server), ..record });
-        Ok(())
+        Ok(moves)
     }
 
     /// Gives a new run of a server a new generation of everything that the server has.

@@ -35,8 +35,11 @@ pub(crate) async fn locate(
     // The generation in the new URL is all that keeps a read from a replaced owner's log.
     let is_read = uri.path().split('/').nth(4) == Some("pages");
     let route = ledger.wait_for(name, Instant::now() + hold, |placement| {
-        let route =
-            placement.served_route(name)?.filter(|_| !is_read || placement.is_confirmed(name));
+        let route = placement.served_route(name)?.filter(|route| {
+            // An old record knows nothing of the later tenants of its name.
+            let is_for_later = asked.incarnation > Some(route.incarnation);
+            !(is_read || is_for_later) || placement.is_confirmed(name)
+        });
         Ok(route.filter(|route| Some(route.generation) != asked.routed))
     });
     let route = route.await?;

@@ -2,6 +2,7 @@
 //!
 //! They are tried on each kind of storage, which the test binary supplies as `Backend`.
 
+mod claims;
 mod lifecycle;
 mod requests;
 pub mod rig;

@@ -142,7 +142,9 @@ fn a_backup_of_any_age_leads_back_to_the_tenant_that_the_store_has() {
         for step in 0..4 {
             let server = ServerId(1);
             match step {
-                1 => world.placement.migrate(&tenant, &Migrate { server, force: false }).unwrap(),
+                1 => assert!(
+                    world.placement.migrate(&tenant, &Migrate { server, force: false }).unwrap()
+                ),
                 2 => assert!(world.placement.delete(&tenant).unwrap()),
                 _ => assert!(world.create(&tenant, Some(0))),
             }
