@@ -31,7 +31,7 @@ impl Lifecycle {
         let drain = |placement: &mut Placement| {
             let roster = placement.roster();
             let is_removed = roster.record(id).is_some() && roster.duty(id).is_none();
-            if is_removed { Ok(()) } else { placement.drain(id) }
+            if is_removed { Ok(()) } else { placement.dismiss(id) }
         };
         self.ledger.with(drain).await??;
         self.until(id, |placement| placement.remove_if_drained(id, Instant::now())).await

@@ -87,11 +87,15 @@ impl Placement {
         now: Instant,
     ) -> Result<bool, Error> {
         request.server.map(|server| self.roster.check_known(server)).transpose()?;
-        let server = request.server.or_else(|| self.roster.first_owner(now));
-        let server = server.ok_or_else(|| Error::unavailable("no server has registered yet"))?;
+        if self.record(name).is_some_and(|record| record.life.is_wanted()) {
+            return Ok(true);
+        }
+        let server = request.server.or_else(|| self.roster.first_owner(now)).ok_or_else(|| {
+            Error::unavailable("no server has registered yet, or every one is drained")
+        })?;
         let record = self.tenants.get(name).cloned().unwrap_or(TenantRecord::blank(server));
         if record.life != Life::Deleted || !self.knows(name) {
-            return Ok(record.life.is_wanted());
+            return Ok(false);
         }
         request.server.map(|server| self.roster.check_open(server)).transpose()?;
         let (life, generation) = (Life::Creating(request.settings), after(record.generation));
@@ -145,6 +149,7 @@ impl Placement {
     /// Wants the tenant on another server, and pins it there. False if it is there already.
     pub(crate) fn migrate(&mut self, name: &TenantName, request: &Migrate) -> Result<bool, Error> {
         let mut record = self.wanted(name)?.clone();
+        self.roster.check_open(request.server)?;
         let moves = record.server != request.server;
         if moves {
             if !request.force {

@@ -242,12 +242,11 @@ impl Roster {
         self.takers(now).min_by_key(|&id| self.burden(id).weight)
     }
 
-    /// Where a tenant goes that has no owner. Any server is better than none.
+    /// Where a tenant goes that has no owner. A server that is not well may recover, but one that
+    /// is drained may be stopped at any moment, so it is never chosen.
     pub(crate) fn first_owner(&self, now: Instant) -> Option<ServerId> {
-        let unfitness = |&id: &ServerId| {
-            (!self.is_well(id, now), self.duty(id) == Some(Duty::Draining), self.burden(id).weight)
-        };
-        self.members().map(|(id, _)| id).min_by_key(unfitness)
+        let open = self.members().filter(|(_, it)| it.record.duty != Duty::Draining);
+        open.map(|(id, _)| id).min_by_key(|&id| (!self.is_well(id, now), self.burden(id).weight))
     }
 
     pub(crate) fn has_been_well(&self, id: ServerId, time: Duration, now: Instant) -> bool {

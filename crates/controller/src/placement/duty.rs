@@ -8,14 +8,27 @@ use super::Placement;
 use crate::records::TenantRecord;
 
 impl Placement {
-    /// Wants a server without tenants. That is refused if they have nowhere to go.
+    /// Wants a server without tenants. That is refused if they, or the next new one, would have
+    /// nowhere to go.
     pub(crate) fn drain(&mut self, id: ServerId) -> Result<(), Error> {
+        self.empty(id, false)
+    }
+
+    /// Begins a removal. Even the last server may go, if it has no tenants.
+    pub(crate) fn dismiss(&mut self, id: ServerId) -> Result<(), Error> {
+        self.empty(id, self.roster.burden(id).tenants == 0)
+    }
+
+    fn empty(&mut self, id: ServerId, may_be_last: bool) -> Result<(), Error> {
         self.roster.check_known(id)?;
         let open = [Duty::Serving, Duty::Filling].map(|duty| self.roster.with_duty(duty)).concat();
-        if self.roster.burden(id).tenants > 0 && open.iter().all(|&other| other == id) {
-            return Err(Error::conflict(format!(
-                "no server could take the tenants of server {id}"
-            )));
+        if !may_be_last && open.iter().all(|&other| other == id) {
+            let why = format!("no server could take the tenants of server {id}");
+            // The records may lack servers that have yet to register.
+            return Err(match self.roster.is_complete {
+                true => Error::conflict(why),
+                false => Error::unavailable(why),
+            });
         }
         self.roster.set_duty(id, Duty::Draining);
         Ok(())

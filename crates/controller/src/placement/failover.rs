@@ -37,8 +37,10 @@ impl Placement {
         for (name, weight) in batch {
             let with_room = taken.iter().filter(|&(_, &taken)| taken < enough).map(|(&id, _)| id);
             let lightest = with_room.min_by_key(|&id| self.roster.burden(id).weight);
-            // A failure is declared only while some server is well.
-            let Some(survivor) = lightest.or_else(|| self.roster.first_owner(now)) else { break };
+            // If every server that is well is drained, the tenants wait for a fill.
+            let Some(survivor) = lightest.or_else(|| self.roster.lightest_taker(now)) else {
+                break;
+            };
             taken.entry(survivor).and_modify(|taken| *taken += weight);
             self.transfer(&name, self.tenants[&name].clone(), survivor);
             moved += 1;

@@ -101,10 +101,44 @@ fn a_drain_is_not_over_until_the_server_has_let_go() {
 }
 
 #[test]
-fn a_drained_server_is_still_better_than_none_and_a_removed_one_leaves_nothing_to_do() {
+fn a_drained_server_is_given_no_new_tenant_even_if_no_other_is_well() {
+    let mut world = World::with_tenants(&[0, 0], false);
+    world.placement.drain(ServerId(1)).unwrap();
+    world.pass(10, &[Dead, Well]);
+    world.create(&name("a"), None);
+    assert_eq!(world.next_call(&name("a")).unwrap().run.server, ServerId(0));
+    world.placement.fill(ServerId(1), world.now).unwrap();
+    assert_eq!(world.next_call(&name("a")).unwrap().run.server, ServerId(1));
+}
+
+#[test]
+fn the_last_open_server_cannot_be_drained_and_its_removal_opens_no_other() {
+    let mut world = World::with_tenants(&[0, 0], false);
+    world.placement.drain(ServerId(0)).unwrap();
+    assert_eq!(world.placement.drain(ServerId(1)).unwrap_err().code, ErrorCode::Conflict);
+    world.placement.dismiss(ServerId(1)).unwrap();
+    assert_eq!(world.placement.remove_if_drained(ServerId(1), world.now), Ok(true));
+    let refusal = world.placement.create(&name("a"), &CreateTenant::default(), world.now);
+    assert_eq!(refusal.unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[test]
+fn a_move_that_was_being_prepared_does_not_end_on_a_server_that_was_drained_meanwhile() {
+    let mut world = World::with_tenants(&[1, 0], false);
+    let (tenant, request) = (name("0-0"), Migrate { server: ServerId(1), force: false });
+    world.placement.prepare_move(&tenant, &request, world.now).unwrap();
+    world.placement.drain(request.server).unwrap();
+    assert_eq!(world.placement.migrate(&tenant, &request).unwrap_err().code, ErrorCode::Conflict);
+}
+
+#[test]
+fn a_drained_server_takes_over_only_once_filled_and_a_removed_one_leaves_nothing_to_do() {
     let (mut world, dead) = (World::with_tenants(&[2, 0], true), ServerId(0));
     world.placement.drain(ServerId(1)).unwrap();
     world.pass(10, &[Dead, Well]);
+    assert_eq!(world.counts(), [2, 0]);
+    world.placement.fill(ServerId(1), world.now).unwrap();
+    world.pass(1, &[Dead, Well]);
     assert_eq!(world.counts(), [0, 2]);
 
     _ = ["0-0", "0-1"].map(|tenant| world.attach(&name(tenant)));

@@ -110,6 +110,16 @@ fn nor_is_anybody_told_that_a_server_does_not_exist() {
 }
 
 #[test]
+fn nor_that_a_server_is_the_last() {
+    let mut world = World::new(1);
+    world.restore(Records::default());
+    world.register(0, 100).unwrap();
+    assert_eq!(world.placement.drain(ServerId(0)).unwrap_err().code, ErrorCode::Unavailable);
+    world.take_census(&Bucket::default());
+    assert_eq!(world.placement.drain(ServerId(0)).unwrap_err().code, ErrorCode::Conflict);
+}
+
+#[test]
 fn a_name_is_created_again_before_its_purges_and_both_are_still_made() {
     let (mut world, mut bucket, tenant) = (World::new(1), Bucket::default(), name("a"));
     world.create(&tenant, None);
