@@ -58,6 +58,20 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 045336a | Under overload, a calm tenant whose name had the same counter as a noisy one's was refused as often. |
 | ede3184 | A server that took no log gave memory back at 4 MB a second, however far it was over its budget. |
 
+## Found by the 30-minute history check, or by reading after it
+
+Two of its three events had been mended meanwhile, by f84dc48 and cd1e5eb below.
+
+| Fixed in | Bug | Its test begins |
+|---|---|---|
+| c7a73ce | A deleted tenant's former owner that registered *while* a creation waited was still taken for the new tenant. | `a_create_is_not_answered_from`, `a_create_goes_on` |
+| c7a73ce | A move to such an owner was confirmed on its word. | `a_move_to_the_claimant` |
+| c7a73ce | An unchecked record of an earlier tenant got an HTTP request for a later one refused as `no_such_tenant`. | `a_claim_denies_no_later` |
+| c7a73ce | An old record of a creation made a deletion take its own tenant for a later one, and refuse. | `an_old_record_of_a_create` |
+| a4ad1f2 | When no other server was well, a drained one was given new tenants and those of failed servers. | `a_drained_server_` |
+| a4ad1f2 | A move that was being prepared while its target was drained still ended there. | `a_move_that_was_being_prepared` |
+| a4ad1f2 | A controller that had lost its records refused a drain for good, before the other servers had registered. | `nor_that_a_server_is_the_last` |
+
 ## Found by the simulation
 
 | Fixed in | Bug | Its test begins |

@@ -58,12 +58,23 @@ Near the end of each, `tidewell scrub --deep` found no damage, and no process pa
 The last two ran side by side on a busy machine, and ended 19 s after their time was up. Together they took
 1.6 GB of memory in the check, and at most 2.2 GB of files when looked at every 30 s.
 
-## Open: the 30-minute run has not passed
+## What the 30-minute run found
 
-Its violations come from three events, none of which is mended yet.
+Its violations come from three events. Each is mended and has a directed test, but the run has yet to be repeated.
 
 1. **A confirmed creation was lost.** A tenant was deleted, and the controller wiped at once. A `PUT` of the name was
    answered with the deleted tenant's state, it seems from a former owner that had been cut off. Then the name did not exist.
 2. **Six living tenants were `no_such_tenant` for 1.4 s,** six seconds after etcd was wiped under running controllers,
    and just after one of those was terminated.
 3. **A new tenant was placed on a drained server,** five seconds after the drain was answered.
+
+In the first, the former owner registered with the wiped controller 40 ms before the answer, and was believed. f84dc48 made
+a creation wait until its record is checked, but it looked only once: a claim that came later still got through (c7a73ce).
+
+The second had nothing to do with the bucket. The terminated leader had saved tenants and not yet their servers, so the next
+one loaded 16 tenants and one server, and took a tenant without a route for none (cd1e5eb).
+
+The third was meant: a drained server was the last resort when no other was well, and a test demanded that of failovers.
+The protocol promises otherwise, and an operator stops such a server without asking again, so now creations and failovers
+wait (a4ad1f2). The simulation at once found the flaw in our first version: the last server could be drained while
+it was empty, and then nothing could be created. That drain is now refused.
