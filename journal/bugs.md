@@ -101,3 +101,11 @@ ignored, was a real bug too (`fa0ec8d`), but not this one.
 `an_owner_that_handed_a_tenant_over_sends_its_clients_on` failed once under load. A move was answered as soon as
 the new owner served, and the former one could be asked before its detach had arrived. Its bytes were right.
 A move now waits up to 2 s for that detach. We found the cause by reading, and did not reproduce it.
+
+## Open: an attach from a forgotten term
+
+Seed 298729390001975 of the simulation fails at 7b8b6c5. A leader gave a tenant to a server that was cut off, and then
+the records were lost. The server registered with the next leader, holding nothing, and attached the tenant 170 ms later:
+it seems that the old leader's call arrived only then. Nobody tells the new leader, so its route still names the replaced
+owner, and two servers hold the tenant. No byte was wrong. An attach should name the registration that it follows, as a
+heartbeat does, and one that names another should make the server register again.
