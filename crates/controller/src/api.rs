@@ -18,7 +18,7 @@ use tidewell_protocol::control::{
     Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
 };
 use tidewell_protocol::http::{
-    Deleted, Leader, Located, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo, TargetQuery,
+    DeleteQuery, Deleted, Leader, Located, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo,
     TenantState,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
@@ -170,7 +170,7 @@ async fn create(api: Shared, Named(name): Named, body: Body) -> Answer<TenantSta
 }
 
 async fn delete(api: Shared, Named(name): Named, uri: Uri) -> Answer<Deleted> {
-    let Query(meant) = Query::<TargetQuery>::try_from_uri(&uri).map_err(Error::invalid)?;
+    let Query(meant) = Query::<DeleteQuery>::try_from_uri(&uri).map_err(Error::invalid)?;
     api.lifecycle.delete(&name, meant.incarnation).await?;
     Ok(Json(Deleted { tenant: name, deleted: true }))
 }

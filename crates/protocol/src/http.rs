@@ -53,6 +53,13 @@ pub struct TargetQuery {
     pub generation: Option<Generation>,
 }
 
+/// The query of `DELETE /v1/tenants/T`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct DeleteQuery {
+    /// Which tenant of that name (0 if it has no route), so that a delayed request spares the next.
+    pub incarnation: Option<Incarnation>,
+}
+
 /// A tenant as its owner sees it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TenantState {

@@ -14,9 +14,9 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, ToSchema};
 
 use crate::http::{
-    AppendLog, Compaction, CreateTenant, Deleted, ErrorBody, Explanation, Flush, LayerInfo,
-    LayersQuery, Leader, Located, LsnAt, LsnAtQuery, Migrate, PageQuery, RaiseHorizon, Removed,
-    Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState,
+    AppendLog, Compaction, CreateTenant, DeleteQuery, Deleted, ErrorBody, Explanation, Flush,
+    LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, Migrate, PageQuery, RaiseHorizon,
+    Removed, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -52,7 +52,7 @@ fn tenants(api: &mut Api) {
     api.add(Get, "/v1/tenants/{tenant}", "showTenant", "A tenant as its owner sees it")
         .answers::<TenantState>();
     api.add(Delete, "/v1/tenants/{tenant}", "deleteTenant", "Deletes a tenant, for good")
-        .answers::<Deleted>();
+        .query::<DeleteQuery>().answers::<Deleted>();
     api.add(Post, "/v1/tenants/{tenant}/settings", "configure", "Replaces its settings")
         .takes::<TenantSettings>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/migrate", "migrate", "Moves it, and pins it there")

@@ -15,7 +15,7 @@ const LOG: &str = r#"{"prev_lsn": 0, "entries": [{"lsn": 10, "changes": [
     {"page": 8, "kind": "add", "offset": 0, "value": 1}]}]}"#;
 
 /// Every operation, in an order in which each has the status shown.
-const TOUR: [(&str, &str, u16); 35] = [
+const TOUR: [(&str, &str, u16); 36] = [
     ("put /v1/tenants/{tenant}", r#"{"server": 0}"#, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 409),
@@ -45,6 +45,7 @@ const TOUR: [(&str, &str, u16); 35] = [
     ("get /v1/status", "", 200),
     ("put /v1/compaction", r#"{"paused": true}"#, 200),
     ("delete /v1/servers/{server}", "", 200),
+    ("delete /v1/tenants/{tenant}?incarnation=first", "", 400),
     ("delete /v1/tenants/{tenant}", "", 200),
     ("get /v1/tenants/{tenant}", "", 404),
     ("get /v1/survey?limit=many", "", 400),
