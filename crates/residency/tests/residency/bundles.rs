@@ -1,8 +1,9 @@
 //! Tiny layers share files, and still come, go and rot one at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidewell_layer::Layer;
@@ -22,6 +23,11 @@ async fn tiny_layers(rig: &Rig) -> Vec<Arc<Layer>> {
 fn inodes(rig: &Rig) -> u64 {
     let inodes = rig.files().into_iter().map(|path| fs::metadata(path).unwrap().ino());
     inodes.collect::<BTreeSet<_>>().len() as u64
+}
+
+/// For each name, how many names its file has.
+fn members(rig: &Rig) -> BTreeMap<PathBuf, u64> {
+    rig.files().into_iter().map(|path| (path.clone(), path.metadata().unwrap().nlink())).collect()
 }
 
 /// Reads every layer as a tenant would, and says how many of them needed the store.
@@ -95,16 +101,25 @@ async fn a_layer_whose_bundle_has_been_erased_is_written_elsewhere() {
 
 #[tokio::test(start_paused = true)]
 async fn room_is_made_by_emptying_bundles_and_not_by_thinning_them_all() {
-    let mut rig = Rig::with(|config| config.disk_bytes = 4 << 20);
+    const LACKING_BYTES: u64 = 100 << 10;
+    let mut rig = Rig::new();
     let mut layers = Vec::new();
     for number in 0..250 {
         layers.push(rig.local(number, 1).await);
     }
+    settle().await;
+    // What they take depends on the size of the disk's sectors.
+    let large = rig.remote(255, SMALL + 20);
+    rig.config.disk_bytes = rig.cache.disk_bytes() + large.bytes - LACKING_BYTES;
     rig.restart().await;
-    let large = rig.local(255, SMALL + 20).await;
+    let before = members(&rig);
+    rig.stage(255, SMALL + 20, false).await;
     settle().await;
     let kept = layers.iter().filter(|layer| rig.cache.local_bytes(layer) > 0).count();
     assert!((230..250).contains(&kept), "{kept} are left");
+    for (path, count) in members(&rig) {
+        assert!(before.get(&path).is_none_or(|&had| had == count), "{path:?} lost neighbours");
+    }
     assert!(rig.cache.local_bytes(&large) > 0 && rig.file_bytes() <= rig.config.disk_bytes);
 }
 
