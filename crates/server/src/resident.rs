@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewell_tenant::Host;
 
 /// The rest is for what grows between two looks.
-const AIM_PERCENT: u64 = 96;
+const AIM_PERCENT: u64 = 97;
 const PERIOD: Duration = Duration::from_millis(100);
 
 /// Runs for ever.

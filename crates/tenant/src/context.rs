@@ -78,7 +78,7 @@ impl Context {
             upload_memory: Pool::new(config.upload_memory_bytes),
             compaction_memory: Pool::new(config.compaction_memory_bytes),
             compaction_pace: Pacer::new(config.compaction_rate),
-            urgent_compaction_pace: Pacer::new(config.compaction_rate / 2),
+            urgent_compaction_pace: Pacer::new(config.compaction_rate / 4),
             disk_pressure: DiskPressure::default(),
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),

@@ -22,7 +22,11 @@ const FILE_COST_BYTES: u64 = 256 << 10;
 const CONCURRENT_OPENS: usize = 16;
 
 /// With this many deltas above its newest image, a tenant no longer waits for the others' jobs.
-const URGENT_DEPTH: usize = 28;
+const URGENT_DEPTH: usize = 24;
+/// With this many its ingest is about to be held back, which is worse for readers than a busy disk.
+const CRITICAL_DEPTH: usize = 42;
+/// How much slower other jobs go while readers need the disk.
+const PRESSED_SLOWDOWN: u64 = 8;
 const COURTESY: Duration = Duration::from_millis(20);
 const MOST_COURTESIES: usize = 10;
 
@@ -39,11 +43,13 @@ impl Reading<'_> {
         if let Some(attachment) = self.paced {
             let Context { compaction_pace, urgent_compaction_pace, disk_pressure, .. } =
                 self.context;
-            let is_urgent = attachment.view.load().has_deltas_on_top(URGENT_DEPTH);
-            match (disk_pressure.is_high(), is_urgent) {
-                (false, _) => compaction_pace.wait_for(bytes).await,
-                (true, false) => compaction_pace.wait_for(3 * bytes).await,
-                (true, true) => urgent_compaction_pace.wait_for(bytes).await,
+            let is_as_deep_as = |depth| attachment.view.load().has_deltas_on_top(depth);
+            if !disk_pressure.is_high() || is_as_deep_as(CRITICAL_DEPTH) {
+                compaction_pace.wait_for(bytes).await;
+            } else if is_as_deep_as(URGENT_DEPTH) {
+                urgent_compaction_pace.wait_for(bytes).await;
+            } else {
+                compaction_pace.wait_for(PRESSED_SLOWDOWN * bytes).await;
             }
             // Flushes that fall behind hold up ingest and every read at the tip. This can wait.
             for _ in (0..MOST_COURTESIES).take_while(|_| self.context.flushes_are_behind()) {
