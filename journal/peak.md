@@ -3,7 +3,7 @@
 [docs/performance.md](../docs/performance.md) has where it stands. This is how it got there. Memory has
 [its own page](owned-memory.md).
 
-Most steps were single runs of `peak.toml` cut to 20 s of peak, without the audit, on virtual machines of
+The first and third diagnoses were made on the Intel machine below. The steps were single runs of `peak.toml` cut to 20 s of peak, without the audit, on virtual machines of
 32 AMD EPYC cores whose hosts were shared. In one run the cores waited for the host for 1 s in all, and in another for
 323 s. So **a step's figure shows its direction and no more.**
 
@@ -13,8 +13,8 @@ Most steps were single runs of `peak.toml` cut to 20 s of peak, without the audi
 |---|---|---|---|
 | A late log woke all its readers at every append | 14,000 reads a second waited for log, and waking them was a sixth of ingest | An append wakes only those that it lets in | Four fifths of the peak held |
 | The busiest tenant's log | It fell seconds behind with cores idle | Appends of up to 4 MB, a lock for each part of a large open layer, and readers at a lower priority than log | Its lag still came and went |
-| Threads that stopped each other | In 2 s, readers were stopped for over 0.5 ms 260 times, and ingest 127 times, some of them inside a lock | Each reader is tied to a core, and log has the rest | **p99 9 ms** for 20 s of peak, where the same build untied collapsed |
-| The busiest reader | 32 connections on 12 threads give some a half more | The client takes the first connection with a short queue | `ceiling.toml` from 2.4 to 32 ms down to 1.3 ms, and 0.49 ms once tied |
+| Threads that stopped each other | In 2 s, readers were stopped for over 0.5 ms 260 times, and ingest 127 times, some of them inside a lock | Each reader is tied to a core, and log has the rest | **p99 9 ms** for 20 s of peak, where the same build untied collapsed (on a busier host) |
+| The busiest reader | 32 connections on 12 threads give some a half more | The client takes the first connection with a short queue, and there were 16 readers | `ceiling.toml` from 2.4 to 32 ms down to 1.3 ms, and 0.49 ms once tied |
 | The disk | 45,000 to 60,000 reads a second beside 300 MB/s of writes, at over 1 ms each | Compaction waits, and then goes slowly, while readers need the disk | It still binds |
 
 ## What a read costs
@@ -68,9 +68,9 @@ are noise. No read failed and none was wrong.
 ## Wrong guesses
 
 - That the disk was what collapsed first. It was the late log, and for three rounds we looked elsewhere.
-- That more readers are better. Each wake-up costs as much as two reads, so at half the peak twelve readers took a fifth more
+- That more readers are better. Wake-ups are dear, so at half the peak twelve readers took a fifth more
   than eight. Now the client keeps most of them asleep.
-- That tying threads to cores had lost. The first two trials confined the background too, and the third shared
+- That tying threads to cores had lost. The first three trials confined the background too, and shared
   connections out by rote.
 
 ## What should come next
