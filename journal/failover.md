@@ -144,3 +144,20 @@ run of `fleet.toml` was failing reads before its fault too. No run whose report 
 
 The reads that failed in the second row were the oldest, and seem not to have reached the window in time.
 That is why it now grows faster, though the lighter machine may explain the third row as well.
+
+## Three runs of each, with threads tied to cores
+
+At `49cacf7`, on otherwise idle machines of 32 AMD EPYC cores. Tying readers and the log to their own cores
+([peak.md](peak.md)) came between these and the runs above. No answer was wrong.
+
+| Workload, seed | Verdict | Served after | p99 of those that stay put, or when calm | Failed reads | The tool's lateness, p99 |
+|---|---|---|---|---|---|
+| `failover.toml`, 4706 | Passed | 8.1 s | 2.2 ms | 0 | 0.17 ms |
+| 8364 | **Missed** | 8.8 s | **25 ms** | **58** | 3.7 ms |
+| 2917 | Passed | 8.0 s | 2.1 ms | 0 | 0.19 ms |
+| `fleet.toml`, 2810 | Passed | 6.4 s | 0.66 ms | 0 | 0.28 ms |
+| 2790 | Passed | 7.8 s | 0.77 ms | 0 | 4.3 ms |
+| 8794 | Passed | 6.9 s | 0.54 ms | 0 | 0.28 ms |
+
+The two runs in which the tool was late were the first two on a newly started virtual machine, whose memory had never
+been touched. That may be the whole of the 25 ms, but we have not shown it, nor why 58 reads took 15 s.

@@ -84,3 +84,5 @@ The replies of S3 and of etcd, TLS, the syntax of HTTP itself, settings files an
 client's decoder of frames is fuzzed, but not a running client against a hostile server. Inputs are at most
 32 KiB, so no layer has more than one extent. The cluster targets are slow, and thirty thousand inputs is
 few.
+
+The server now starts beside a directory that has a cached file's name, and the `stored` target plants such directories again.

@@ -7,6 +7,10 @@ The first and third diagnoses were made on the Intel machine below. The steps we
 32 AMD EPYC cores whose hosts were shared. In one run the cores waited for the host for 1 s in all, and in another for
 323 s. So **a step's figure shows its direction and no more.**
 
+We noticed late that the first run on a newly started machine was always the worst, with the load tool short of
+cores and the busiest tenant's log late. Memory that has never been touched is slow there. The runs that a late log
+spoiled were mostly such first runs, and so was the untied run below.
+
 ## The bottleneck, as it moved
 
 | What bound | How we knew | Change | Then |

@@ -65,7 +65,8 @@ of 7.8 s likewise. On the idle machine no read failed, and the p99 afterwards wa
 
 ## What is left
 
-The bound is **not met**. The server now spends 12 to 14 of its 16 cores on the backlog, on 57 tables
+At `49cacf7`, with threads tied to cores, one run served every tenant after 4.0 s, with no failed read and a p99 of
+1.2 ms afterwards. So the bound on the wait is met, and the bound on the time is **not**. The server now spends 12 to 14 of its 16 cores on the backlog, on 57 tables
 and some twenty blocks for each page that it builds, and an eighth of that on clearing fresh memory. The disk is no longer
 what it waits for on the idle machine. What should help next: a cheaper walk through many tiny layers,
 and attaching while the disk is still being listed.

@@ -148,3 +148,6 @@ commit, the sweep and the equal generation.
 At first the simulation missed the unchecked upload in 2,500 seeds: a file had to rot in the moment
 between its write and its upload. Disks can now garble what they write. The stale route took 1,576
 seeds, because every reader soon learned the new generation from some position. Now half never get one.
+
+A review of the recovery stage found it looser than it need be in one place. Once a name has been moved by force, every
+server is asked for its new generation, which would hide a stale owner that an ordinary move of that name had left.

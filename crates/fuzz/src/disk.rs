@@ -28,8 +28,7 @@ impl Disk {
     pub fn plant(input: &[u8]) -> Arc<Disk> {
         let directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
         for (name, content) in parts::split(input).filter_map(parts::labelled) {
-            // A server may refuse to start if it cannot remove an entry, so none is a directory.
-            if name.starts_with(LAYERS) && name.matches('/').count() == 2 && !name.contains("..") {
+            if name.starts_with(LAYERS) && !name.contains("..") {
                 let (path, mut content) = (directory.path().join(name), content.to_vec());
                 content.resize(content.len().next_multiple_of(BLOCK_BYTES), 0);
                 place_of_layer(name).and_then(|place| content.get_mut(place)).map(layer::reseal);

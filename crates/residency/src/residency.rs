@@ -22,7 +22,7 @@ use crate::chunks::Chunks;
 use crate::crowd::Place;
 use crate::disk::Disk;
 use crate::error::Error;
-use crate::extent::{Extent, ExtentKey};
+use crate::extent::{Extent, ExtentFile, ExtentKey};
 use crate::fetch::Fetcher;
 use crate::files::FileSystem;
 use crate::flight::Flights;
@@ -101,12 +101,17 @@ impl Residency {
         let mut ledger = Ledger::new(config.disk_bytes, config.files.sector_bytes(), config.seed);
         ledger.expect_files(files.len());
         let mut unreconciled: HashMap<_, Vec<_>> = HashMap::default();
+        // A directory with a file's name holds nothing of ours, and is no reason not to start.
+        let remove = |file: &ExtentFile| match disk.remove(file) {
+            Err(error) if error.kind() == io::ErrorKind::IsADirectory => Ok(()),
+            removed => removed,
+        };
         for file in files {
             unreconciled.entry(file.tenant.clone()).or_default().push(file.key);
-            ledger.found(file).or_else(|twin| disk.remove(&twin))?;
+            ledger.found(file).or_else(|twin| remove(&twin))?;
         }
         while let Some(removal) = ledger.evict_excess() {
-            removal.unread().map(|file| disk.remove(file)).transpose()?;
+            removal.unread().map(remove).transpose()?;
             ledger.removed(removal);
         }
 

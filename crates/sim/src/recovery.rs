@@ -97,6 +97,7 @@ async fn read_tenant(user: &User, plan: &TenantPlan) -> Option<()> {
 }
 
 async fn settle(user: User, plan: Plan) {
+    let mut filled = Vec::new();
     loop {
         let servers = user.client.servers().await.unwrap_or_default();
         trace!("{servers:?}");
@@ -118,9 +119,11 @@ async fn settle(user: User, plan: Plan) {
                     .await;
             }
         }
-        // Such a server rests for five minutes, unless an operator does this.
+        // Such a server rests for five minutes, unless an operator does this. Once must be enough.
         for server in servers.iter().filter(|server| server.health == Health::Clientless) {
-            _ = user.client.fill(server.server).await;
+            if !filled.contains(&server.server) && user.client.fill(server.server).await.is_ok() {
+                filled.push(server.server);
+            }
         }
         let well = servers.iter().filter(|server| server.health == Health::Well).count();
         let attached: u64 = servers.iter().map(|server| server.status.attached_tenants).sum();

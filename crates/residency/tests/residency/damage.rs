@@ -134,3 +134,16 @@ async fn a_damaged_only_copy_is_never_handed_to_the_upload() {
     assert!(staged.piece(1).await.is_err());
     assert_eq!(rig.counter("damaged_files"), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_directory_with_the_name_of_a_file_that_must_go_does_not_stop_a_start() {
+    let mut rig = Rig::new();
+    let layer = rig.local(1, SMALL).await;
+    for path in rig.files() {
+        std::fs::remove_file(&path).unwrap();
+        std::fs::create_dir(&path).unwrap();
+    }
+    rig.config.disk_bytes = 0;
+    rig.restart().await;
+    assert_eq!(rig.cache.local_bytes(&layer), 0);
+}
