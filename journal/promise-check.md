@@ -26,6 +26,20 @@ and 7 finished moves in a minute: the cluster was mostly down. Now, once each ki
 begins in the last third of each 75 s. The verdict counts the reads that took each hard path, so a
 run that reaches none of them shows it.
 
+## What the widening cost
+
+A review by someone who had not written it compared the two forms. No rule on answers was dropped or loosened, every kind
+of fault is still dealt, and `no_such_tenant` is forgiven less. Five things are checked less:
+
+1. **Recovery.** Every tenant used to save its log, sweep clean and read back after a wipe. Now only the 34 that
+   are alive at the end do, of over a thousand in 30 minutes. The others get a last read before their deletion, whose
+   pages are judged but whose failure is ignored. So a writer that hangs for good shows only if it does so near the end.
+2. **A long run cannot fail for doing nothing.** The script used to run the test, which demands pages of each kind and finds
+   a doctored one. The program does neither, so its counts must be read.
+3. **Long histories.** All 24 tenants had the whole run's. Now two slow ones do.
+4. **Faults are sparser,** by the lull, and the controllers' lane rests twice as long.
+5. **Leaks** are looked for under each known incarnation, and no longer under the whole name.
+
 ## What it found
 
 No wrong page, and no living tenant lost durable log. A run of 300 s with seed 2, just before ae18a25, had 4,152 violations
