@@ -102,10 +102,14 @@ ignored, was a real bug too (`fa0ec8d`), but not this one.
 the new owner served, and the former one could be asked before its detach had arrived. Its bytes were right.
 A move now waits up to 2 s for that detach. We found the cause by reading, and did not reproduce it.
 
-## Open: an attach from a forgotten term
+## An attach from a forgotten term
 
-Seed 298729390001975 of the simulation fails at 7b8b6c5. A leader gave a tenant to a server that was cut off, and then
-the records were lost. The server registered with the next leader, holding nothing, and attached the tenant 170 ms later:
-it seems that the old leader's call arrived only then. Nobody tells the new leader, so its route still names the replaced
-owner, and two servers hold the tenant. No byte was wrong. An attach should name the registration that it follows, as a
-heartbeat does, and one that names another should make the server register again.
+Seed 298729390001975 of the simulation failed at 7b8b6c5. A leader gave a tenant to a server that was cut off, and then
+the records were lost. The server registered with the next leader, holding nothing, and attached the tenant 170 ms later,
+when the old leader's call arrived. Nobody told the new leader, so its route still named the replaced owner, which was
+idle and never looked at the index again. No byte was wrong.
+
+An attach now names the registration that it follows, as a heartbeat does, and the server refuses one that names another.
+The server could have obeyed and registered again, but that would replace an owner whose route had been confirmed. The
+price of refusing is that a new leader's attaches wait until the server has registered with it, about one heartbeat.
+`an_attach_from_a_forgotten_term` holds the call back in a relay, and delivers it after the controller has been wiped.

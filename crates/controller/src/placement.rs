@@ -178,7 +178,7 @@ impl Placement {
                 self.unsaved.insert(name.clone());
             }
             let (tenant, generation, boot) = (name.clone(), record.generation, run.boot);
-            let attach = |intent| Attach { tenant, generation, boot, intent };
+            let attach = |intent| Attach { tenant, generation, boot, attempt: None, intent };
             tenants.extend(intent(record.life).map(attach));
         }
         Ok(Assignments { tenants })

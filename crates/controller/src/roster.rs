@@ -137,6 +137,11 @@ impl Roster {
         self.record(server).map(|record| Run { server, boot: record.boot, url: record.url.clone() })
     }
 
+    /// The attempt in which it registered here, or 0, which no server makes.
+    pub(crate) fn attempt(&self, id: ServerId) -> u64 {
+        self.servers.get(&id).and_then(|server| server.registration).unwrap_or(0)
+    }
+
     pub(crate) fn runs(&self) -> Vec<Run> {
         self.members().filter_map(|(id, _)| self.run(id)).collect()
     }

@@ -44,11 +44,12 @@ impl Servers {
 
     /// Makes a call. A detach and a purge have no outcome.
     pub(crate) async fn call(&self, call: &Call) -> Result<Option<Outcome>, Error> {
-        let Call { tenant, generation, action, run: Run { server, boot, url } } = call.clone();
+        let Call { tenant, generation, action, run: Run { server, boot, url }, attempt } =
+            call.clone();
         let post = |path| self.post(format!("{url}{path}"));
         let request = match action {
             Action::Attach(intent) => {
-                post(ATTACH_PATH).json(&Attach { tenant, generation, boot, intent })
+                post(ATTACH_PATH).json(&Attach { tenant, generation, boot, attempt, intent })
             }
             Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
             Action::Tombstone(incarnation) => {

@@ -172,6 +172,10 @@ pub struct Attach {
     pub generation: Generation,
     /// That run, as in [`Register`]. Any other refuses.
     pub boot: u64,
+    /// The [`Register::attempt`] that it follows, or 0 if none. A server that has made another since
+    /// refuses, for it may have told a later controller what it holds. [`Assignments`] need none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attempt: Option<u64>,
     /// What the index is expected to hold.
     pub intent: Intent,
 }

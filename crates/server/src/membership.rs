@@ -87,8 +87,10 @@ impl Membership {
                         .await
                 }
                 None => {
-                    has_told_all = self.server.host.is_settled();
+                    // An attach of an earlier term has begun by now, or will be refused.
                     attempt += 1;
+                    *self.server.attempt.lock() = attempt;
+                    has_told_all = self.server.host.is_settled();
                     self.register(attempt).await.map(|()| true)
                 }
             };

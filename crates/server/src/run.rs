@@ -237,6 +237,7 @@ fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, 
         waiting_log,
         visits: Visits::default(),
         registered,
+        attempt: 0.into(),
     }))
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewell_protocol::http::ServerStatus;
 use tidewell_remote::Store;
@@ -36,6 +37,8 @@ pub struct Server {
     pub visits: Visits,
     /// Set once the store has proved itself and the controller has said which tenants are here.
     pub registered: SetOnce<()>,
+    /// Its latest attempt to register. It is locked while an attach that names it is begun.
+    pub attempt: Mutex<u64>,
 }
 
 impl Server {

@@ -20,6 +20,8 @@ pub(crate) struct Call {
     pub(crate) generation: Generation,
     pub(crate) action: Action,
     pub(crate) run: Run,
+    /// For an attach, the registration that it follows. Other calls outlast a registration.
+    pub(crate) attempt: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +63,9 @@ impl Placement {
     pub(crate) fn next_call(&self, name: &TenantName, now: Instant) -> Option<Call> {
         let record = self.tenants.get(name)?;
         let call = |action, server, generation| {
-            Some(Call { tenant: name.clone(), generation, action, run: self.roster.run(server)? })
+            let run = self.roster.run(server)?;
+            let attempt = matches!(action, Action::Attach(_)).then(|| self.roster.attempt(server));
+            Some(Call { tenant: name.clone(), generation, action, run, attempt })
         };
         let of_anyone = |action| {
             let own = Some(record.server).filter(|&id| self.roster.is_well(id, now));

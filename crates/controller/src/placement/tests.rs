@@ -298,6 +298,7 @@ proptest! {
                         generation: attach.generation,
                         action: Action::Attach(attach.intent),
                         run: Run { server: ServerId(server), boot, url: String::new() },
+                        attempt: attach.attempt,
                     });
                 }
                 Event::RestartController(back) => {

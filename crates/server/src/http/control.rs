@@ -28,7 +28,14 @@ pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, 
         return Err(Error::unavailable("that attach is for another run of this server").into());
     }
     server.wait_until_registered(START_LIMIT).await?;
-    Ok(Json(match membership::attach(&server, request).await {
+    let attached = {
+        let attempt = server.attempt.lock();
+        if request.attempt.is_some_and(|named| named != *attempt) {
+            return Err(Error::unavailable("that attach follows another registration").into());
+        }
+        membership::attach(&server, request)
+    };
+    Ok(Json(match attached.await {
         Ok(tenant) => Outcome::Attached { incarnation: tenant.namespace().incarnation },
         Err(AttachFailure::Superseded(stored)) => Outcome::Superseded { stored },
         Err(AttachFailure::Deleted) => Outcome::Deleted,

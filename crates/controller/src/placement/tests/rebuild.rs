@@ -182,10 +182,15 @@ fn a_backup_of_any_age_leads_back_to_the_tenant_that_the_store_has() {
             true => world.claim(0, (living.0, bucket.generation.0)),
             false => world.register(0, 200).unwrap(),
         });
-        for Attach { tenant, generation, intent, .. } in assigned {
+        for Attach { tenant, generation, attempt, intent, .. } in assigned {
             let run = world.placement.roster.run(world.placement.record(&tenant).unwrap().server);
-            let call =
-                Call { tenant, generation, action: Action::Attach(intent), run: run.unwrap() };
+            let call = Call {
+                tenant,
+                generation,
+                action: Action::Attach(intent),
+                run: run.unwrap(),
+                attempt,
+            };
             world.placement.answered(&call, bucket.run(&call), world.now);
         }
         world.take_census(&bucket);
@@ -228,6 +233,22 @@ fn a_heartbeat_from_before_a_registration_vouches_for_nobody() {
     assert!(!world.placement.is_confirmed(&tenant));
     world.placement.heartbeat(&Heartbeat { attempt: 1, ..late }, world.now);
     assert!(world.placement.is_confirmed(&tenant));
+}
+
+#[test]
+fn an_attach_names_the_latest_registration_of_this_term() {
+    let (mut world, tenant) = (World::new(1), name("a"));
+    world.create(&tenant, None);
+    let Heartbeat { server, boot, .. } = world.plain_heartbeat(0);
+    let saved = world.placement.take_changed();
+    world.restore(saved);
+    assert_eq!(world.next_call(&tenant).unwrap().attempt, Some(0));
+    for attempt in [1, 2] {
+        let (address, url, holding) = <_>::default();
+        let again = Register { server, boot, attempt, address, url, holding };
+        world.placement.register(&again, world.now).unwrap();
+        assert_eq!(world.next_call(&tenant).unwrap().attempt, Some(attempt));
+    }
 }
 
 /// The records were lost, and the term that began to rebuild them ended in the middle of a save.
