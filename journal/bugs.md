@@ -78,6 +78,7 @@ Two of its three events had been mended meanwhile, by f84dc48 and cd1e5eb below.
 |---|---|---|
 | 9493fb1, 5ef586a | **Lost data.** A deletion named no incarnation. One that its client had given up and repeated could arrive late, and delete the next tenant of that name. | `a_delete_that_comes_late`, `every_attempt_at_a_delete` |
 | 63ac5ae | A heartbeat that was sent before a change of leader and came late confirmed the routes of a replaced owner. | `a_heartbeat_from_before` |
+| 6dbb27d | A former leader's attach arrived after the server had registered with the next, whose route then kept naming the replaced owner. | `an_attach_from_a_forgotten` |
 | 0d8c1fb | A server left attaches that were under way out of its registration. A controller on old records never heard of them, and went on vouching for the replaced owner. | `a_restored_controller_learns` |
 | f84dc48 | A controller on old records confirmed a creation with the state of the deleted tenant, which a former owner still held. | `a_restored_controller_takes_no` |
 | cd1e5eb | Tenants' records are saved before servers'. After a term that ended between the two, a living tenant was `no_such_tenant`. | `a_tenant_whose_servers_record` |
@@ -113,3 +114,5 @@ An attach now names the registration that it follows, as a heartbeat does, and t
 The server could have obeyed and registered again, but that would replace an owner whose route had been confirmed. The
 price of refusing is that a new leader's attaches wait until the server has registered with it, about one heartbeat.
 `an_attach_from_a_forgotten_term` holds the call back in a relay, and delivers it after the controller has been wiped.
+Without the refusal it fails. The seed passes too, but that proves little, since a change of code changes what a seed does.
+A detach and a deletion still name no registration.

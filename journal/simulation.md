@@ -37,31 +37,31 @@ have all replayed here.
 
 ## 100,000 seeds
 
-Seeds 0 to 99,999 pass at `63ac5ae`. They took four minutes on 16 machines of 8 cores, about 0.25 s of
+Seeds 0 to 99,999 pass at `6dbb27d`. They took 143 s on 16 machines of 8 cores, about 0.16 s of
 a core each. They simulated 42 days, with 1.3 million attaches, 13 million commits and 2.5 million
 compactions, and checked 120 million pages and 31 million reports of marks.
 
-There were 2,448,460 faults of the 42 kinds in `faults.rs`: at least 57,093 of each, in at least
-15,003 seeds. Those, and each seed's everyday weather, struck single calls as follows.
+There were 2,447,846 faults of the 42 kinds in `faults.rs`: at least 56,942 of each, in at least
+14,988 seeds. Those, and each seed's everyday weather, struck single calls as follows.
 
 | Fault | Times | In seeds |
 |---|--:|--:|
-| disk: a call failed | 713,650 | 7,711 |
-| disk: a change of a name undone | 2,660,191 | 34,388 |
-| disk: a file damaged | 361,265 | 10,559 |
-| disk: a file torn | 188,754 | 18,188 |
-| disk: a write found it full | 650,331 | 7,353 |
-| disk: a write garbled | 266,291 | 6,791 |
-| network: bytes sent again | 1,204,100 | 38,809 |
-| store: a body cut | 450,653 | 34,916 |
-| store: a body garbled | 454,203 | 35,207 |
-| store: a reply lost | 232,429 | 26,562 |
-| store: a request lost | 806,966 | 36,992 |
-| store: a request refused | 4,694,964 | 50,827 |
-| store: a request stalled | 557,306 | 39,524 |
-| store: a write found it full | 1,111,134 | 11,278 |
-| store: an error before the effect | 1,222,582 | 43,660 |
-| store: an error, and the effect all the same | 609,951 | 41,726 |
+| disk: a call failed | 689,190 | 7,722 |
+| disk: a change of a name undone | 2,677,012 | 34,509 |
+| disk: a file damaged | 354,449 | 10,539 |
+| disk: a file torn | 191,111 | 18,261 |
+| disk: a write found it full | 625,702 | 7,372 |
+| disk: a write garbled | 261,270 | 6,850 |
+| network: bytes sent again | 1,206,003 | 38,796 |
+| store: a body cut | 448,639 | 34,844 |
+| store: a body garbled | 452,619 | 35,130 |
+| store: a reply lost | 230,184 | 26,571 |
+| store: a request lost | 805,650 | 36,836 |
+| store: a request refused | 4,618,442 | 50,714 |
+| store: a request stalled | 558,254 | 39,395 |
+| store: a write found it full | 1,112,877 | 11,234 |
+| store: an error before the effect | 1,223,349 | 43,543 |
+| store: an error, and the effect all the same | 610,985 | 41,640 |
 | store: conditions ignored at the start | 2,015 | 2,015 |
 
 Rare branches are counted from outside: by what the store and the clients see, by log lines, and by
@@ -69,41 +69,43 @@ the servers' own counters.
 
 | Branch | Times | In seeds |
 |---|--:|--:|
-| a compaction failed | 9,500 | 5,439 |
-| a controller found tenants that it did not know | 26,316 | 17,567 |
-| a damaged local copy was dropped | 380,226 | 38,823 |
-| a deletion landed after its sender had given up | 32,097 | 18,445 |
-| a failover | 29,803 | 22,989 |
-| a file was evicted for room | 2,111,128 | 20,832 |
-| a leader stepped down | 106,545 | 57,258 |
-| a local copy could not be removed | 78,586 | 5,322 |
-| a long chain was cut | 427,858 | 73,320 |
-| a move went on without its flush | 28,583 | 20,000 |
-| a multipart upload | 303,590 | 44,552 |
-| a replaced owner answered a read | 211,370 | 45,323 |
-| a replaced owner reported its marks | 209,272 | 47,146 |
-| a server did without its disk | 39,562 | 13,364 |
-| a server refused a store that ignores conditions | 16,463 | 2,014 |
-| a server took the store for down | 38,424 | 15,853 |
-| a slow fetch was hedged | 616,443 | 47,319 |
-| an append to another history was refused | 2,288,327 | 71,273 |
-| an append was held back | 342,244 | 37,129 |
-| an attach left acknowledged log behind | 207,086 | 72,606 |
-| an index with chunks | 150,157 | 4,212 |
-| an index write landed after its sender had given up | 119,497 | 39,228 |
-| an index write refused because another had won | 283,051 | 68,727 |
-| an index write refused because it had landed already | 151,170 | 37,899 |
-| an only copy was lost, and its attachment given up | 1,100 | 552 |
-| an owner found itself fenced | 152,846 | 57,941 |
-| an upload landed after its sender had given up | 560,245 | 70,216 |
-| retention moved a horizon | 1,835,757 | 58,747 |
+| a compaction failed | 9,621 | 5,538 |
+| a controller found tenants that it did not know | 26,547 | 17,635 |
+| a damaged local copy was dropped | 376,561 | 38,907 |
+| a deletion landed after its sender had given up | 32,125 | 18,422 |
+| a failover | 25,917 | 20,224 |
+| a file was evicted for room | 2,109,334 | 20,706 |
+| a leader stepped down | 106,611 | 57,307 |
+| a local copy could not be removed | 76,796 | 5,350 |
+| a long chain was cut | 423,828 | 73,114 |
+| a move went on without its flush | 26,687 | 19,272 |
+| a multipart upload | 300,686 | 44,488 |
+| a replaced owner answered a read | 207,325 | 44,931 |
+| a replaced owner reported its marks | 206,323 | 46,679 |
+| a server did without its disk | 39,171 | 13,386 |
+| a server refused a store that ignores conditions | 16,461 | 2,014 |
+| a server took the store for down | 38,193 | 15,863 |
+| a slow fetch was hedged | 608,053 | 47,259 |
+| an append to another history was refused | 2,268,789 | 71,223 |
+| an append was held back | 338,584 | 36,967 |
+| an attach left acknowledged log behind | 203,344 | 72,317 |
+| an index with chunks | 147,833 | 4,209 |
+| an index write landed after its sender had given up | 120,472 | 39,336 |
+| an index write refused because another had won | 278,460 | 68,343 |
+| an index write refused because it had landed already | 152,055 | 38,134 |
+| an only copy was lost, and its attachment given up | 1,115 | 545 |
+| an owner found itself fenced | 149,157 | 57,512 |
+| an upload landed after its sender had given up | 560,090 | 70,064 |
+| retention moved a horizon | 1,812,463 | 58,689 |
 
 ## What it found
 
-Seven bugs, which [bugs.md](bugs.md#found-by-the-simulation) lists. Six were in the controller's
+Eight bugs, which [bugs.md](bugs.md#found-by-the-simulation) lists. Seven were in the controller's
 dealings with servers and clients, and none in the index protocol. It also met two that the history
-check had found minutes before. Four batches of 100,000 were run: 7 seeds failed in the first, 19 in
-the second after the network had been made crueller, 2 in the third and none in the last.
+check had found minutes before. Five batches of 100,000 were run: 7 seeds failed in the first, 19 in
+the second after the network had been made crueller, 2 in the third and none in the last two, at `63ac5ae` and
+`6dbb27d`. Between those two a fresh seed found [the eighth bug](bugs.md#an-attach-from-a-forgotten-term), which the
+fourth batch had missed. So a batch that passes does not rule out a bug as rare as that.
 
 The worst bug did not show in the first 100,000. From reading the code we suspected that a deletion
 which its client had given up could arrive after the name was in use again. Our network delivered a
