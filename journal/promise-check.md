@@ -53,7 +53,7 @@ every tenant again for it. The documents promise more than that, so now it does 
 ## Results
 
 Separate machines were nine virtual ones: the emulator, three controllers with a member of etcd each, four servers
-with 32 to 4,000 MB of memory, and the check, given only `--url`. They had no tokens or TLS. Both runs had the
+with 32 to 4,000 MB of memory, and the check, given only `--url`. They had no tokens or TLS. Every run had the
 same 42 faults, one at a time:
 
 - 17 power losses, which drop unsynced writes. Five took every server, and one every controller and all of etcd.
@@ -68,8 +68,11 @@ Near the end of each, `tidewell scrub --deep` found no damage, and no process pa
 | 9fb0995 | separate machines, debug assertions | 480 | 10,278,798 | 2,341,049 | 456 | 0 |
 | 9fb0995 | one machine, a lone controller, seed 2, 963 faults | 1,800 | 10,690,977 | 4,954,544 | 1,240 | **5,545** |
 | 9fb0995 | one machine, etcd, tokens and TLS, seed 2, 1,105 faults | 1,800 | 9,192,930 | 4,471,162 | 1,063 | **246** |
+| 6dbb27d | separate machines, debug assertions, seed 3405252350 | 480 | 11,604,946 | 2,409,049 | 472 | 0 |
+| 6dbb27d | one machine, a lone controller, seed 3163802466, 150 faults | 300 | 3,102,469 | 978,104 | 206 | 0 |
+| 6dbb27d | one machine, etcd, tokens and TLS, seed 3163802466, 186 faults | 300 | 3,097,023 | 974,858 | 188 | 0 |
 
-The last two ran side by side on a busy machine, and ended 19 s after their time was up. Together they took
+Each pair ran side by side on a busy machine. The pair that failed ended 19 s after its time was up, and took
 1.6 GB of memory in the check, and at most 2.2 GB of files when looked at every 30 s.
 
 ## What the 30-minute run found
