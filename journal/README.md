@@ -9,7 +9,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The read path, after the baseline collapsed](read-path.md)
 - [Holding a server to its memory](memory.md)
 - [The cache and the log own their memory](owned-memory.md)
-- [Holding the peak: what bound, and the designs that lost](peak.md)
+- [Towards the peak: what bound, and the designs that lost](peak.md)
 - [More reads than a server can answer](overload.md)
 
 ## History

@@ -23,5 +23,6 @@ A review found that tenants who shared a counter with a noisy one were refused w
 
 ## What it does not do
 
-The cap cannot reorder a connection. Calm reads that share one with a flood still wait behind its answers in the
-client. [docs/performance.md](../docs/performance.md) has the figures.
+**Neither of its workloads passes.** The cap cannot reorder a connection, and does not act when it is the client that is
+behind. We think that is why calm reads that share a connection with a flood fail, but have not shown it. After an overload the client's retries
+keep the server busy for seconds. [docs/performance.md](../docs/performance.md) has the figures.

@@ -1,6 +1,6 @@
-# Holding the peak: what bound, and the designs that lost
+# Towards the peak: what bound, and the designs that lost
 
-[docs/performance.md](../docs/performance.md) has where it stands. This is how it got there. Memory has
+[docs/performance.md](../docs/performance.md) has where it stands. **The whole peak is not held.** This is how it got so far. Memory has
 [its own page](owned-memory.md).
 
 The first and third diagnoses were made on the Intel machine below. The steps were single runs of `peak.toml` cut to 20 s of peak, without the audit, on virtual machines of
