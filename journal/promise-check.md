@@ -68,6 +68,8 @@ Near the end of each, `tidewell scrub --deep` found no damage, and no process pa
 | 9fb0995 | separate machines, debug assertions | 480 | 10,278,798 | 2,341,049 | 456 | 0 |
 | 9fb0995 | one machine, a lone controller, seed 2, 963 faults | 1,800 | 10,690,977 | 4,954,544 | 1,240 | **5,545** |
 | 9fb0995 | one machine, etcd, tokens and TLS, seed 2, 1,105 faults | 1,800 | 9,192,930 | 4,471,162 | 1,063 | **246** |
+| a9912c4 | one machine, a lone controller, seed 2, 1,012 faults | 1,800 | 23,103,487 | 6,766,003 | 1,397 | 0 |
+| a9912c4 | one machine, etcd, tokens and TLS, seed 2, 1,114 faults | 1,800 | 20,330,554 | 6,241,087 | 1,262 | 0 |
 | 6dbb27d | separate machines, debug assertions, seed 3405252350 | 480 | 11,604,946 | 2,409,049 | 472 | 0 |
 | 6dbb27d | one machine, a lone controller, seed 3163802466, 150 faults | 300 | 3,102,469 | 978,104 | 206 | 0 |
 | 6dbb27d | one machine, etcd, tokens and TLS, seed 3163802466, 186 faults | 300 | 3,097,023 | 974,858 | 188 | 0 |
@@ -77,7 +79,9 @@ Each pair ran side by side on a busy machine. The pair that failed ended 19 s af
 
 ## What the 30-minute run found
 
-Its violations come from three events. Each is mended and has a directed test, but the run has yet to be repeated.
+Its violations come from three events. Each is mended and has a directed test. The run was repeated once, at a9912c4 with
+the same seed, faults and rules, and passed. A seed does not fix the order of events, so the directed tests are the stronger
+evidence. 6dbb27d came after it and changes how attaches are accepted; it has had only the shorter runs.
 
 1. **A confirmed creation was lost.** A tenant was deleted, and the controller wiped at once. A `PUT` of the name was
    answered with the deleted tenant's state, it seems from a former owner that had been cut off. Then the name did not exist.
