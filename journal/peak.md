@@ -79,6 +79,9 @@ are noise. No read failed and none was wrong.
 
 ## What should come next
 
+`sustained.toml` and `alone.toml` have no shortage of memory, and both ended with log that was seconds late. We have not looked
+into why. The first suspect is compaction, which is paced at 480 MB/s, runs on one core for each tenant, and holds ingest back at 48 deltas.
+
 1. **Images from kept pages.** Compaction reads 130 to 240 MB/s from the disk that is already in memory.
 2. **A miss in one transfer,** by keeping the records of a page that is evicted.
 3. **A way back from a collapse.** Waiting reads hold old views and memory, the cache gives way, and the misses stay too many.
