@@ -103,7 +103,9 @@ impl Drop for Rig {
 }
 
 fn connect(cluster: &Cluster) -> Client {
-    Client::new(&cluster.url(), ClientOptions::default()).unwrap().with_deadline(PATIENCE)
+    let (network, credentials) = (cluster.network(), cluster.credentials());
+    let options = ClientOptions { network, credentials, ..ClientOptions::default() };
+    Client::new(&cluster.url(), options).unwrap().with_deadline(PATIENCE)
 }
 
 /// A tenant, and the history that it should hold.

@@ -10,7 +10,7 @@ use crate::shell::{Shell, extension};
 
 #[tokio::test]
 async fn the_example_in_the_document_reads_a_dropped_table() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let document = include_str!("../../../../docs/sqlite.md");
     let example = document.split("```sql\n").nth(1).unwrap().split("```").next().unwrap();
     let example =
@@ -20,7 +20,7 @@ async fn the_example_in_the_document_reads_a_dropped_table() {
 
 #[tokio::test]
 async fn the_past_is_found_by_time_and_cannot_be_changed() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let mut now = rig.open("shop").await;
     now.ok("CREATE TABLE orders AS SELECT 'tea';").await;
     let seconds = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs();
@@ -39,7 +39,7 @@ async fn the_past_is_found_by_time_and_cannot_be_changed() {
 
 #[tokio::test]
 async fn a_past_that_is_not_kept_is_refused_and_the_present_still_opens() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let mut now = rig.open("shop").await;
     now.ok("CREATE TABLE a(x); CREATE TABLE b(x); BEGIN IMMEDIATE; ROLLBACK;").await;
     // The log now ends in a lock that was given up, above the last commit.

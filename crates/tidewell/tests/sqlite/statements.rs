@@ -28,7 +28,7 @@ const SCRIPT: &[&str] = &[
 
 #[tokio::test]
 async fn every_statement_leaves_what_it_would_in_a_plain_file() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let setups = ["", "PRAGMA page_size=1024;", "PRAGMA page_size=65536;", "PRAGMA auto_vacuum=1;"];
     for (number, setup) in setups.into_iter().enumerate() {
         let name = format!("db-{number}");
@@ -47,7 +47,7 @@ async fn every_statement_leaves_what_it_would_in_a_plain_file() {
 
 #[tokio::test]
 async fn a_plain_file_can_be_copied_in_and_out() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let mut local = rig.local("in").await;
     local.ok(&format!("PRAGMA journal_mode=WAL; {FILL}")).await;
     let mut shell = rig.open("shop").await;
@@ -61,7 +61,7 @@ async fn a_plain_file_can_be_copied_in_and_out() {
 
 #[tokio::test]
 async fn a_small_transaction_is_one_position_and_far_less_than_a_page_of_log() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;
     assert_eq!(shell.ok(&format!("{FILL} PRAGMA page_size;")).await, "8192");
     let before = shell.number("PRAGMA synchronous=NORMAL; PRAGMA tidewell_lsn;").await;
@@ -73,7 +73,7 @@ async fn a_small_transaction_is_one_position_and_far_less_than_a_page_of_log() {
 
 #[tokio::test]
 async fn a_transaction_too_large_for_one_entry_is_refused_whole() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;
     shell.ok(FILL).await;
     let before = shell.checked_contents().await;
@@ -85,7 +85,7 @@ async fn a_transaction_too_large_for_one_entry_is_refused_whole() {
 
 #[tokio::test]
 async fn a_tenant_that_holds_something_else_is_left_alone() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     for (name, page) in [("first", 1), ("seventh", 7)] {
         let (tenant, create) = (name.parse().unwrap(), CreateTenant::default());
         let tenant = rig.client.create_tenant(&tenant, &create).await.unwrap();
@@ -100,7 +100,7 @@ async fn a_tenant_that_holds_something_else_is_left_alone() {
 
 #[tokio::test]
 async fn the_example_in_the_document_runs_in_the_systems_python() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let document = include_str!("../../../../docs/sqlite.md");
     let example = document.split("```python\n").nth(1).unwrap().split("```").next().unwrap();
     let example =
@@ -114,7 +114,7 @@ async fn the_example_in_the_document_runs_in_the_systems_python() {
 
 #[tokio::test]
 async fn a_scan_of_more_than_the_cache_reads_ahead_and_fetches_each_page_once() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let fill = "CREATE TABLE t AS SELECT zeroblob(7000) AS v FROM generate_series(1, 2000);";
     let pages = rig.open("shop").await.number(&format!("{fill} PRAGMA page_count;")).await;
     let mut shell = rig.open("shop?cache_mb=2").await;
@@ -129,7 +129,7 @@ async fn a_scan_of_more_than_the_cache_reads_ahead_and_fetches_each_page_once() 
 
 #[tokio::test]
 async fn a_tenant_can_be_attached_to_a_plain_file_whose_journal_mode_it_then_shares() {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;
     shell.ok(&format!("{FILL}\n.open {}/plain", rig.dir.path().display())).await;
     shell.ok("ATTACH 'file:shop?vfs=tidewell' AS shop; PRAGMA journal_mode=DELETE;").await;

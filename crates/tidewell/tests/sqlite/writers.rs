@@ -19,7 +19,7 @@ const WAIT_FOR_THE_LOCK: &str = ".timeout 120000";
 
 /// A database with one saved row, and the shell that made it.
 async fn start() -> (Rig, Shell) {
-    let rig = Rig::start(1).await;
+    let rig = Rig::for_sqlite(1).await;
     let mut first = rig.open("inn").await;
     first.ok("CREATE TABLE guests(name); INSERT INTO guests VALUES ('ann');").await;
     (rig, first)
@@ -202,7 +202,7 @@ async fn a_reader_notices_commits_that_leave_the_change_counter_alone() {
 
 #[tokio::test]
 async fn a_reader_leaves_a_server_that_does_not_know_it_was_replaced() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::for_sqlite(2).await;
     let mut first = rig.open("inn").await;
     first.ok(&format!("CREATE TABLE guests(name); {}", admit("ann"))).await;
     let route = rig.tenant("inn").route().await.unwrap();

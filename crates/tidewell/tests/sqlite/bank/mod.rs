@@ -28,7 +28,7 @@ fn setting(variable: &str, default: u64) -> u64 {
 async fn no_confirmed_transfer_is_lost_and_every_position_equals_a_plain_database() {
     let (seed, seconds) = (setting("CHECK_SEED", 1), setting("CHECK_SECONDS", 0));
     println!("seed {seed}, with every fault at least once, and for at least {seconds} s");
-    let rig = Rig::start(SERVERS).await;
+    let rig = Rig::for_sqlite(SERVERS).await;
     rig.open("bank").await.ok(SCHEMA).await;
 
     let clients = Clients::default();
