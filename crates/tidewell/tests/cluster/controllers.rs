@@ -12,7 +12,7 @@ use tidewell_protocol::http::Health;
 use tidewell_types::{ErrorCode, ServerId};
 
 use crate::load::{Load, counts, flags, routes};
-use crate::rig::{PATIENCE, Rig, eventually, outage, refusal, scratch};
+use crate::rig::{PATIENCE, Rig, durable, eventually, ingested, outage, refusal, scratch};
 
 struct Site {
     rig: Rig,
@@ -205,11 +205,24 @@ async fn a_name_that_a_new_controller_cannot_look_up_is_not_denied_and_holds_up_
     let client = rig.new_client();
     let unknown = client.tenant(&"x".parse().unwrap());
     let mut asking = std::pin::pin!(unknown.route());
+    let use_the_other = async {
+        // Nothing is cached yet, so this is the controller's answer.
+        assert_eq!(client.route(shop.tenant.name()).await.unwrap().server, ServerId(0));
+        // That route is unconfirmed, so a new handle has it only once the owner has answered.
+        shop.tenant = client.tenant(shop.tenant.name());
+        assert_eq!(durable(&shop.state().await), shop.tip);
+        assert_eq!(shop.tenant.route().await.unwrap().server, ServerId(0));
+        let tip = shop.append(10).await;
+        assert_eq!(ingested(&shop.state().await), tip);
+    };
     tokio::select! {
         biased;
         answer = &mut asking => panic!("the controller cannot know, yet said {answer:?}"),
-        route = client.route(shop.tenant.name()) => assert_eq!(route.unwrap().server, ServerId(0)),
+        () = use_the_other => {}
     }
     rig.store().set_faults(&Default::default()).await.unwrap();
     assert_eq!(refusal(asking.await), ErrorCode::NoSuchTenant);
+    let stranger = rig.new_client().tenant(shop.tenant.name());
+    assert_eq!(stranger.route().await.unwrap().server, ServerId(0));
+    shop.assert_exact().await;
 }
