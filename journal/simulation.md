@@ -151,5 +151,8 @@ At first the simulation missed the unchecked upload in 2,500 seeds: a file had t
 between its write and its upload. Disks can now garble what they write. The stale route took 1,576
 seeds, because every reader soon learned the new generation from some position. Now half never get one.
 
-A review of the recovery stage found it looser than it need be in one place. Once a name has been moved by force, every
-server is asked for its new generation, which would hide a stale owner that an ordinary move of that name had left.
+A review of the recovery stage found it looser than it need be in one place. Once a name had been moved by force, every
+server was asked for its new generation, which would hide a stale owner that an ordinary move of that name had left.
+Now only a server whose last attachment such a move displaced is asked. We first took that to be the index's owner, and
+one seed of 3,000 failed: the displaced owner's attach had landed a second after the move. It is the owner on record that
+goes untold, so the controller now logs whom it displaces, and the simulation listens.

@@ -152,7 +152,10 @@ impl Placement {
         self.roster.check_open(request.server)?;
         let moves = record.server != request.server;
         if moves {
-            if !request.force {
+            if request.force {
+                let TenantRecord { server: from, generation, .. } = record;
+                tracing::info!(tenant = %name, %from, %generation, "moving by force");
+            } else {
                 release(&mut record);
             }
             record.server = request.server;

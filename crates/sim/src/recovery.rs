@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use tidewell_client::Connection;
-use tidewell_protocol::http::{Health, Route};
+use tidewell_protocol::http::{Health, Route, ServerInfo};
 use tidewell_protocol::wire::{Operation, Request, Target};
 use tidewell_types::{ErrorCode, Generation, Lsn};
 use tokio::time::{Instant, sleep};
@@ -105,9 +105,11 @@ async fn settle(user: User, plan: Plan) {
             user.client.list_tenants().await.unwrap_or_default()
         {
             // An owner that was not told of a move finds out when it is asked for a higher generation.
-            for server in
-                servers.iter().filter(|_| model::name(&tenant, |it| it.was_moved_by_force))
-            {
+            let is_untold = |server: &&ServerInfo| {
+                let host = Host::Server(server.server.0 as u8);
+                model::name(&tenant, |it| it.was_displaced(host))
+            };
+            for server in servers.iter().filter(is_untold) {
                 let target = Target { tenant: tenant.clone(), incarnation, generation };
                 let watch = Request::Tenant {
                     target,

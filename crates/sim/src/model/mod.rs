@@ -19,7 +19,7 @@ pub use self::answers::Question;
 use self::history::{History, Point};
 pub use self::indexes::index_written;
 use crate::tally::{count, demand, fail};
-use crate::world::Life;
+use crate::world::{Host, Life};
 
 thread_local!(static NAMES: RefCell<BTreeMap<TenantName, Name>> = RefCell::default());
 
@@ -43,8 +43,10 @@ pub struct Name {
     /// The one whose creation was confirmed, until somebody asks for its deletion.
     confirmed: Option<Incarnation>,
     is_being_deleted: bool,
-    /// If so, some former owner may never have been told.
-    pub was_moved_by_force: bool,
+    /// The generation in which each server last attached it.
+    attached: BTreeMap<Host, Generation>,
+    /// The generation in which each server was last its owner on record at a move by force.
+    displaced: BTreeMap<Host, Generation>,
     tenants: BTreeMap<Incarnation, Tenant>,
 }
 
@@ -100,6 +102,15 @@ impl Name {
         let missing = || fail("Names", format!("{name} was created, but has no index"));
         living.unwrap_or_else(missing).may_be_deleted = false;
         self.confirmed = self.living;
+    }
+
+    pub fn moved_by_force(&mut self, from: Host, generation: Generation) {
+        self.displaced.insert(from, generation);
+    }
+
+    /// Whether a move by force displaced the server's last attachment. Then nobody tells it.
+    pub fn was_displaced(&self, server: Host) -> bool {
+        self.attached.get(&server).is_some_and(|last| Some(last) <= self.displaced.get(&server))
     }
 
     /// Returns the incarnation that must go.
