@@ -113,6 +113,24 @@ idle and never looked at the index again. No byte was wrong.
 An attach now names the registration that it follows, as a heartbeat does, and the server refuses one that names another.
 The server could have obeyed and registered again, but that would replace an owner whose route had been confirmed. The
 price of refusing is that a new leader's attaches wait until the server has registered with it, about one heartbeat.
-`an_attach_from_a_forgotten_term` holds the call back in a relay, and delivers it after the controller has been wiped.
+`an_attach_from_a_forgotten_term` keeps the call back in a relay, and delivers it after the controller has been wiped.
 Without the refusal it fails. The seed passes too, but that proves little, since a change of code changes what a seed does.
-A detach and a deletion still name no registration.
+
+## A detach or a deletion from a forgotten term
+
+We then kept those two calls back in the same way, in `promises/forgotten.rs`. All five new tests failed. The simulation had
+met none of these in 100,000 seeds.
+
+| Bug | Now | Its test has |
+|---|---|---|
+| **Lost data.** A deletion meant every incarnation up to the record's generation, which may never have reached the index. After the records were lost that number was given out again, and the late call deleted the next tenant of the name. | It names an incarnation that the index has had. | `spares_the_next_tenant` |
+| **Lost data.** The same, for the deletion of a tenant that was still being created. | It names 0 first, and then the incarnation that the server finds. | `what_was_never_created` |
+| A deletion that was never confirmed took effect after the next leader had vouched for the tenant, and more log had been saved. | It names a registration, as an attach does. | `is_refused_by_a_server` |
+| A deletion that was under way ended the attachment and told nobody. The name was then neither served nor denied. | The server reports that generation as lost. | `that_was_under_way` |
+| A late detach ended a later tenant's attachment, which stayed unserved. | The same. | `a_detach_from` |
+
+Naming the registration would not have mended the first two: a server that is cut off has heard of no new leader.
+
+Two gaps remain, both known from reading. An unconfirmed deletion can still reach its own tenant through such a server.
+And a saved record of a deletion that has seen no incarnation yet dooms any below its generation, since it must outlive a restart.
+To hit a later tenant, a backup of that very moment would have to be restored after the records had been lost once already.

@@ -29,7 +29,7 @@ pub(crate) use self::balance::{Balancer, Move};
 pub(crate) use self::calls::{Action, Call};
 use crate::config::Timing;
 use crate::health::Probed;
-use crate::records::{Life, Records, TenantRecord};
+use crate::records::{Life, Records, TenantRecord, UNSEEN};
 use crate::roster::{Roster, Run};
 use crate::weight::{IDLE, Weight, weigh};
 
@@ -124,7 +124,10 @@ impl Placement {
             _ => self.wanted(name)?.clone(),
         };
         release(&mut record);
-        record.life = Life::Deleting(Incarnation(record.generation.0));
+        record.life = Life::Deleting(match record.life {
+            Life::Attaching(seen) | Life::Attached(seen) => seen,
+            _ => UNSEEN,
+        });
         record.generation = after(record.generation);
         self.put(name, record);
         Ok(true)

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 use tidewell_protocol::http::Duty;
 use tidewell_types::{Generation, Incarnation, ServerId, TenantName, TenantSettings};
 
+/// What a deletion means until the index has shown which tenant there is, if any. It buries none.
+pub(crate) const UNSEEN: Incarnation = Incarnation(0);
+
 /// Some records, or all of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Records {
@@ -41,6 +44,9 @@ pub enum Life {
     /// Its server has it, or has undertaken to attach it and to report a failure.
     Attached(Incarnation),
     /// Its tombstone may not be in the store yet. No incarnation above this one is meant.
+    ///
+    /// It is one that the index has had, or 0 while none has been seen. A generation would not do:
+    /// if the records are lost, one that never reached the index is given out again.
     Deleting(Incarnation),
     /// Its tombstone is in.
     Deleted,
@@ -53,6 +59,15 @@ impl TenantRecord {
     pub(crate) fn blank(server: ServerId) -> TenantRecord {
         let (life, generation) = (Life::Deleted, Generation(0));
         TenantRecord { life, server, generation, pin: None, former: Vec::new(), purges: 0 }
+    }
+
+    /// Whether that tenant is to be deleted.
+    pub(crate) fn dooms(&self, tenant: Incarnation) -> bool {
+        match self.life {
+            Life::Deleting(UNSEEN) => tenant.0 < self.generation.0,
+            Life::Deleting(meant) => tenant <= meant,
+            _ => false,
+        }
     }
 }
 

@@ -53,7 +53,7 @@ impl Servers {
             }
             Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
             Action::Tombstone(incarnation) => {
-                post(DELETE_PATH).json(&Delete { tenant, incarnation, generation })
+                post(DELETE_PATH).json(&Delete { tenant, incarnation, generation, boot, attempt })
             }
             Action::Purge { .. } => {
                 post(PURGE_PATH).json(&Subject { tenant }).timeout(LISTING_LIMIT)

@@ -140,7 +140,7 @@ impl From<Load> for [u32; 3] {
     }
 }
 
-/// An attachment that ended, or never began, without the controller having asked.
+/// An attachment that ended, or never began, perhaps without this controller having asked.
 ///
 /// If the controller still wants that tenant there in that generation, it attaches it again with a
 /// generation above `stored`.
@@ -191,6 +191,8 @@ pub enum Intent {
 }
 
 /// Tells a server to let go of a tenant, unless it has it in a generation above this one.
+///
+/// The server reports that generation as [`Lost`], since the sender's successor may want it there.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Detach {
     /// The tenant.
@@ -204,10 +206,16 @@ pub struct Detach {
 pub struct Delete {
     /// The tenant.
     pub tenant: TenantName,
-    /// The latest tenant of that name that is meant. A later one is left alone.
+    /// The latest tenant of that name that is meant. A later one is left alone. It has been seen in
+    /// the index, or is 0, so every tenant that is created afterwards is a later one.
     pub incarnation: Incarnation,
     /// The tombstone's generation.
     pub generation: Generation,
+    /// As in [`Attach`].
+    pub boot: u64,
+    /// As in [`Attach`]. A later controller may not know of the deletion, and vouch for the tenant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attempt: Option<u64>,
 }
 
 /// Names the tenant that a request is about.

@@ -79,7 +79,11 @@ impl Membership {
             // This comes first, so that the losses include all that the check has found.
             let is_sure = known.as_ref().is_some_and(AbortOnDropHandle::is_finished);
             for Loss { tenant, generation, stored } in self.server.host.take_losses() {
-                lost.insert(tenant.clone(), Lost { tenant, generation, stored });
+                // A late detach of an old generation must not hide the loss of a newer one.
+                let kept =
+                    lost.entry(tenant.clone()).or_insert(Lost { tenant, generation, stored });
+                (kept.generation, kept.stored) =
+                    (kept.generation.max(generation), kept.stored.max(stored));
             }
             let contact = match known {
                 Some(_) => {

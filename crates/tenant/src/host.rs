@@ -233,6 +233,14 @@ impl Host {
         self.slots.read().values().all(|slot| slot.outcome.initialized())
     }
 
+    /// Keeps a loss until it is taken. Of two for one tenant, the higher generations count.
+    pub fn note_loss(&self, loss: Loss) {
+        let mut losses = self.losses.lock();
+        let kept = losses.entry(loss.tenant.clone()).or_insert_with(|| loss.clone());
+        kept.generation = kept.generation.max(loss.generation);
+        kept.stored = kept.stored.max(loss.stored);
+    }
+
     /// The losses since the last call, at most one for each tenant.
     pub fn take_losses(&self) -> Vec<Loss> {
         self.losses.lock().drain().map(|(_, loss)| loss).collect()
@@ -363,8 +371,7 @@ impl Host {
         if slots.get(&name).is_some_and(|current| Arc::ptr_eq(current, &slot)) {
             slots.remove(&name);
             if let Some(stored) = stored {
-                let loss = Loss { tenant: name.clone(), generation: slot.generation, stored };
-                self.losses.lock().insert(name, loss);
+                self.note_loss(Loss { tenant: name, generation: slot.generation, stored });
             }
         }
     }

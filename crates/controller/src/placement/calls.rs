@@ -7,7 +7,7 @@ use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::time::Instant;
 
 use super::{Placement, after, intent, reissue, release};
-use crate::records::{Life, TenantRecord};
+use crate::records::{Life, TenantRecord, UNSEEN};
 use crate::roster::Run;
 
 /// One purge follows the tombstone. Another, much later, finds the writes that were still under way.
@@ -20,7 +20,7 @@ pub(crate) struct Call {
     pub(crate) generation: Generation,
     pub(crate) action: Action,
     pub(crate) run: Run,
-    /// For an attach, the registration that it follows. Other calls outlast a registration.
+    /// For a call that writes the index, the registration that it follows. Others outlast one.
     pub(crate) attempt: Option<u64>,
 }
 
@@ -64,7 +64,8 @@ impl Placement {
         let record = self.tenants.get(name)?;
         let call = |action, server, generation| {
             let run = self.roster.run(server)?;
-            let attempt = matches!(action, Action::Attach(_)).then(|| self.roster.attempt(server));
+            let writes = matches!(action, Action::Attach(_) | Action::Tombstone(_));
+            let attempt = writes.then(|| self.roster.attempt(server));
             Some(Call { tenant: name.clone(), generation, action, run, attempt })
         };
         let of_anyone = |action| {
@@ -108,6 +109,11 @@ impl Placement {
             },
 
             (Action::Tombstone(_), Life::Deleting(meant), Some(outcome)) => match outcome {
+                Outcome::Found { incarnation, .. }
+                    if meant == UNSEEN && record.dooms(incarnation) =>
+                {
+                    record.life = Life::Deleting(incarnation);
+                }
                 Outcome::Found { incarnation, stored } if incarnation > meant => {
                     self.revive(&mut record, incarnation, stored, now);
                 }

@@ -42,9 +42,8 @@ impl Placement {
     pub(super) fn believe(&mut self, server: ServerId, held: &Held) {
         let &Held { ref tenant, incarnation, generation } = held;
         let mut record = self.record(tenant).cloned().unwrap_or(TenantRecord::blank(server));
-        let is_doomed = matches!(record.life, Life::Deleting(meant) if incarnation <= meant);
         let is_its_own = record.server == server && record.life.is_wanted();
-        if generation > record.generation && !is_doomed {
+        if generation > record.generation && !record.dooms(incarnation) {
             if !is_its_own {
                 release(&mut record);
             }

@@ -6,13 +6,14 @@ use std::time::Duration;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
+use parking_lot::MutexGuard;
 use tidewell_protocol::control::{
     Attach, Census, Delete, Detach, Outcome, PublishHeat, Subject, WARM_LIMIT, Warm,
 };
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_remote::{DeleteError, delete_tenant, identify, purge_dead};
-use tidewell_tenant::AttachFailure;
-use tidewell_types::Error;
+use tidewell_tenant::{AttachFailure, Loss};
+use tidewell_types::{Error, Generation, TenantName};
 
 use crate::membership;
 use crate::server::Server;
@@ -22,17 +23,34 @@ const START_LIMIT: Duration = Duration::from_secs(5);
 
 type Shared = State<Arc<Server>>;
 
-pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
-    let request: Attach = parse_body(body, SMALL_BODY_BYTES).await?;
-    if request.boot != server.boot {
-        return Err(Error::unavailable("that attach is for another run of this server").into());
+/// Refuses a call that was made for another run or registration. None begins while the lock is held.
+async fn admit(
+    server: &Server,
+    boot: u64,
+    attempt: Option<u64>,
+) -> Result<MutexGuard<'_, u64>, Error> {
+    if boot != server.boot {
+        return Err(Error::unavailable("that call is for another run of this server"));
     }
     server.wait_until_registered(START_LIMIT).await?;
+    let latest = server.attempt.lock();
+    if attempt.is_some_and(|named| named != *latest) {
+        return Err(Error::unavailable("that call follows another registration"));
+    }
+    Ok(latest)
+}
+
+/// Whoever asked may have been forgotten, so the present controller is told. It ignores the loss
+/// unless it wants the tenant here in a generation that this ends.
+async fn let_go(server: &Server, tenant: TenantName, generation: Generation) {
+    server.host.note_loss(Loss { tenant: tenant.clone(), generation, stored: generation });
+    server.host.detach(&tenant, generation).await;
+}
+
+pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
+    let request: Attach = parse_body(body, SMALL_BODY_BYTES).await?;
     let attached = {
-        let attempt = server.attempt.lock();
-        if request.attempt.is_some_and(|named| named != *attempt) {
-            return Err(Error::unavailable("that attach follows another registration").into());
-        }
+        let _attempt = admit(&server, request.boot, request.attempt).await?;
         membership::attach(&server, request)
     };
     Ok(Json(match attached.await {
@@ -45,7 +63,7 @@ pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, 
 
 pub async fn detach(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
     let Detach { tenant, generation } = parse_body(body, SMALL_BODY_BYTES).await?;
-    server.host.detach(&tenant, generation).await;
+    let_go(&server, tenant, generation).await;
     Ok(Json(()))
 }
 
@@ -62,11 +80,12 @@ pub async fn warm(State(server): Shared, body: Body) -> Result<Json<()>, Refusal
 }
 
 pub async fn delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
-    let Delete { tenant, incarnation, generation } = parse_body(body, SMALL_BODY_BYTES).await?;
-    server.wait_until_registered(START_LIMIT).await?;
+    let Delete { tenant, incarnation, generation, boot, attempt } =
+        parse_body(body, SMALL_BODY_BYTES).await?;
+    drop(admit(&server, boot, attempt).await?);
     Ok(Json(match delete_tenant(&server.store, &tenant, incarnation, generation).await {
         Ok(_) => {
-            server.host.detach(&tenant, generation).await;
+            let_go(&server, tenant, generation).await;
             Outcome::Deleted
         }
         Err(DeleteError::Superseded { stored }) => Outcome::Superseded { stored },

@@ -2,20 +2,11 @@
 
 use std::path::Path;
 use std::process::Command;
-use std::sync::Arc;
 
-use axum::Router;
-use axum::http::header::CONTENT_TYPE;
-use axum::http::{Method as Verb, StatusCode, Uri};
-use bytes::Bytes;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
-use tidewell_protocol::control::ATTACH_PATH;
 use tidewell_protocol::http::{Migrate, RouteAnswer, TenantState};
 use tidewell_types::{PageNo, ServerId};
-use tokio::net::TcpListener;
-use tokio::sync::SetOnce;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::rig::{A_MOMENT, Rig, durable, eventually, outage, refusal};
 
@@ -23,13 +14,13 @@ fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
 }
 
-async fn back_up(rig: &Rig) {
+pub async fn back_up(rig: &Rig) {
     rig.cluster.pause(Node::Controller).await.unwrap();
     copy(&rig.cluster.dir_of(Node::Controller), &rig.dir.path().join("backup"));
     rig.cluster.resume(Node::Controller).unwrap();
 }
 
-async fn restore(rig: &Rig) {
+pub async fn restore(rig: &Rig) {
     rig.cluster.wipe(Node::Controller).await.unwrap();
     copy(&rig.dir.path().join("backup"), &rig.cluster.dir_of(Node::Controller));
     rig.restart(Node::Controller).await;
@@ -199,51 +190,6 @@ async fn a_restored_controller_learns_of_an_attach_that_was_still_under_way() {
     eventually("the old route is confirmed", async || !route().await.unconfirmed).await;
     rig.store().release(fence).await.unwrap();
     eventually("the route follows the index", async || route().await.route.server == target).await;
-}
-
-async fn pass_on(verb: Verb, url: String, body: Bytes) -> (StatusCode, Bytes) {
-    let request = reqwest::Client::new().request(verb, url).body(body);
-    let reply = request.header(CONTENT_TYPE, "application/json").send().await.unwrap();
-    (reply.status(), reply.bytes().await.unwrap())
-}
-
-#[tokio::test]
-async fn an_attach_from_a_forgotten_term_replaces_no_confirmed_owner() {
-    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let args = vec!["--advertise-url".into(), format!("http://{}", door.local_addr().unwrap())];
-    let rig = Rig::start_with(2, |options| options.servers[1].args = args).await;
-    let (behind, delayed) = (rig.cluster.url_of(Node::Server(1)), Arc::new(SetOnce::new()));
-    let delay_first_attach = {
-        let (behind, delayed) = (behind.clone(), delayed.clone());
-        async move |verb: Verb, uri: Uri, body: Bytes| {
-            if uri.path() == ATTACH_PATH && delayed.set(body.clone()).is_ok() {
-                std::future::pending::<()>().await;
-            }
-            pass_on(verb, format!("{behind}{uri}"), body).await
-        }
-    };
-    let relay = axum::serve(door, Router::new().fallback(delay_first_attach));
-    let _relay = AbortOnDropHandle::new(tokio::spawn(relay.into_future()));
-    let mut shop = rig.create("shop", 0).await;
-    let hasty = rig.client.with_deadline(A_MOMENT);
-    let away = Migrate { server: ServerId(1), force: true };
-    let late = tokio::select! {
-        never = async { loop { _ = hasty.migrate(shop.tenant.name(), &away).await } } => never,
-        late = delayed.wait() => late.clone(),
-    };
-
-    rig.wipe(Node::Controller).await;
-    eventually("both register", async || rig.client.servers().await.unwrap().len() == 2).await;
-    let confirmed = rig.new_client().tenant(shop.tenant.name()).route().await.unwrap();
-    let (status, _) = pass_on(Verb::POST, format!("{behind}{ATTACH_PATH}"), late).await;
-    assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
-    assert_eq!(rig.client.server_status(ServerId(1)).await.unwrap().attached_tenants, 0);
-    shop.save(20).await;
-    assert_eq!(shop.state().await.generation, confirmed.generation);
-
-    // What the new term asks of that server is done.
-    rig.migrate(&shop, 1, true).await;
-    shop.assert_exact().await;
 }
 
 #[tokio::test]

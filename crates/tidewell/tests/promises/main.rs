@@ -6,6 +6,7 @@ mod damage;
 mod durability;
 mod end_to_end;
 mod fencing;
+mod forgotten;
 mod history;
 mod horizon;
 mod http;

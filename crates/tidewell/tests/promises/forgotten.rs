@@ -1,0 +1,256 @@
+//! A controller's call may arrive after its term has ended, and its records have been lost.
+//!
+//! Every server stands behind a relay, which keeps real calls back for the test to deliver.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{Method as Verb, StatusCode, Uri};
+use bytes::Bytes;
+use tidewell_emulator::{Hold, Method};
+use tidewell_local::Node;
+use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH, Delete, Detach};
+use tidewell_protocol::http::{CreateTenant, Migrate};
+use tidewell_types::{ErrorCode, ServerId, TenantName};
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::backup::{back_up, restore};
+use crate::rig::{PATIENCE, Rig, Subject, durable, eventually, refusal};
+
+/// A call that its sender takes for failed.
+#[derive(Clone)]
+struct Late {
+    server: u32,
+    url: String,
+    body: Bytes,
+}
+
+impl Late {
+    async fn deliver(&self) -> StatusCode {
+        pass_on(Verb::POST, &self.url, self.body.clone()).await.unwrap().0
+    }
+}
+
+async fn pass_on(verb: Verb, url: &str, body: Bytes) -> reqwest::Result<(StatusCode, Bytes)> {
+    let request = reqwest::Client::new().request(verb, url).body(body);
+    let reply = request.header(CONTENT_TYPE, "application/json").send().await?;
+    Ok((reply.status(), reply.bytes().await?))
+}
+
+#[derive(Default)]
+struct Delays {
+    paths: &'static [&'static str],
+    kept: Vec<Late>,
+}
+
+struct Site {
+    rig: Rig,
+    delays: Arc<watch::Sender<Delays>>,
+    _relays: JoinSet<std::io::Result<()>>,
+}
+
+impl Site {
+    async fn start() -> Site {
+        let door = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let doors = [door().await, door().await];
+        let rig = Rig::start_with(2, |options| {
+            for (server, door) in options.servers.iter_mut().zip(&doors) {
+                server.args.push(format!("--advertise-url=http://{}", door.local_addr().unwrap()));
+            }
+        });
+        let (rig, mut relays) = (rig.await, JoinSet::new());
+        let delays = Arc::new(watch::Sender::new(Delays::default()));
+        for (server, door) in (0..).zip(doors) {
+            let (behind, delays) = (rig.cluster.url_of(Node::Server(server)), delays.clone());
+            let relay = async move |verb: Verb, uri: Uri, body: Bytes| {
+                let (url, failed) = (format!("{behind}{uri}"), StatusCode::BAD_GATEWAY);
+                if delays.borrow().paths.contains(&uri.path()) {
+                    delays.send_modify(|it| it.kept.push(Late { server, url, body }));
+                    return Err(failed);
+                }
+                pass_on(verb, &url, body).await.map_err(|_| failed)
+            };
+            relays.spawn(axum::serve(door, Router::new().fallback(relay)).into_future());
+        }
+        Site { rig, delays, _relays: relays }
+    }
+
+    fn delay(&self, paths: &'static [&'static str]) {
+        self.delays.send_modify(|delays| delays.paths = paths);
+    }
+
+    /// The first call to `path` that was kept back.
+    async fn kept(&self, path: &str) -> Late {
+        let find = |delays: &Delays| delays.kept.iter().find(|it| it.url.ends_with(path)).cloned();
+        let mut delays = self.delays.subscribe();
+        let found = timeout(PATIENCE, delays.wait_for(|delays| find(delays).is_some())).await;
+        find(&found.expect("the call was never made").unwrap()).unwrap()
+    }
+
+    /// The call to `path` that a user's request causes. The user gives up then.
+    async fn kept_from<T>(&self, path: &str, request: impl Future<Output = T>) -> Late {
+        tokio::select! {
+            _ = request => panic!("it was answered without a call to {path}"),
+            late = self.kept(path) => late,
+        }
+    }
+
+    /// With attaches kept back, each move raises the record's generation and not the index's.
+    async fn move_on_record(&self, name: &TenantName, servers: &[u32]) {
+        let client = self.rig.new_client();
+        for server in servers.iter().copied().map(ServerId) {
+            let migrate = Migrate { server, force: false };
+            let is_there = async || client.list_tenants().await.unwrap()[0].server == server;
+            tokio::select! {
+                moved = client.migrate(name, &migrate) => panic!("no attach, yet {moved:?}"),
+                () = eventually("the record changes", is_there) => {}
+            }
+        }
+    }
+
+    /// Starts a controller without records, whose calls are not delayed.
+    async fn forget(&self, servers: usize) {
+        self.rig.cluster.kill(Node::Controller).await;
+        self.delay(&[]);
+        self.rig.wipe(Node::Controller).await;
+        let are_back = async || self.rig.client.servers().await.unwrap().len() == servers;
+        eventually("the servers register", are_back).await;
+    }
+
+    /// Delivers a deletion to server 1, which was frozen all through the new term, so that nothing
+    /// but the index can stop it. Then reads the tenant that it would have hit from the store alone.
+    async fn assert_is_spared(&self, late: &Late, later: &mut Subject) {
+        let rig = &self.rig;
+        later.save_layered().await;
+        let Delete { generation, .. } = serde_json::from_slice(&late.body).unwrap();
+        assert!(late.server == 1 && generation > later.state().await.generation);
+        rig.cluster.kill(Node::Controller).await;
+        rig.cluster.resume(Node::Server(1)).unwrap();
+        assert_eq!(late.deliver().await, StatusCode::OK);
+
+        rig.restart(Node::Controller).await;
+        rig.wipe(Node::Server(0)).await;
+        assert_eq!(durable(&later.state().await), later.tip);
+        later.assert_exact().await;
+    }
+}
+
+#[tokio::test]
+async fn an_attach_from_a_forgotten_term_replaces_no_confirmed_owner() {
+    let site @ Site { rig, .. } = &Site::start().await;
+    let mut shop = rig.create("shop", 0).await;
+    site.delay(&[ATTACH_PATH]);
+    let (name, away) = (shop.tenant.name(), Migrate { server: ServerId(1), force: true });
+    let moving = async { rig.client.migrate(name, &away).await.unwrap() };
+    let late = site.kept_from(ATTACH_PATH, moving).await;
+    assert_eq!(late.server, 1);
+
+    site.forget(2).await;
+    let confirmed = rig.new_client().tenant(name).route().await.unwrap();
+    assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(rig.client.server_status(ServerId(1)).await.unwrap().attached_tenants, 0);
+    shop.save(20).await;
+    assert_eq!(shop.state().await.generation, confirmed.generation);
+
+    // What the new term asks of that server is done.
+    rig.migrate(&shop, 1, true).await;
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn a_detach_from_a_forgotten_term_leaves_no_tenant_unserved() {
+    let site @ Site { rig, .. } = &Site::start().await;
+    let name = rig.create("shop", 0).await.tenant.name().clone();
+    back_up(rig).await;
+    rig.client.delete_tenant(&name).await.unwrap();
+    // Old records give a deleted tenant generations that its successor will be given again.
+    site.delay(&[ATTACH_PATH]);
+    restore(rig).await;
+    site.move_on_record(&name, &[1, 0, 1, 0, 1]).await;
+    site.delay(&[DETACH_PATH]);
+    let late = site.kept(DETACH_PATH).await;
+
+    site.forget(2).await;
+    let mut shop = rig.create("shop", late.server).await;
+    shop.save_layered().await;
+    let Detach { generation, .. } = serde_json::from_slice(&late.body).unwrap();
+    assert!(generation >= shop.state().await.generation);
+    assert_eq!(late.deliver().await, StatusCode::OK);
+    assert_eq!(durable(&shop.state().await), shop.tip);
+    shop.save(10).await;
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn a_deletion_from_a_forgotten_term_spares_the_next_tenant_of_the_name() {
+    let site @ Site { rig, .. } = &Site::start().await;
+    let name = rig.create("shop", 0).await.tenant.name().clone();
+    site.delay(&[ATTACH_PATH, DELETE_PATH]);
+    site.move_on_record(&name, &[1, 0, 1]).await;
+    let late = site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(&name)).await;
+
+    rig.cluster.pause(Node::Server(1)).await.unwrap();
+    site.forget(1).await;
+    rig.client.delete_tenant(&name).await.unwrap();
+    site.assert_is_spared(&late, &mut rig.create("shop", 0).await).await;
+}
+
+#[tokio::test]
+async fn a_deletion_from_a_forgotten_term_of_what_was_never_created_spares_what_is_then() {
+    let site @ Site { rig, .. } = &Site::start().await;
+    site.delay(&[ATTACH_PATH, DELETE_PATH]);
+    let create = CreateTenant { server: Some(ServerId(1)), ..Default::default() };
+    site.kept_from(ATTACH_PATH, rig.client.create_tenant(&"shop".parse().unwrap(), &create)).await;
+    let url = format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Controller));
+    let late = site.kept_from(DELETE_PATH, reqwest::Client::new().delete(url).send()).await;
+
+    rig.cluster.pause(Node::Server(1)).await.unwrap();
+    site.forget(1).await;
+    site.assert_is_spared(&late, &mut rig.create("shop", 0).await).await;
+}
+
+#[tokio::test]
+async fn a_deletion_from_a_forgotten_term_is_refused_by_a_server_that_has_joined_the_next() {
+    let site @ Site { rig, .. } = &Site::start().await;
+    let mut shop = rig.create("shop", 0).await;
+    site.delay(&[DELETE_PATH]);
+    let late =
+        site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(shop.tenant.name())).await;
+
+    site.forget(2).await;
+    shop.save_layered().await;
+    assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
+    // The next run counts its registrations from the start again.
+    rig.wipe(Node::Server(late.server)).await;
+    assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
+    shop.assert_exact().await;
+
+    // What the new term asks is done.
+    rig.client.delete_tenant(shop.tenant.name()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_deletion_from_a_forgotten_term_that_was_under_way_leaves_the_name_usable() {
+    let site @ Site { rig, .. } = &Site::start().await;
+    let old = rig.create("shop", 0).await;
+    let name = old.tenant.name();
+    site.delay(&[DELETE_PATH]);
+    let late = site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(name)).await;
+    let tombstone = rig.store().hold(Hold::before(Method::Put, "indexes/shop")).await.unwrap();
+    let (status, ()) = tokio::join!(late.deliver(), async {
+        rig.store().wait_until_held(tombstone, 1).await.unwrap();
+        site.forget(2).await;
+        rig.new_client().tenant(name).route().await.unwrap();
+        rig.store().release(tombstone).await.unwrap();
+    });
+    assert_eq!(status, StatusCode::OK);
+
+    assert_eq!(refusal(old.tenant.state().await), ErrorCode::NoSuchTenant);
+    let mut new = rig.create("shop", 0).await;
+    new.save(10).await;
+    new.assert_exact().await;
+}
