@@ -7,7 +7,9 @@
 
 mod api;
 mod author;
+mod bucket;
 mod clients;
+mod coverage;
 mod direct;
 mod door;
 mod faults;
@@ -17,6 +19,7 @@ mod model;
 mod network;
 mod operator;
 mod part;
+mod proof;
 mod record;
 mod recovery;
 mod run;

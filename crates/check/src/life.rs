@@ -1,4 +1,5 @@
-//! The tenants that play one part: each is created, worked on, deleted under load, and judged.
+//! The tenants that play one part: each is created, worked on, made to prove that it has
+//! recovered, deleted under load, and judged.
 //!
 //! A deletion names no incarnation, so one that got no answer might strike a later tenant by right.
 //! That name is then never used again. Otherwise the next tenant takes the same name at once.
@@ -11,19 +12,21 @@ use reqwest::Method;
 use tidewell_protocol::http::{CreateTenant, TenantState};
 use tidewell_types::{ErrorCode, TenantName};
 use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::api::{Api, parse};
-use crate::clients::{self, bind};
+use crate::clients::{self};
 use crate::judge::judge_tenant;
 use crate::part::Part;
+use crate::proof::prove_recovery;
 use crate::record::{Asked, Fact};
-use crate::recovery::read_back;
 use crate::stage::{Stage, dawdle};
 use crate::subject::Subject;
 
 /// How long a deleted tenant's clients go on trying beside the next tenant's.
 const AFTERLIFE: Duration = Duration::from_secs(3);
+/// The longest pause after a proof, which ends when all is well, so that deletions meet faults too.
+const REPRIEVE_MS: u64 = 2000;
 
 /// Ends after the calm has begun, with a living tenant whose clients have all finished.
 pub(crate) async fn play(stage: Arc<Stage>, part: Part, prefix: String, mut rng: Rng) {
@@ -34,15 +37,15 @@ pub(crate) async fn play(stage: Arc<Stage>, part: Part, prefix: String, mut rng:
     loop {
         let clients = clients::start(&stage, &subject, &mut rng);
         let life = part.life_ms.clone().map_or(u64::MAX, |range| rng.u64(range));
-        if timeout(Duration::from_millis(life), stage.calm.cancelled()).await.is_ok() {
+        let until_due = async {
+            sleep(Duration::from_millis(life)).await;
+            prove_recovery(&stage, &subject, &mut rng).await;
+            dawdle(&mut rng, REPRIEVE_MS).await;
+        };
+        if stage.calm.run_until_cancelled(until_due).await.is_none() {
             finish(&stage, clients).await;
             return finish(&stage, burials).await;
         }
-        let last_look = async {
-            let tenant = bind(&stage, &subject, &mut rng).await;
-            read_back(&subject, &tenant, rng.u64(..)).await
-        };
-        _ = timeout(Duration::from_millis(life / 4), last_look).await;
 
         let is_name_free = delete(&stage, &subject, &mut rng).await;
         let pause_ms = if rng.bool() { 0 } else { 2000 };
@@ -109,7 +112,6 @@ async fn bury(stage: Arc<Stage>, subject: Arc<Subject>, mut clients: JoinSet<()>
     sleep(AFTERLIFE).await;
     clients.abort_all();
     finish(&stage, clients).await;
-    stage.buried.lock().push(subject.title());
     let setting = stage.record.lock().setting.clone();
     let judge = move || judge_tenant(&subject.title(), &subject.take_record(), &setting);
     match spawn_blocking(judge).await {

@@ -14,7 +14,7 @@ use tidewell_check::{Door, Layout, Outcome, run, visit};
 /// Records what clients see while a cluster fails, and checks it against docs/promises.md
 #[derive(Parser)]
 struct Args {
-    /// How long the faults last at least
+    /// How long the faults last at least, not counting lulls
     #[arg(default_value_t = 120)]
     seconds: u64,
     /// Fixes the choices of clients and faults [default: a fresh one]

@@ -23,17 +23,18 @@ pub(crate) struct Part {
     pub sloth: u64,
     /// The same for its operator, whose chores would keep caches cold and strata few.
     pub neglect: u64,
-    /// How long it lives before it is deleted, if it ever is.
+    /// How long it lives before it must prove its recovery and is deleted, if it ever is.
     pub life_ms: Option<RangeInclusive<u64>>,
 }
 
 impl Part {
     pub fn all() -> impl Iterator<Item = Part> {
-        (0..34).map(|number| match number {
-            ..24 => Part::ordinary(number),
-            24..28 => Part { life_ms: Some(500..=8000), ..Part::ordinary(number) },
-            28..30 => Part { dense_pages: 6, batch: 48, ..Part::hot(number, Style::Chains) },
-            30..32 => Part { dense_pages: 4000, batch: 12, ..Part::hot(number, Style::Bulk) },
+        (0..46).map(|number| match number {
+            ..24 => Part { life_ms: None, ..Part::ordinary(number) },
+            24..32 => Part::ordinary(number),
+            32..40 => Part { life_ms: Some(500..=8000), ..Part::ordinary(number) },
+            40..42 => Part { dense_pages: 6, batch: 48, ..Part::hot(number, Style::Chains) },
+            42..44 => Part { dense_pages: 4000, batch: 12, ..Part::hot(number, Style::Bulk) },
             _ => Part { sloth: 20, neglect: 20, life_ms: None, ..Part::ordinary(number) },
         })
     }

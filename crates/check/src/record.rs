@@ -79,6 +79,8 @@ pub enum Fact {
     Route(Incarnation, Generation, ServerId),
     /// How a request went that had only another tenant's token.
     Intrusion(Result<(), Error>),
+    /// Between the event's two times, the tenant did all that recovery demands.
+    Recovered,
     /// The tenant's deletion is about to be asked for.
     Deleting,
     /// Its deletion was confirmed.

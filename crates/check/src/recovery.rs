@@ -1,21 +1,19 @@
 //! What must work again once the faults have ended, with no help from an operator.
 
-use std::collections::BTreeSet;
-use std::fmt::Display;
 use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::join_all;
 use tidewell_client::{Position, Tenant};
-use tidewell_emulator::Control;
 use tidewell_local::Node;
 use tidewell_protocol::http::Migrate;
 use tidewell_protocol::wire::{MAX_READ_PAGES, Marks};
-use tidewell_types::{Error, Lsn};
+use tidewell_types::{Error, ErrorCode, Lsn};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::bucket::{Inventory, audit_owners};
 use crate::clients::{bind, read_patiently};
-use crate::record::Asked;
+use crate::record::{Asked, Fact};
 use crate::site::Site;
 use crate::stage::{PATIENCE, Stage};
 use crate::subject::Subject;
@@ -25,15 +23,16 @@ use crate::subject::Subject;
 pub(crate) async fn recover(stage: &Stage, site: &Site, seed: u64) {
     for_each_tenant(stage, "recover", async |subject, tenant| {
         save_and_read_back(subject, tenant, seed).await?;
-        sweep_clean(&site.store, subject, tenant).await
+        let prefix = format!("objects/{}/", subject.name);
+        in_time(async || {
+            Inventory::after_sweep(&site.store, &prefix, subject, tenant).await?.audit()
+        })
+        .await
     })
     .await;
-    let buried = stage.buried.lock().clone();
-    let deadline = Instant::now() + PATIENCE;
-    for title in buried {
-        if let Err(why) = await_purge(&site.store, &title, deadline).await {
-            stage.broke(format!("{title} was deleted, but not purged: {why}"));
-        }
+    let living: Vec<_> = stage.subjects().iter().map(|it| it.title()).collect();
+    if let Err(why) = in_time(async || audit_owners(&site.store, &living).await).await {
+        stage.broke(format!("what is no living tenant's was not purged: {why}"));
     }
     for node in stage.servers.iter().map(|&id| Node::from(id)) {
         if let Err(why) = site.cluster.wipe(node).await.and(site.cluster.start(node).await) {
@@ -68,12 +67,14 @@ async fn for_each_tenant(
     work: impl AsyncFn(&Subject, &Tenant) -> Result<(), Error>,
 ) {
     let tenants = stage.subjects().into_iter().map(async |subject| {
+        let asked = subject.now();
         let outcome = match timeout(PATIENCE, bind(stage, &subject, &mut Rng::with_seed(0))).await {
             Ok(tenant) => work(&subject, &tenant.with_deadline(PATIENCE)).await,
             Err(_) => Err(Error::unavailable("it has no route")),
         };
-        if let Err(why) = outcome {
-            stage.broke(format!("{} did not {what}: {why}", subject.title()));
+        match outcome {
+            Ok(()) => subject.note(asked, Fact::Recovered),
+            Err(why) => stage.broke(format!("{} did not {what}: {why}", subject.title())),
         }
     });
     join_all(tenants).await;
@@ -86,7 +87,8 @@ async fn save_and_read_back(subject: &Subject, tenant: &Tenant, seed: u64) -> Re
 }
 
 /// Reads every page at the durable mark, at the horizon and between, where there is only one
-/// history. A horizon may still rise, and the judge says whether that refusal is right.
+/// history. A horizon may still rise, and the judge says whether that refusal is right; but
+/// the pages at the durable mark must all come.
 pub(crate) async fn read_back(subject: &Subject, tenant: &Tenant, seed: u64) -> Result<(), Error> {
     let Marks { generation, durable, horizon, .. } =
         subject.ask_state(Asked::Other, tenant.state()).await?;
@@ -95,7 +97,7 @@ pub(crate) async fn read_back(subject: &Subject, tenant: &Tenant, seed: u64) -> 
     for lsn in [durable.lsn, horizon, Lsn(horizon.0.saturating_sub(1))].into_iter().chain(between) {
         for pages in pages.chunks(MAX_READ_PAGES) {
             match read_patiently(subject, tenant, Position { lsn, generation }, pages).await {
-                Err(error) if error.code.is_retryable() => return Err(error),
+                Err(error) if error.code.is_retryable() || lsn == durable.lsn => return Err(error),
                 _ => {}
             }
         }
@@ -103,41 +105,15 @@ pub(crate) async fn read_back(subject: &Subject, tenant: &Tenant, seed: u64) -> 
     Ok(())
 }
 
-/// Sweeps until the tenant's layers in the bucket are those that its index names. One sweep may not
-/// do, since stalled uploads still land and compactions still run.
-async fn sweep_clean(store: &Control, subject: &Subject, tenant: &Tenant) -> Result<(), Error> {
-    let (prefix, deadline) = (format!("objects/{}/", subject.title()), Instant::now() + PATIENCE);
+/// Repeats an audit that finds a difference. One may not do, since stalled uploads still land, and
+/// compactions and purges still run.
+async fn in_time(audit: impl AsyncFn() -> Result<(), Error>) -> Result<(), Error> {
+    let deadline = Instant::now() + PATIENCE;
     loop {
-        subject.ask_state(Asked::Other, tenant.sweep()).await?;
-        let named: BTreeSet<_> = tenant.layers().await?.into_iter().map(|it| it.object).collect();
-        let listed = store.list(&prefix).await.map_err(Error::unavailable)?;
-        let keys = listed.into_iter().map(|object| object.key);
-        let stored: BTreeSet<_> = keys.filter(|key| !key.ends_with(".chunk")).collect();
-        if named == stored {
-            return Ok(());
-        } else if Instant::now() > deadline {
-            let (missing, leaked) =
-                (few(named.difference(&stored)), few(stored.difference(&named)));
-            return Err(Error::corrupt(format!(
-                "its bucket lacks [{missing}], and has [{leaked}]"
-            )));
+        match audit().await {
+            Err(why) if why.code == ErrorCode::Corrupt && Instant::now() < deadline => {}
+            outcome => return outcome,
         }
         sleep(Duration::from_millis(200)).await;
     }
-}
-
-async fn await_purge(store: &Control, title: &str, deadline: Instant) -> Result<(), Error> {
-    loop {
-        let left = store.list(&format!("objects/{title}/")).await.map_err(Error::unavailable)?;
-        if left.is_empty() {
-            return Ok(());
-        } else if Instant::now() > deadline {
-            return Err(Error::corrupt(few(left.into_iter().map(|object| object.key))));
-        }
-        sleep(Duration::from_millis(200)).await;
-    }
-}
-
-fn few(keys: impl Iterator<Item = impl Display>) -> String {
-    keys.take(5).map(|key| key.to_string()).collect::<Vec<_>>().join(", ")
 }

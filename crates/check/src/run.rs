@@ -11,11 +11,13 @@ use tidewell_emulator::Faults;
 use tidewell_local::Node;
 use tidewell_types::{Error, ServerId};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
+use crate::coverage::Coverage;
 use crate::door::Door;
-use crate::faults::inject;
-use crate::judge::{Verdict, Violation, judge};
+use crate::faults::{inject, with_lulls};
+use crate::judge::{Promise, Verdict, Violation, finds_a_doctored_page, judge};
 use crate::life::{finish, play};
 use crate::operator::operate;
 use crate::part::Part;
@@ -57,10 +59,17 @@ pub async fn run(
 ) -> Result<Outcome, SiteError> {
     let (site, mut etcd) = Site::launch(executable, dir, layout, seed).await?;
     let id = |node| if let Node::Server(id) = node { Some(ServerId(id)) } else { None };
-    let stage = Stage::new(site.door(), site.cluster.nodes().filter_map(id).collect());
+    let servers = site.cluster.nodes().filter_map(id).collect();
+    let stage = Stage::new(site.door(), servers, Some(site.store.clone()));
+    let (coverage, end) = (Coverage::new(&stage, length), CancellationToken::new());
+    let until_enough = async {
+        sleep(with_lulls(length)).await;
+        coverage.await_enough(&stage).await;
+        end.cancel();
+    };
     let mut rng = Rng::with_seed(seed);
     let under_faults = perform(&stage, "tenant", rng.fork(), async {
-        inject(&stage, &site, etcd.as_mut(), &mut rng, Instant::now() + length).await;
+        tokio::join!(inject(&stage, &site, etcd.as_mut(), &mut rng, &end), until_enough);
         if insist(|| async { site.store.set_faults(&Faults::default()).await }).await.is_none() {
             stage.broke("the store's faults could not be ended".into());
         }
@@ -69,10 +78,10 @@ pub async fn run(
         recover(&stage, &site, seed).await;
     }
     look_for_panics(&stage, &site);
-    Ok(conclude(&stage))
+    Ok(conclude(&stage, &coverage))
 }
 
-/// Puts the same clients for `length` on a cluster that is running, whose faults are up to the
+/// Puts the same clients for at least `length` on a cluster that is running, whose faults are up to the
 /// caller. By the end of `length`, every server that it had at the start must be back.
 ///
 /// It drains and fills servers, which moves other tenants too. Its own are named for the seed.
@@ -81,10 +90,15 @@ pub async fn visit(door: Door, seed: u64, length: Duration) -> Result<Outcome, E
     if servers.is_empty() {
         return Err(Error::unavailable(format!("the cluster at {} has no servers", door.url)));
     }
-    let stage = Stage::new(door, servers.iter().map(|it| it.server).collect());
-    perform(&stage, &format!("check-{seed}"), Rng::with_seed(seed), sleep(length)).await;
+    let stage = Stage::new(door, servers.iter().map(|it| it.server).collect(), None);
+    let coverage = Coverage::new(&stage, length);
+    let until_enough = async {
+        sleep(length).await;
+        coverage.await_enough(&stage).await;
+    };
+    perform(&stage, &format!("check-{seed}"), Rng::with_seed(seed), until_enough).await;
     recover_as_a_guest(&stage, seed).await;
-    Ok(conclude(&stage))
+    Ok(conclude(&stage, &coverage))
 }
 
 /// Has every part played until the trouble is over, and then has the clients finish.
@@ -108,11 +122,17 @@ async fn perform(
     tokio::join!(until_finished, operate(stage, rng));
 }
 
-fn conclude(stage: &Stage) -> Outcome {
+fn conclude(stage: &Stage, coverage: &Coverage) -> Outcome {
     let tenants = stage.subjects().into_iter().map(|it| (it.title(), it.take_record())).collect();
     let record = Record { tenants, ..std::mem::take(&mut *stage.record.lock()) };
     let mut verdict = std::mem::take(&mut *stage.verdict.lock());
     verdict.absorb(judge(&record));
+    coverage.demand(stage, &mut verdict);
+    let shortest = record.tenants.values().min_by_key(|it| it.events.len());
+    if !shortest.is_some_and(|it| finds_a_doctored_page(it.clone(), &record.setting)) {
+        let evidence = "a page that was changed in the record was not found".into();
+        verdict.violations.push(Violation { promise: Promise::Coverage, evidence });
+    }
     Outcome { verdict, record }
 }
 

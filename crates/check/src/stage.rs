@@ -7,6 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use tidewell_client::Client;
+use tidewell_emulator::Control;
 use tidewell_types::ServerId;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -22,11 +23,11 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
 pub(crate) struct Stage {
     pub door: Door,
     pub servers: Vec<ServerId>,
+    /// The bucket, unless the cluster is someone else's.
+    pub store: Option<Control>,
     /// The tenant that plays each part, unless the part is between two.
     pub living: Mutex<BTreeMap<usize, Arc<Subject>>>,
-    /// The titles of the tenants that were deleted.
-    pub buried: Mutex<Vec<String>>,
-    /// What their events showed. The events are gone, so memory does not grow with a run's length.
+    /// What deleted tenants' events showed. The events themselves are gone.
     pub verdict: Mutex<Verdict>,
     /// Cancelled when the faults have ended, and the clients are to finish.
     pub calm: CancellationToken,
@@ -38,10 +39,10 @@ pub(crate) struct Stage {
 }
 
 impl Stage {
-    pub fn new(door: Door, servers: Vec<ServerId>) -> Arc<Stage> {
-        let (living, buried, verdict, calm, abandoned, record) = Default::default();
+    pub fn new(door: Door, servers: Vec<ServerId>, store: Option<Control>) -> Arc<Stage> {
+        let (living, verdict, calm, abandoned, record) = Default::default();
         let start = Instant::now();
-        Arc::new(Stage { door, servers, living, buried, verdict, calm, abandoned, record, start })
+        Arc::new(Stage { door, servers, store, living, verdict, calm, abandoned, record, start })
     }
 
     /// A client that shares no routes and no generations with any other.

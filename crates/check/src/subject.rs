@@ -20,6 +20,8 @@ pub(crate) struct Subject {
     pub part: Part,
     /// Cancelled before its deletion is asked for. From then on its name may mean another tenant.
     pub doom: CancellationToken,
+    /// When its creation was answered.
+    pub born: Duration,
     start: Instant,
     newest: Mutex<Marks>,
     last_sent: Mutex<(Lsn, Vec<PageNo>)>,
@@ -30,7 +32,17 @@ impl Subject {
     pub fn new(name: TenantName, incarnation: Incarnation, part: Part, start: Instant) -> Subject {
         let (doom, newest, events) = Default::default();
         let last_sent = Mutex::new((Lsn(0), vec![PageNo(0)]));
-        Subject { name, incarnation, part, doom, start, newest, last_sent, events }
+        Subject {
+            name,
+            incarnation,
+            part,
+            doom,
+            born: start.elapsed(),
+            start,
+            newest,
+            last_sent,
+            events,
+        }
     }
 
     /// Tells it from other tenants of its name, as the bucket does.
@@ -109,11 +121,18 @@ impl Subject {
     }
 
     pub fn take_record(&self) -> TenantRecord {
+        self.record_of(std::mem::take(&mut *self.events.lock()))
+    }
+
+    pub fn copy_record(&self) -> TenantRecord {
+        self.record_of(self.events.lock().clone())
+    }
+
+    fn record_of(&self, events: Vec<Event>) -> TenantRecord {
         let kept_positions = match self.part.settings.retention {
             Retention::Positions(kept) => Some(kept),
             Retention::Seconds(_) => None,
         };
-        let events = std::mem::take(&mut *self.events.lock());
         TenantRecord { incarnation: self.incarnation, kept_positions, events }
     }
 }

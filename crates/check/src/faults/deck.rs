@@ -3,14 +3,23 @@
 //! A lane goes on past the run's end until it has dealt its share, so the shortest run still meets
 //! every kind of fault. After that it draws at random.
 
+use std::time::Duration;
+
 use fastrand::Rng;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::REST_MS;
 use crate::stage::dawdle;
 
-/// No fault begins in the last third of this period, so that load peaks and caches fill.
-const PERIOD_MS: u64 = 75_000;
+/// Faults begin for this long, and then none does for a lull, so that load peaks and caches fill.
+const SPELL_S: u64 = 100;
+const LULL_S: u64 = 20;
+
+/// How long it takes to have faults for `length`. Lulls are added to it, and so cost no fault.
+pub(crate) fn with_lulls(length: Duration) -> Duration {
+    length + Duration::from_secs(length.as_secs().saturating_sub(1) / SPELL_S * LULL_S)
+}
 
 pub(super) struct Deck<F: 'static> {
     all: &'static [F],
@@ -35,18 +44,43 @@ impl<F: Copy> Deck<F> {
         (0..lanes).map(|lane| Deck { share: share(lane), ..Deck::new(all, REST_MS, rng) }).collect()
     }
 
+    pub fn has_share_left(&self) -> bool {
+        !self.share.is_empty()
+    }
+
     /// Rests, and gives the next fault.
-    pub async fn deal(&mut self, end: Instant) -> Option<F> {
+    pub async fn deal(&mut self, end: &CancellationToken) -> Option<F> {
         if let Some(fault) = self.share.pop() {
             dawdle(&mut self.rng, REST_MS).await;
             return Some(fault);
         }
         loop {
-            timeout_at(end, dawdle(&mut self.rng, self.rest_ms)).await.ok()?;
-            if self.start.elapsed().as_millis() as u64 % PERIOD_MS < PERIOD_MS / 3 * 2 {
+            end.run_until_cancelled(dawdle(&mut self.rng, self.rest_ms)).await?;
+            if self.start.elapsed().as_secs() % (SPELL_S + LULL_S) < SPELL_S {
                 break;
             }
         }
-        self.rng.choice(self.all).copied().filter(|_| Instant::now() < end)
+        self.rng.choice(self.all).copied().filter(|_| !end.is_cancelled())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{sleep, timeout};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn lulls_cost_a_run_none_of_its_faults() {
+        let (length, fault) = (Duration::from_secs(180_000), Duration::from_secs(3));
+        let (mut deck, mut dealt) = (Deck::new(&[()], REST_MS, &mut Rng::with_seed(1)), 0);
+        let lane = async {
+            while deck.deal(&CancellationToken::new()).await.is_some() {
+                dealt += 1;
+                sleep(fault).await;
+            }
+        };
+        _ = timeout(with_lulls(length), lane).await;
+        assert!(dealt >= length.as_secs() / 6, "only {dealt}, with a rest of 3 s for each");
     }
 }

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use fastrand::Rng;
 use tidewell_local::Etcd;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::deck::Deck;
 use super::{LONG_REST_MS, NEGLECT, disk};
@@ -29,7 +30,7 @@ use Fault::*;
 
 const ALL: &[Fault] = &[KillOne, PauseOne, PauseMajority, KillAll, Restore, Wipe];
 
-pub(super) async fn inject(stage: &Stage, etcd: &mut Etcd, mut rng: Rng, end: Instant) {
+pub(super) async fn inject(stage: &Stage, etcd: &mut Etcd, mut rng: Rng, end: &CancellationToken) {
     let mut deck = Deck::new(ALL, LONG_REST_MS, &mut rng);
     let mut outcome = back_up(etcd).await;
     while outcome.is_ok()

@@ -13,17 +13,20 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::join_all;
 use tidewell_local::{Etcd, Node};
-use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::site::Site;
 use crate::stage::Stage;
 use deck::Deck;
+pub(crate) use deck::with_lulls;
 use process::{Lane, OF_A_LONE_CONTROLLER, OF_SERVERS, OF_SEVERAL_CONTROLLERS, OF_THE_STORE};
 
 const LONGEST_FAULT_MS: u64 = 3000;
 /// Long enough for a server to be failed over, or a leader replaced, with no operator.
 const NEGLECT: Duration = Duration::from_secs(8);
 const REST_MS: u64 = 6000;
+/// Shorter, so that the controllers' long faults cost none of their number.
+const CONTROLLER_REST_MS: u64 = 3600;
 /// For the faults that stop everyone, which in a long run are the rarest.
 const LONG_REST_MS: u64 = 20_000;
 
@@ -33,15 +36,16 @@ pub(crate) async fn inject(
     site: &Site,
     etcd: Option<&mut Etcd>,
     rng: &mut Rng,
-    end: Instant,
+    end: &CancellationToken,
 ) {
     let of_controllers = if etcd.is_some() { OF_SEVERAL_CONTROLLERS } else { OF_A_LONE_CONTROLLER };
     let servers = stage.servers.iter().map(|&id| Node::from(id));
     let mut decks: Vec<_> =
         servers.zip(Deck::shared(OF_SERVERS, stage.servers.len(), rng)).collect();
-    decks.push((Node::Controller, Deck::new(of_controllers, 2 * REST_MS, rng)));
+    decks.push((Node::Controller, Deck::new(of_controllers, CONTROLLER_REST_MS, rng)));
     decks.push((Node::Emulator, Deck::new(OF_THE_STORE, LONG_REST_MS, rng)));
-    let lane = |(node, deck)| Lane { stage, site, node, rng: rng.fork() }.run(deck, end);
+    let lane =
+        |(node, deck)| Lane { stage, site, node, rng: rng.fork(), is_early: true }.run(deck, end);
     let lanes: Vec<_> = decks.into_iter().map(lane).collect();
     let of_etcd = etcd.map(|etcd| etcd::inject(stage, etcd, rng.fork(), end));
     tokio::join!(join_all(lanes), join_all(of_etcd));

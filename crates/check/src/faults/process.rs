@@ -8,7 +8,8 @@ use tidewell_emulator::{Faults, Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::Migrate;
 use tidewell_types::ServerId;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use super::deck::Deck;
 use super::{LONGEST_FAULT_MS, NEGLECT, disk};
@@ -85,10 +86,12 @@ pub(super) struct Lane<'a> {
     /// One lane has all the controllers, so that one is always left to take over.
     pub node: Node,
     pub rng: Rng,
+    /// Whether it is still dealing the faults that even the shortest run has.
+    pub is_early: bool,
 }
 
 impl Lane<'_> {
-    pub async fn run(mut self, mut deck: Deck<Fault>, end: Instant) {
+    pub async fn run(mut self, mut deck: Deck<Fault>, end: &CancellationToken) {
         self.keep_copy().await;
         while let Some(fault) = deck.deal(end).await {
             if self.node.is_controller() {
@@ -97,6 +100,7 @@ impl Lane<'_> {
             self.stage.injected(format!("{}: {fault:?}", self.role()), self.node);
             self.revive_if_crashed().await;
             self.suffer(fault).await;
+            self.is_early = deck.has_share_left();
         }
         let kin = |it: &Node| *it == self.node || it.is_controller() && self.node.is_controller();
         for node in self.site.cluster.nodes().filter(kin).collect::<Vec<_>>() {
@@ -189,7 +193,11 @@ impl Lane<'_> {
     /// Lets a fault last. Meanwhile some of a server's tenants may be taken from it by force, or
     /// it may be left to the controller.
     async fn linger(&mut self) {
-        let one_in = if self.node.is_controller() { 3 } else { 5 };
+        let one_in = match self.node.is_controller() {
+            true if self.is_early => 3,
+            true => 6,
+            false => 5,
+        };
         if self.node != Node::Emulator && self.rng.u8(..one_in) == 0 {
             self.stage.injected(format!("{}: long fault", self.role()), self.node);
             return sleep(NEGLECT).await;

@@ -29,7 +29,7 @@ pub fn judge(record: &Record) -> Verdict {
     let tenants = record.tenants.par_iter();
     let tenants = tenants.map(|(name, tenant)| judge_tenant(name, tenant, &record.setting));
     tenants.collect::<Vec<_>>().into_iter().for_each(|part| verdict.absorb(part));
-    record.injected.iter().for_each(|(_, what, _)| verdict.count(&format!("done, {what}"), 1));
+    verdict.count_injected(record);
     let breakdowns = record.breakdowns.iter().cloned();
     let promise = Promise::Recovery;
     verdict.violations.extend(breakdowns.map(|evidence| Violation { promise, evidence }));
@@ -43,7 +43,7 @@ pub(crate) fn judge_tenant(name: &str, tenant: &TenantRecord, setting: &Setting)
         let mut case = Case { name, tenant, known: &known, setting, event, verdict: &mut verdict };
         match &event.fact {
             Fact::Sending(..) => case.verdict.count("sent, entries", 1),
-            Fact::RaisingHorizon(_) | Fact::Deleting => {}
+            Fact::RaisingHorizon(_) | Fact::Recovered | Fact::Deleting => {}
             Fact::Deleted => case.verdict.count("checked, deletions", 1),
             Fact::Intrusion(outcome) => case.intrusion(outcome),
             Fact::Succeeded(next) => case.succession(*next),
@@ -56,7 +56,36 @@ pub(crate) fn judge_tenant(name: &str, tenant: &TenantRecord, setting: &Setting)
         }
     }
     verdict.count("checked, generations", known.generations_from(Generation(0)).count());
+    if !has_recovered(tenant, known.dying.start) {
+        let evidence = format!("{name} never showed that it had recovered");
+        verdict.violations.push(Violation { promise: Promise::Recovery, evidence });
+    } else if known.dying.start < Duration::MAX {
+        verdict.count("checked, recoveries before a deletion", 1);
+    }
     verdict
+}
+
+/// Whether a proof of recovery had ended by `time`, with pages read in the course of it.
+fn has_recovered(tenant: &TenantRecord, time: Duration) -> bool {
+    let mut events = tenant.events.iter().rev();
+    let proof = events.find(|it| matches!(it.fact, Fact::Recovered) && it.answered <= time);
+    let is_read = |it: &Event| matches!(it.fact, Fact::Pages { .. });
+    proof.is_some_and(|proof| events.any(|it| is_read(it) && it.asked >= proof.asked))
+}
+
+/// Shows on a real record that the judge was looking: one page is changed, and that must be found.
+pub(crate) fn finds_a_doctored_page(mut tenant: TenantRecord, setting: &Setting) -> bool {
+    let wrong_reads = |tenant: &TenantRecord| {
+        let violations = judge_tenant("", tenant, setting).violations;
+        violations.iter().filter(|it| it.promise == Promise::ExactReads).count()
+    };
+    let before = wrong_reads(&tenant);
+    let page = tenant.events.iter_mut().rev().find_map(|event| match &mut event.fact {
+        Fact::Pages { pages, .. } => pages.first_mut(),
+        _ => None,
+    });
+    page.into_iter().for_each(|(_, print)| *print ^= 1);
+    wrong_reads(&tenant) == before + 1
 }
 
 /// One event before the judge.

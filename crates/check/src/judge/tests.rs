@@ -51,7 +51,13 @@ impl Story {
         self.add(Fact::Route(Incarnation(incarnation), Generation(generation), ServerId(server)));
     }
 
+    fn recover(&mut self) {
+        let (asked, answered) = (self.events[0].asked, self.now());
+        self.events.push(Event { asked, answered, fact: Fact::Recovered });
+    }
+
     fn delete(&mut self) {
+        self.recover();
         self.add(Fact::Deleting);
         self.add(Fact::Deleted);
     }
@@ -88,7 +94,12 @@ impl Story {
         self.add(Fact::Refused(asked, Error { code, message: "no".into() }));
     }
 
-    fn record(self) -> Record {
+    fn record(mut self) -> Record {
+        self.recover();
+        self.bare_record()
+    }
+
+    fn bare_record(self) -> Record {
         let Story { events, setting, .. } = self;
         let tenant = TenantRecord { incarnation: Incarnation(1), kept_positions: None, events };
         Record { tenants: [("shop".into(), tenant)].into(), setting, ..Record::default() }
@@ -185,6 +196,30 @@ fn a_final_refusal_or_a_breakdown_is_caught() {
     }
     let record = Record { breakdowns: vec!["it crashed".into()], ..Story::honest().record() };
     assert_eq!(judge(&record).violations[0].promise, Promise::Recovery);
+}
+
+#[test]
+fn a_tenant_that_never_proved_its_recovery_is_caught_dead_or_alive() {
+    let (promise, words) = (Promise::Recovery, "never showed");
+    assert_caught(promise, words, |it| {
+        it.add(Fact::Deleting);
+        it.add(Fact::Deleted);
+    });
+    assert_caught(promise, words, |it| {
+        // This proof reads nothing.
+        it.add(Fact::Recovered);
+        it.add(Fact::Deleting);
+    });
+    assert_eq!(judge(&Story::honest().bare_record()).violations[0].promise, promise);
+}
+
+#[test]
+fn a_doctored_page_is_found_only_in_a_record_that_has_pages() {
+    let Record { mut tenants, setting, .. } = Story::honest().record();
+    let mut tenant = tenants.remove("shop").unwrap();
+    assert!(finds_a_doctored_page(tenant.clone(), &setting));
+    tenant.events.retain(|it| !matches!(it.fact, Fact::Pages { .. }));
+    assert!(!finds_a_doctored_page(tenant, &setting));
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use crate::record::Record;
+
 /// What a record is held against. `docs/promises.md` has the rules of each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
@@ -28,6 +30,8 @@ pub enum Promise {
     RetryableRefusals,
     /// Nothing crashes, and when the faults end everything works again.
     Recovery,
+    /// The run tried each promise often enough for its silence to mean something.
+    Coverage,
 }
 
 /// One broken promise.
@@ -49,11 +53,15 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub(super) fn count(&mut self, what: &str, more: usize) {
+    pub(crate) fn count(&mut self, what: &str, more: usize) {
         match self.counts.get_mut(what) {
             Some(count) => *count += more as u64,
             None => _ = self.counts.insert(what.into(), more as u64),
         }
+    }
+
+    pub(crate) fn count_injected(&mut self, record: &Record) {
+        record.injected.iter().for_each(|(_, what, _)| self.count(&format!("done, {what}"), 1));
     }
 
     pub(crate) fn absorb(&mut self, other: Verdict) {

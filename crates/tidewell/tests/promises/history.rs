@@ -33,7 +33,7 @@ async fn a_cluster_is_checked_by_its_address_alone() {
         rig.wipe(Node::Server(0)).await;
     };
     let (outcome, ()) = tokio::join!(visit(door, SEED, LENGTH / 3), trouble);
-    assert_kept(outcome.unwrap(), scratch(), &["checked, pages at durable positions"]);
+    assert_kept(outcome.unwrap(), scratch());
     assert_eq!(rig.client.list_tenants().await.unwrap(), []);
 }
 
@@ -54,28 +54,15 @@ async fn a_process_that_cannot_be_started_again_ends_the_check() {
 async fn check(layout: Layout) {
     let dir = scratch();
     let outcome = run(TIDEWELL.as_ref(), dir.path(), layout, SEED, LENGTH).await.unwrap();
-    let needed = [
-        "checked, pages at durable positions",
-        "checked, pages above durable",
-        "checked, pages at the horizon",
-        "checked, confirmed routes",
-        "checked, deletions",
-        "reached, reads of what was just written",
-        "reached, reads of old positions",
-        "reached, reads that waited for the store",
-        "reached, reads beside a flush or compaction",
-    ];
-    assert_kept(outcome, dir, &needed);
+    assert_kept(outcome, dir);
 }
 
-fn assert_kept(outcome: Outcome, dir: TempDir, needed: &[&str]) {
+/// A run that tried too little has violations too.
+fn assert_kept(outcome: Outcome, dir: TempDir) {
     println!("{}", outcome.verdict);
     if !outcome.verdict.violations.is_empty() {
         outcome.write_evidence(dir.path()).unwrap();
         panic!("a promise was broken; the evidence is in {}", dir.keep().display());
-    }
-    for needed in needed {
-        assert!(outcome.verdict.counts.contains_key(*needed), "no {needed}");
     }
     assert_one_wrong_page_is_found(outcome.record);
 }
