@@ -29,12 +29,12 @@ pub(crate) struct Part {
 
 impl Part {
     pub fn all() -> impl Iterator<Item = Part> {
-        (0..46).map(|number| match number {
+        (0..52).map(|number| match number {
             ..24 => Part { life_ms: None, ..Part::ordinary(number) },
             24..32 => Part::ordinary(number),
-            32..40 => Part { life_ms: Some(500..=8000), ..Part::ordinary(number) },
-            40..42 => Part { dense_pages: 6, batch: 48, ..Part::hot(number, Style::Chains) },
-            42..44 => Part { dense_pages: 4000, batch: 12, ..Part::hot(number, Style::Bulk) },
+            32..46 => Part { sloth: 2, life_ms: Some(500..=8000), ..Part::ordinary(number) },
+            46..48 => Part { dense_pages: 6, batch: 48, ..Part::hot(number, Style::Chains) },
+            48..50 => Part { dense_pages: 4000, batch: 12, ..Part::hot(number, Style::Bulk) },
             _ => Part { sloth: 20, neglect: 20, life_ms: None, ..Part::ordinary(number) },
         })
     }
