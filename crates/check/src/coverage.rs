@@ -1,6 +1,6 @@
 //! How much a run must have tried for its verdict to count.
 //!
-//! A run that falls short goes on, faults and all, until it has enough or its overtime is spent.
+//! A run that falls short goes on until it has enough or its overtime is spent.
 //! So a slow machine takes longer, and a run that cannot try some promise fails.
 
 use std::sync::Arc;
@@ -14,40 +14,42 @@ use crate::stage::Stage;
 
 const OVERTIME: Duration = Duration::from_secs(300);
 const ELDERS: &str = "reached, tenants as old as the run";
-const FEWEST_ELDERS: u64 = 24;
 
 /// A count, how often any run must have it, and how often for each minute of its length. The rates
 /// are about a tenth of what a busy machine gave.
 type Quota = (&'static str, u64, f64);
 
-const OF_ANY_RUN: &[Quota] = &[
-    ("checked, appends that a replaced owner took", 1, 1.0),
-    ("checked, confirmed routes", 1, 100.0),
+const OF_DEEDS: &[Quota] = &[
     ("checked, deletions", 1, 2.0),
     ("checked, names that were used again", 1, 1.0),
+    ("checked, recoveries before a deletion", 1, 2.0),
+    ("done, operator: compaction", 1, 3.0),
+    ("done, operator: drain", 1, 0.1),
+    ("done, operator: eviction", 1, 10.0),
+    ("done, operator: forced move", 1, 1.0),
+    ("done, operator: horizon", 1, 10.0),
+    ("done, operator: move", 1, 0.5),
+    ("done, operator: sweep", 1, 5.0),
+    (ELDERS, 24, 0.0),
+];
+const OF_ANSWERS: &[Quota] = &[
+    ("checked, appends that a replaced owner took", 1, 1.0),
+    ("checked, confirmed routes", 1, 100.0),
     ("checked, pages above durable", 1, 5000.0),
     ("checked, pages at bare durable positions", 1, 1000.0),
     ("checked, pages at durable positions", 1, 5000.0),
     ("checked, pages at the horizon", 1, 1000.0),
-    ("checked, recoveries before a deletion", 1, 2.0),
     ("checked, refusals as below_horizon", 1, 300.0),
     ("checked, refusals as conflict", 1, 20.0),
     ("checked, refusals as moved", 1, 100.0),
     ("checked, refusals as not_yet_ingested", 1, 20.0),
     ("checked, reports of marks", 1, 1000.0),
     ("checked, routes during a drain", 1, 5.0),
-    ("done, operator: compaction", 1, 3.0),
-    ("done, operator: eviction", 1, 10.0),
-    ("done, operator: forced move", 1, 1.0),
-    ("done, operator: horizon", 1, 10.0),
-    ("done, operator: move", 1, 0.5),
-    ("done, operator: sweep", 1, 5.0),
     ("reached, reads beside a flush or compaction", 1, 300.0),
     ("reached, reads of long chains", 1, 1000.0),
     ("reached, reads of old positions", 1, 1000.0),
     ("reached, reads of what was just written", 1, 500.0),
     ("reached, reads that waited for the store", 1, 500.0),
-    (ELDERS, FEWEST_ELDERS, 0.0),
     ("sent, entries", 1, 5000.0),
 ];
 const WITH_TOKENS: &[Quota] = &[("checked, intruders turned away", 1, 100.0)];
@@ -63,7 +65,7 @@ pub(crate) struct Coverage {
 
 impl Coverage {
     pub fn new(stage: &Stage, length: Duration) -> Coverage {
-        let mut quotas = OF_ANY_RUN.to_vec();
+        let mut quotas = [OF_DEEDS, OF_ANSWERS].concat();
         quotas.extend(WITH_TOKENS.iter().filter(|_| stage.door.keyring.is_some()));
         quotas.extend(WITH_OUR_FAULTS.iter().filter(|_| stage.store.is_some()));
         Coverage { length, quotas }
@@ -82,20 +84,21 @@ impl Coverage {
     /// Adds a violation for each count that is too low.
     pub fn demand(&self, stage: &Stage, verdict: &mut Verdict) {
         self.count_elders(stage, verdict);
-        verdict.violations.extend(self.shortfalls(verdict));
+        verdict.violations.extend(self.shortfalls(&self.quotas, verdict));
     }
 
-    /// Judges copies of living tenants' records, and only as many as it takes.
+    /// Judges copies of living tenants' records, but only once all else is there, and only as many
+    /// as it takes.
     async fn is_reached(&self, stage: &Arc<Stage>) -> bool {
         let mut verdict =
             Verdict { counts: stage.verdict.lock().counts.clone(), violations: vec![] };
         verdict.count_injected(&stage.record.lock());
         self.count_elders(stage, &mut verdict);
         let mut subjects = stage.subjects();
-        if verdict.counts[ELDERS] < FEWEST_ELDERS {
+        if !self.shortfalls(OF_DEEDS, &verdict).is_empty() {
             return false;
         }
-        while !self.shortfalls(&verdict).is_empty() {
+        while !self.shortfalls(&self.quotas, &verdict).is_empty() {
             let (Some(subject), stage) = (subjects.pop(), stage.clone()) else { return false };
             let judge = move || {
                 let record = subject.copy_record();
@@ -112,7 +115,7 @@ impl Coverage {
         verdict.count(ELDERS, ages.filter(|age| *age >= self.length).count());
     }
 
-    fn shortfalls(&self, verdict: &Verdict) -> Vec<Violation> {
+    fn shortfalls(&self, quotas: &[Quota], verdict: &Verdict) -> Vec<Violation> {
         let shortfall = |&(what, least, rate): &Quota| {
             let needed = least.max((rate * self.length.as_secs_f64() / 60.0) as u64);
             let is_meant =
@@ -121,7 +124,7 @@ impl Coverage {
             let evidence = format!("only {had} of {needed}: {what}");
             (had < needed).then_some(Violation { promise: Promise::Coverage, evidence })
         };
-        self.quotas.iter().filter_map(shortfall).collect()
+        quotas.iter().filter_map(shortfall).collect()
     }
 }
 
@@ -130,18 +133,18 @@ mod tests {
     use super::*;
 
     fn shortfalls(seconds: u64, counts: &[(&str, u64)]) -> Vec<String> {
-        let quotas = [OF_ANY_RUN, WITH_TOKENS, WITH_OUR_FAULTS].concat();
+        let quotas = [OF_DEEDS, OF_ANSWERS, WITH_TOKENS, WITH_OUR_FAULTS].concat();
         let ample = quotas.iter().map(|(what, ..)| (*what, 1 << 40));
         let counts = ample.chain(counts.iter().copied()).map(|(what, it)| (what.into(), it));
         let verdict = Verdict { counts: counts.collect(), violations: vec![] };
         let coverage = Coverage { length: Duration::from_secs(seconds), quotas };
-        coverage.shortfalls(&verdict).into_iter().map(|it| it.evidence).collect()
+        coverage.shortfalls(&coverage.quotas, &verdict).into_iter().map(|it| it.evidence).collect()
     }
 
     #[test]
     fn even_the_shortest_run_fails_for_anything_that_it_never_tried() {
         assert_eq!(shortfalls(0, &[]), [""; 0]);
-        for (what, least, _) in [OF_ANY_RUN, WITH_TOKENS, WITH_OUR_FAULTS].concat() {
+        for (what, least, _) in [OF_DEEDS, OF_ANSWERS, WITH_TOKENS, WITH_OUR_FAULTS].concat() {
             assert_eq!(shortfalls(0, &[(what, 0)]), [format!("only 0 of {least}: {what}")]);
         }
     }

@@ -11,12 +11,11 @@ use tidewell_emulator::Faults;
 use tidewell_local::Node;
 use tidewell_types::{Error, ServerId};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::coverage::Coverage;
 use crate::door::Door;
-use crate::faults::{inject, with_lulls};
+use crate::faults::{End, inject, with_lulls};
 use crate::judge::{Promise, Verdict, Violation, finds_a_doctored_page, judge};
 use crate::life::{finish, play};
 use crate::operator::operate;
@@ -61,11 +60,12 @@ pub async fn run(
     let id = |node| if let Node::Server(id) = node { Some(ServerId(id)) } else { None };
     let servers = site.cluster.nodes().filter_map(id).collect();
     let stage = Stage::new(site.door(), servers, Some(site.store.clone()));
-    let (coverage, end) = (Coverage::new(&stage, length), CancellationToken::new());
+    let coverage = Coverage::new(&stage, length);
+    let end = End { due: Instant::now() + with_lulls(length), reached: Default::default() };
     let until_enough = async {
-        sleep(with_lulls(length)).await;
+        sleep_until(end.due).await;
         coverage.await_enough(&stage).await;
-        end.cancel();
+        end.reached.cancel();
     };
     let mut rng = Rng::with_seed(seed);
     let under_faults = perform(&stage, "tenant", rng.fork(), async {

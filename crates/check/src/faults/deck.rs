@@ -1,7 +1,7 @@
 //! Which fault a lane does next, and when.
 //!
 //! A lane goes on past the run's end until it has dealt its share, so the shortest run still meets
-//! every kind of fault. After that it draws at random.
+//! every kind of fault. After that it draws at random, and in overtime more seldom.
 
 use std::time::Duration;
 
@@ -15,6 +15,15 @@ use crate::stage::dawdle;
 /// Faults begin for this long, and then none does for a lull, so that load peaks and caches fill.
 const SPELL_S: u64 = 100;
 const LULL_S: u64 = 20;
+/// Overtime begins with this lull, and has it in every minute. A slow machine that is short of moves
+/// and drains needs a cluster that is well for them.
+const OVERTIME_LULL_S: u64 = 40;
+
+/// When a run's time is up, and when its overtime is too.
+pub(crate) struct End {
+    pub due: Instant,
+    pub reached: CancellationToken,
+}
 
 /// How long it takes to have faults for `length`. Lulls are added to it, and so cost no fault.
 pub(crate) fn with_lulls(length: Duration) -> Duration {
@@ -49,24 +58,28 @@ impl<F: Copy> Deck<F> {
     }
 
     /// Rests, and gives the next fault.
-    pub async fn deal(&mut self, end: &CancellationToken) -> Option<F> {
+    pub async fn deal(&mut self, end: &End) -> Option<F> {
         if let Some(fault) = self.share.pop() {
             dawdle(&mut self.rng, REST_MS).await;
             return Some(fault);
         }
         loop {
-            end.run_until_cancelled(dawdle(&mut self.rng, self.rest_ms)).await?;
-            if self.start.elapsed().as_secs() % (SPELL_S + LULL_S) < SPELL_S {
+            end.reached.run_until_cancelled(dawdle(&mut self.rng, self.rest_ms)).await?;
+            let is_lull = match Instant::now().checked_duration_since(end.due) {
+                None => self.start.elapsed().as_secs() % (SPELL_S + LULL_S) >= SPELL_S,
+                Some(overtime) => overtime.as_secs() % 60 < OVERTIME_LULL_S,
+            };
+            if !is_lull {
                 break;
             }
         }
-        self.rng.choice(self.all).copied().filter(|_| !end.is_cancelled())
+        self.rng.choice(self.all).copied().filter(|_| !end.reached.is_cancelled())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::{sleep, timeout};
+    use tokio::time::{sleep, timeout_at};
 
     use super::*;
 
@@ -74,13 +87,14 @@ mod tests {
     async fn lulls_cost_a_run_none_of_its_faults() {
         let (length, fault) = (Duration::from_secs(180_000), Duration::from_secs(3));
         let (mut deck, mut dealt) = (Deck::new(&[()], REST_MS, &mut Rng::with_seed(1)), 0);
+        let end = End { due: Instant::now() + with_lulls(length), reached: Default::default() };
         let lane = async {
-            while deck.deal(&CancellationToken::new()).await.is_some() {
+            while deck.deal(&end).await.is_some() {
                 dealt += 1;
                 sleep(fault).await;
             }
         };
-        _ = timeout(with_lulls(length), lane).await;
+        _ = timeout_at(end.due, lane).await;
         assert!(dealt >= length.as_secs() / 6, "only {dealt}, with a rest of 3 s for each");
     }
 }

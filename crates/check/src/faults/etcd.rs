@@ -6,9 +6,8 @@ use std::path::PathBuf;
 use fastrand::Rng;
 use tidewell_local::Etcd;
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 
-use super::deck::Deck;
+use super::deck::{Deck, End};
 use super::{LONG_REST_MS, NEGLECT, disk};
 use crate::site::ETCD_MEMBERS;
 use crate::stage::{PATIENCE, Stage, dawdle};
@@ -30,7 +29,7 @@ use Fault::*;
 
 const ALL: &[Fault] = &[KillOne, PauseOne, PauseMajority, KillAll, Restore, Wipe];
 
-pub(super) async fn inject(stage: &Stage, etcd: &mut Etcd, mut rng: Rng, end: &CancellationToken) {
+pub(super) async fn inject(stage: &Stage, etcd: &mut Etcd, mut rng: Rng, end: &End) {
     let mut deck = Deck::new(ALL, LONG_REST_MS, &mut rng);
     let mut outcome = back_up(etcd).await;
     while outcome.is_ok()

@@ -13,12 +13,11 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::join_all;
 use tidewell_local::{Etcd, Node};
-use tokio_util::sync::CancellationToken;
 
 use crate::site::Site;
 use crate::stage::Stage;
 use deck::Deck;
-pub(crate) use deck::with_lulls;
+pub(crate) use deck::{End, with_lulls};
 use process::{Lane, OF_A_LONE_CONTROLLER, OF_SERVERS, OF_SEVERAL_CONTROLLERS, OF_THE_STORE};
 
 const LONGEST_FAULT_MS: u64 = 3000;
@@ -36,7 +35,7 @@ pub(crate) async fn inject(
     site: &Site,
     etcd: Option<&mut Etcd>,
     rng: &mut Rng,
-    end: &CancellationToken,
+    end: &End,
 ) {
     let of_controllers = if etcd.is_some() { OF_SEVERAL_CONTROLLERS } else { OF_A_LONE_CONTROLLER };
     let servers = stage.servers.iter().map(|&id| Node::from(id));

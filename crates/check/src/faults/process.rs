@@ -9,9 +9,8 @@ use tidewell_local::Node;
 use tidewell_protocol::http::Migrate;
 use tidewell_types::ServerId;
 use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
 
-use super::deck::Deck;
+use super::deck::{Deck, End};
 use super::{LONGEST_FAULT_MS, NEGLECT, disk};
 use crate::api::Api;
 use crate::network::{Cut, Party};
@@ -91,7 +90,7 @@ pub(super) struct Lane<'a> {
 }
 
 impl Lane<'_> {
-    pub async fn run(mut self, mut deck: Deck<Fault>, end: &CancellationToken) {
+    pub async fn run(mut self, mut deck: Deck<Fault>, end: &End) {
         self.keep_copy().await;
         while let Some(fault) = deck.deal(end).await {
             if self.node.is_controller() {
