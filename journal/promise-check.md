@@ -9,7 +9,7 @@ deletions and a network that never failed, kept every event until the end, and r
 **Tenants die, so that the record need not be kept.** A 30-minute record would by our estimate have taken
 several gigabytes. We thought of spilling it to disk. But deletions under load were wanted anyway, and a
 deleted tenant's record is complete: it is judged at once and dropped. The bucket stops growing too.
-The price is that only two tenants, both slow, have more than 150 s of history.
+The price was that only two tenants, both slow, had more than 150 s of history.
 
 **The judge applies each change once.** It used to replay a page for each read, which would not do for
 chains of thousands. It now keeps a fingerprint for each version of each page, in every branch.
@@ -22,23 +22,36 @@ A relay stops listening while its process is down, because the controller tells 
 rightly delete the next tenant. Excusing that in the judge would have excused real losses too.
 
 **Faults leave a lull.** With every lane at work all the time, the first run had only 757 confirmed routes
-and 7 finished moves in a minute: the cluster was mostly down. Now, once each kind has been dealt, no fault
-begins in the last third of each 75 s. The verdict counts the reads that took each hard path, so a
+and 7 finished moves in a minute: the cluster was mostly down. So, once each kind had been dealt, no fault
+began in the last third of each 75 s. The verdict counts the reads that took each hard path, so a
 run that reaches none of them shows it.
 
-## What the widening cost
+## What the widening cost, and how that was won back
 
-A review by someone who had not written it compared the two forms. No rule on answers was dropped or loosened, every kind
-of fault is still dealt, and `no_such_tenant` is forgiven less. Five things are checked less:
+A review by someone who had not written it compared the two forms. No rule on answers was dropped or loosened, but five
+things were checked less. Each is mended, and has a test in `crates/check` that fails on a doctored record, listing or count.
 
-1. **Recovery.** Every tenant used to save its log, sweep clean and read back after a wipe. Now only the 34 that
-   are alive at the end do, of over a thousand in 30 minutes. The others get a last read before their deletion, whose
-   pages are judged but whose failure is ignored. So a writer that hangs for good shows only if it does so near the end.
-2. **A long run cannot fail for doing nothing.** The script used to run the test, which demands pages of each kind and finds
-   a doctored one. The program does neither, so its counts must be read.
-3. **Long histories.** All 24 tenants had the whole run's. Now two slow ones do.
-4. **Faults are sparser,** by the lull, and the controllers' lane rests twice as long.
-5. **Leaks** are looked for under each known incarnation, and no longer under the whole name.
+1. **Recovery** was demanded only of the 34 tenants alive at the end, of over a thousand in 30 minutes. The others got a last
+   read whose failure was ignored. Now a tenant is deleted only once it has saved new log, compacted, swept clean and been read back
+   from the store by a later generation, and the judge refuses a record without that proof. We thought of a time limit for it, but
+   nothing is promised to finish under faults. So a tenant that cannot prove it is kept, and meets the limits at the end.
+   Proofs take time, so there are 14 short-lived tenants where there were 4. Deletions still fell, from 35 to 47 a minute
+   to 21 to 39, though on a smaller machine.
+2. **A long run could not fail for doing nothing.** Now every run must reach a quota of each kind of answer, path, chore and fault,
+   and must find a doctored page. Fixed quotas would fail on a slow machine, so a run that is short of one goes on. Our first overtime
+   kept the faults at full density and judged copies of all records every 5 s. On 2 cores the tests of the check then took 166 to 259 s,
+   and we stopped a sixth run after 330 s. With lulls in overtime, and no judging until all else is there, 19 of 19 passed in 115 to 368 s,
+   8 of them beside two busy loops. The slowest came near the 300 s of overtime that it then had, so we made that 600.
+3. **Long histories.** All 24 tenants used to have the whole run's, and then two slow ones did. Now 24 at the full pace do again,
+   beside those two. That takes 3.5 GB after 15 minutes for both clusters.
+4. **Faults were sparser,** by the lull, and the controllers' lane rested twice as long. Now lulls are added to the run's length, and that
+   lane rests less than it first did, to make up for its long faults. For each minute asked for, a cluster has 37 to 40 faults of
+   servers and 12 to 14 of controllers. It had 25 and 4, and the first form's rests allowed at most about 31 and 13.
+5. **Leaks** were looked for only under known incarnations. Now a sweep must leave the whole name clean, and the whole bucket may hold
+   no object or heat map but living tenants'.
+
+We tried the first and the last on a real run too, by planting an object under each of two tenants and one under a name that nobody had.
+It ended with exactly three violations, which named them.
 
 ## What it found
 
@@ -74,7 +87,15 @@ Near the end of each, `tidewell scrub --deep` found no damage, and no process pa
 | 6dbb27d | one machine, a lone controller, seed 3163802466, 150 faults | 300 | 3,102,469 | 978,104 | 206 | 0 |
 | 6dbb27d | one machine, etcd, tokens and TLS, seed 3163802466, 186 faults | 300 | 3,097,023 | 974,858 | 188 | 0 |
 
-Each pair ran side by side on a busy machine. The pair that failed ended 19 s after its time was up, and took
+Those were before the check was made strict again, and these after. Seconds do not count lulls.
+
+| Commit | Where | Seconds | Pages checked | Entries sent | Deletions | Violations |
+|---|---|---|---|---|---|---|
+| 1c35311 | separate machines, debug assertions, seed 1506486593 | 480 | 13,749,387 | 3,046,919 | 827 | 0 |
+| 1c35311 | 8 cores, a lone controller, seeds 2, 3 and 4, 2,083 faults | 3 × 720 | 19,308,766 | 9,383,032 | 1,215 | 0 |
+| 1c35311 | 8 cores, etcd, tokens and TLS, seeds 2, 3 and 4, 2,228 faults | 3 × 720 | 16,287,623 | 8,644,583 | 1,136 | 0 |
+
+Each pair in the first table ran side by side on a busy machine. The pair that failed ended 19 s after its time was up, and took
 1.6 GB of memory in the check, and at most 2.2 GB of files when looked at every 30 s.
 
 ## What the 30-minute run found

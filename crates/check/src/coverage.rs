@@ -12,11 +12,11 @@ use tokio::time::{sleep, timeout};
 use crate::judge::{Promise, Verdict, Violation, judge_tenant};
 use crate::stage::Stage;
 
-const OVERTIME: Duration = Duration::from_secs(300);
+const OVERTIME: Duration = Duration::from_secs(600);
 const ELDERS: &str = "reached, tenants as old as the run";
 
 /// A count, how often any run must have it, and how often for each minute of its length. The rates
-/// are about a tenth of what a busy machine gave.
+/// are at most an eighth of what 8 busy cores gave.
 type Quota = (&'static str, u64, f64);
 
 const OF_DEEDS: &[Quota] = &[
@@ -53,7 +53,7 @@ const OF_ANSWERS: &[Quota] = &[
     ("sent, entries", 1, 5000.0),
 ];
 const WITH_TOKENS: &[Quota] = &[("checked, intruders turned away", 1, 100.0)];
-/// Each is the sum of the counts that begin so. These rates are half of what the lanes deal.
+/// Each is the sum of the counts that begin so. These rates are about half of what the lanes deal.
 const WITH_OUR_FAULTS: &[Quota] =
     &[("done, server: ", 1, 20.0), ("done, controller: ", 1, 7.0), ("done, emulator: ", 1, 2.5)];
 
