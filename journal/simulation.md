@@ -155,4 +155,5 @@ A review of the recovery stage found it looser than it need be in one place. Onc
 server was asked for its new generation, which would hide a stale owner that an ordinary move of that name had left.
 Now only a server whose last attachment such a move displaced is asked. We first took that to be the index's owner, and
 one seed of 3,000 failed: the displaced owner's attach had landed a second after the move. It is the owner on record that
-goes untold, so the controller now logs whom it displaces, and the simulation listens.
+goes untold, so the controller now logs whom it displaces, and the simulation listens. With that check, and the fixes for
+[late deletions](bugs.md#a-detach-or-a-deletion-from-a-forgotten-term), seeds 100,000 to 199,999 pass at `019b8d4`.
