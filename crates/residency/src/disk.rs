@@ -2,6 +2,7 @@
 //!
 //! No file is trusted: whatever is read is checked by the caller.
 
+use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -19,7 +20,7 @@ use tokio::runtime::Handle;
 
 use crate::extent::{ExtentFile, ExtentKey, padded};
 use crate::files::{FileSystem, OpenFile};
-use crate::ring::{self, Transfer};
+use crate::ring::{self, Opener, Outcome, Transfer};
 use crate::span::{ALIGNMENT, Span, aligned_buffer};
 
 /// A read that queues behind a transfer of this size is barely delayed.
@@ -93,25 +94,19 @@ impl Disk {
         span.into_wanted(filled)
     }
 
-    /// Starts a small read if this thread has a ring with room, and the file opens without waiting.
+    /// Queues a small read if this thread has a ring with room.
     pub fn read_on_ring(
-        &self,
+        self: &Arc<Self>,
         file: &Arc<ExtentFile>,
         range: Range<u64>,
-    ) -> Option<impl Future<Output = io::Result<Bytes>> + use<>> {
+    ) -> Option<impl Future<Output = Outcome> + use<>> {
         if range.end - range.start > TRANSFER_BYTES as u64 || !ring::has_room() {
             return None;
         }
-        let (inode, range) = locate(file, range);
-        let descriptor = self.descriptors.get(&inode).or_else(|| {
-            // A queued read keeps its file open, and descriptors are counted.
-            let opened = ring::is_idle().then(|| self.files.open_at_once(&self.path(file)))??;
-            self.descriptors.insert(inode, opened.clone());
-            Some(opened)
-        });
-        let (descriptor, sector_bytes) = (descriptor?.descriptor()?, self.files.sector_bytes());
-        let filled = ring::read(Transfer { descriptor, file: file.clone(), range, sector_bytes });
-        Some(async move { filled.await.map_err(|_| Errno::CANCELED)? })
+        let ((_, range), sector_bytes) = (locate(file, range), self.files.sector_bytes());
+        let outcome =
+            ring::read(Transfer { opener: self.clone(), file: file.clone(), range, sector_bytes });
+        Some(async { outcome.await.unwrap_or_else(|_| Outcome::Read(Err(Errno::CANCELED.into()))) })
     }
 
     /// Writes a whole file, or leaves nothing.
@@ -178,6 +173,18 @@ impl Disk {
 
     fn path(&self, file: &ExtentFile) -> PathBuf {
         directory(&self.root, directory_of(file)).join(file.to_string())
+    }
+}
+
+impl Opener for Disk {
+    fn open_at_once(&self, file: &ExtentFile) -> Option<Arc<File>> {
+        let inode = inode_of(file);
+        let descriptor = self.descriptors.get(&inode).or_else(|| {
+            let opened = self.files.open_at_once(&self.path(file))?;
+            self.descriptors.insert(inode, opened.clone());
+            Some(opened)
+        });
+        descriptor?.descriptor()
     }
 }
 

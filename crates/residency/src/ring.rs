@@ -29,23 +29,36 @@ const MAX_QUEUED: usize = 16_384;
 
 thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) });
 
+/// Opens a file when its read's turn has come, so that a long queue holds no descriptors.
+pub trait Opener {
+    /// `None` if that might block.
+    fn open_at_once(&self, file: &ExtentFile) -> Option<Arc<File>>;
+}
+
 /// A read of part of a file. The ring owns it until it completes.
 pub struct Transfer {
-    pub descriptor: Arc<File>,
+    pub opener: Arc<dyn Opener>,
     /// Keeps the file from being removed.
     pub file: Arc<ExtentFile>,
     pub range: Range<u64>,
     pub sector_bytes: usize,
 }
 
-type Filled = io::Result<Bytes>;
+/// What became of a transfer.
+pub enum Outcome {
+    Read(io::Result<Bytes>),
+    /// It is for a thread that may block.
+    Unopened(Arc<ExtentFile>),
+}
+
+type Reply = oneshot::Sender<Outcome>;
 
 struct Ring {
     uring: IoUring,
     /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
-    queue: Turns<(Transfer, oneshot::Sender<Filled>)>,
+    queue: Turns<(Transfer, Reply)>,
     queued: Arc<Notify>,
-    in_flight: Slab<(Transfer, Span, oneshot::Sender<Filled>)>,
+    in_flight: Slab<((Transfer, Arc<File>), Span, Reply)>,
 }
 
 /// Takes the thread's ring away when nothing serves it any more, so that no read waits for it.
@@ -96,13 +109,8 @@ pub fn has_room() -> bool {
     RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.queue.len() < MAX_QUEUED))
 }
 
-/// Whether few reads are waiting for their turn.
-pub fn is_idle() -> bool {
-    RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.queue.len() < 16))
-}
-
 /// Queues a read, straight after [`has_room`]. Dropping the receiver is safe.
-pub fn read(transfer: Transfer) -> oneshot::Receiver<Filled> {
+pub fn read(transfer: Transfer) -> oneshot::Receiver<Outcome> {
     RING.with_borrow_mut(|ring| {
         let (ring, (reply, filled)) = (ring.as_mut().expect("it has room"), oneshot::channel());
         ring.queue.push(transfer.file.tenant.clone(), (transfer, reply));
@@ -121,12 +129,17 @@ impl Ring {
             if reply.is_canceled() {
                 continue;
             }
-            let descriptor = types::Fd(transfer.descriptor.as_raw_fd());
+            let Some(opened) = transfer.opener.open_at_once(&transfer.file) else {
+                let _ = reply.send(Outcome::Unopened(transfer.file));
+                continue;
+            };
+            let descriptor = types::Fd(opened.as_raw_fd());
             let mut span = Span::around(transfer.range.clone(), transfer.sector_bytes);
             let target = &mut span.buffer[span.target.clone()];
             let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
             let read = read.offset(span.offset).build();
-            let read = read.user_data(self.in_flight.insert((transfer, span, reply)) as u64);
+            let number = self.in_flight.insert(((transfer, opened), span, reply));
+            let read = read.user_data(number as u64);
             // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
             // until the completion has been seen. A ring that is dropped before then leaks the
             // buffer, and the kernel has its own hold on the file of a read that it has taken.
@@ -136,11 +149,11 @@ impl Ring {
             let _ = self.uring.submit();
         }
         for completion in self.uring.completion() {
-            let (_transfer, span, reply) = self.in_flight.remove(completion.user_data() as usize);
-            let _ = reply.send(match usize::try_from(completion.result()) {
+            let (_held, span, reply) = self.in_flight.remove(completion.user_data() as usize);
+            let _ = reply.send(Outcome::Read(match usize::try_from(completion.result()) {
                 Ok(filled) => span.into_wanted(filled),
                 Err(_) => Err(io::Error::from_raw_os_error(-completion.result())),
-            });
+            }));
         }
         !self.uring.submission().is_empty()
             || (self.in_flight.len() < DEPTH && self.queue.len() > 0)

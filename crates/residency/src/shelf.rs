@@ -23,6 +23,7 @@ use crate::error::Error;
 use crate::extent::{ExtentFile, ExtentKey};
 use crate::ledger::{Ledger, Removal, Room, Site};
 use crate::metrics::Metrics;
+use crate::ring::Outcome;
 
 const CONCURRENT_CHANGES: usize = 16;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
@@ -41,7 +42,7 @@ pub struct Arrival {
 
 pub struct Shelf {
     ledger: Mutex<Ledger<Arrival>>,
-    disk: Disk,
+    disk: Arc<Disk>,
     changes: Semaphore,
     failed_at: Mutex<Option<Instant>>,
     background: Handle,
@@ -52,7 +53,7 @@ impl Shelf {
     pub fn new(ledger: Ledger<Arrival>, disk: Disk, background: Handle, metrics: Metrics) -> Self {
         Shelf {
             ledger: Mutex::new(ledger),
-            disk,
+            disk: Arc::new(disk),
             changes: Semaphore::new(CONCURRENT_CHANGES),
             failed_at: Mutex::new(None),
             background,
@@ -77,12 +78,16 @@ impl Shelf {
     ) -> io::Result<Bytes> {
         self.metrics.disk_reads.inc();
         let key = file.key;
-        let read = match self.disk.read_on_ring(&file, range.clone()) {
-            Some(read) => {
+        let outcome = match self.disk.read_on_ring(&file, range.clone()) {
+            Some(outcome) => {
                 drop(file);
-                read.await
+                outcome.await
             }
-            None => {
+            None => Outcome::Unopened(file),
+        };
+        let read = match outcome {
+            Outcome::Read(read) => read,
+            Outcome::Unopened(file) => {
                 // The pool's own queue is the only limit. Taking turns here would need this thread
                 // between every two reads, and it is busiest when the pool is needed most.
                 let (shelf, (reply, read)) = (self.clone(), oneshot::channel());
