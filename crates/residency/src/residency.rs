@@ -9,8 +9,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use foldhash::{HashMap, HashSet};
 use futures::future::try_join_all;
+use indexmap::IndexMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewell_layer::{Block, Layer, LayerId, Table};
@@ -106,9 +108,17 @@ impl Residency {
             Err(error) if error.kind() == io::ErrorKind::IsADirectory => Ok(()),
             removed => removed,
         };
+        // A tenant's files are looked up together, under the ledger's lock, so they lie together.
+        let mut by_tenant = IndexMap::<_, Vec<_>, FixedState>::default();
         for file in files {
-            unreconciled.entry(file.tenant.clone()).or_default().push(file.key);
-            ledger.found(file).or_else(|twin| remove(&twin))?;
+            by_tenant.entry(file.tenant.clone()).or_default().push(file);
+        }
+        for (tenant, files) in by_tenant {
+            unreconciled.insert(tenant.clone(), files.iter().map(|file| file.key).collect());
+            for file in files {
+                let file = ExtentFile { tenant: tenant.clone(), ..file };
+                ledger.found(file).or_else(|twin| remove(&twin))?;
+            }
         }
         while let Some(removal) = ledger.evict_excess() {
             removal.unread().map(remove).transpose()?;
