@@ -34,7 +34,7 @@ pub struct Config {
     pub compaction_rate: u64,
     /// How long after the start compaction waits, so that attaching and reading come first.
     pub compaction_delay: Duration,
-    /// How many tenants that nobody has asked for yet are attached at once.
+    /// How many tenants that nobody has asked for yet are attached at once, and how many others.
     pub concurrent_attaches: usize,
     /// Seeds the jitter of timers.
     pub seed: u64,

@@ -89,7 +89,7 @@ pub struct Usage {
 struct Slot {
     generation: Generation,
     outcome: SetOnce<Result<Tenant, AttachFailure>>,
-    /// A request is waiting, so the attach should not.
+    /// A request is waiting, so the attach should not wait behind those that have none.
     wanted: Notify,
     ended: CancellationToken,
 }
@@ -100,6 +100,9 @@ pub struct Host {
     /// With a fixed hash, the order of tenants is the same in every run of a simulation.
     slots: RwLock<HashMap<TenantName, Arc<Slot>, FixedState>>,
     attach_turns: Semaphore,
+    /// For attaches that a request waits for. If all of those began at once, each one's write would
+    /// queue behind every read, and none would be done until nearly all were.
+    hurried_turns: Semaphore,
     withheld_bytes: AtomicU64,
     losses: Mutex<HashMap<TenantName, Loss>>,
     stopped: CancellationToken,
@@ -117,6 +120,7 @@ impl Host {
         let host = Arc::new(Host {
             withheld_bytes: AtomicU64::new(0),
             attach_turns: Semaphore::new(config.concurrent_attaches),
+            hurried_turns: Semaphore::new(config.concurrent_attaches),
             context: Arc::new(Context::new(config, store, residency, redo, background.clone())),
             slots: RwLock::default(),
             losses: Mutex::default(),
@@ -382,10 +386,14 @@ impl Host {
         slot: &Slot,
         expect: Expect,
     ) -> Result<Tenant, AttachFailure> {
+        let hurried = async {
+            slot.wanted.notified().await;
+            self.hurried_turns.acquire().await
+        };
         let _turn = tokio::select! {
             biased;
-            turn = self.attach_turns.acquire() => turn.ok(),
-            () = slot.wanted.notified() => None,
+            turn = self.attach_turns.acquire() => turn,
+            turn = hurried => turn,
         };
         match attach(&self.context.store, name, slot.generation, expect).await {
             Ok(committer) => {

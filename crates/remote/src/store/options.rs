@@ -61,11 +61,12 @@ impl StoreOptions {
         }
     }
 
-    /// Gives the store a quarter of the process's limit on open files, up to 512 connections.
+    /// Gives the store a quarter of the process's limit on open files, up to 1,024 connections.
+    /// Bulk transfers fill a link with their share of 512, so the rest are for small requests.
     #[must_use]
     pub fn with_open_files(self, limit: u64) -> Self {
-        let connections = (limit / 4).clamp(8, 512) as usize;
-        let (uploads, eighth) = (connections / 4, connections / 8);
+        let connections = (limit / 4).clamp(8, 1024) as usize;
+        let (uploads, eighth) = (connections.min(512) / 4, connections.min(512) / 8);
         StoreOptions { connections, uploads, downloads: eighth, background: eighth, ..self }
     }
 
