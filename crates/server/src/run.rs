@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use prometheus_client::registry::Registry;
+use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tidewell_access::serving::{AccessError, Gate, Guard, Lobby};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network};
@@ -37,6 +38,8 @@ use crate::vitals::Visits;
 const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
 /// Each carries one request at a time, so this also bounds the HTTP requests that wait.
 const MOST_HTTP_CONNECTIONS: u64 = 4096;
+/// A table for this many takes half a megabyte.
+const MOST_EXPECTED_DESCRIPTORS: u64 = 1 << 16;
 
 /// Why a server could not start.
 #[derive(Debug, thiserror::Error)]
@@ -95,8 +98,9 @@ pub fn run(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
-    let _lock = lock_directory(&config.dir)?;
+    let lock = lock_directory(&config.dir)?;
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
+    make_room_for_descriptors(&lock, open_files);
     let (threads, running) =
         Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
     // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
@@ -251,6 +255,13 @@ fn lock_directory(directory: &Path) -> Result<File, StartError> {
         Err(TryLockError::WouldBlock) => Err(StartError::DirectoryInUse(directory.to_owned())),
         Err(TryLockError::Error(why)) => Err(unusable(why)),
     }
+}
+
+/// Linux doubles a process's table of descriptors as it fills, and each time stops every thread that
+/// opens one for tens of milliseconds. That would be in the midst of a takeover, so it is done now.
+fn make_room_for_descriptors(any: &File, open_files: u64) {
+    let highest = open_files.min(MOST_EXPECTED_DESCRIPTORS).saturating_sub(1);
+    let _ = fcntl_dupfd_cloexec(any, highest as i32);
 }
 
 fn listen(
