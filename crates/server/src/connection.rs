@@ -2,7 +2,8 @@
 //!
 //! It starts on the threads for ingest, and moves to a reader's thread with its first read. Each
 //! request is tried at once, on the thread that read it, and most are answered there with no
-//! wake-up. One that has to wait becomes a task, so it holds up no other.
+//! wake-up. One that has to wait becomes a task, so it holds up no other. If it is a read, it then
+//! takes turns in the thread's [backlog](crate::backlog), or in that of a thread with a shorter one.
 //!
 //! Everything is bounded. A client that does not take its answers is not read from, and one with
 //! too many requests waiting is told `overloaded`.
@@ -23,7 +24,6 @@ use tidewell_protocol::wire::{
 use tidewell_residency::Charge;
 use tidewell_types::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
@@ -34,7 +34,8 @@ use crate::caller::Caller;
 use crate::inbox::{Arrival, Inbox};
 use crate::outbox::Outbox;
 use crate::server::Server;
-use crate::triage;
+use crate::threads::Reader;
+use crate::{backlog, triage};
 
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
 /// A client that takes no answer, stops within a large frame or has closed its side keeps its
@@ -74,7 +75,7 @@ async fn serve(server: Arc<Server>, stream: Stream, caller: Caller) -> io::Resul
         outbox: Outbox::default(),
         tasks: JoinSet::new(),
         caller,
-        inline_append_bytes: INLINE_APPEND_BYTES,
+        reader: None,
     };
     if greeting != GREETING {
         let error = Error::invalid("this port speaks version 1 of Tidewell's binary protocol");
@@ -84,11 +85,11 @@ async fn serve(server: Arc<Server>, stream: Stream, caller: Caller) -> io::Resul
         let Connection { server, stream, inbox, outbox, tasks, caller, .. } = connection;
         let (stream, threads) = (stream.detach()?, server.threads.clone());
         let (reader, _counted) = threads.idlest_reader();
-        let moved = reader.spawn(async move {
-            let stream = stream.attach()?;
-            let inline_append_bytes = INLINE_APPEND_BYTES_AMONG_READS;
+        let own = reader.clone();
+        let moved = reader.runtime.spawn(async move {
+            let (stream, reader) = (stream.attach()?, Some(own));
             let mut connection =
-                Connection { server, stream, inbox, outbox, tasks, caller, inline_append_bytes };
+                Connection { server, stream, inbox, outbox, tasks, caller, reader };
             connection.begin(&first_read);
             connection.converse(|_| false).await
         });
@@ -105,7 +106,8 @@ struct Connection {
     /// An answer stays charged until it is in the outbox.
     tasks: JoinSet<(u64, Response, [Charge; 2])>,
     caller: Caller,
-    inline_append_bytes: usize,
+    /// The thread that it has moved to.
+    reader: Option<Reader>,
 }
 
 impl Connection {
@@ -113,6 +115,7 @@ impl Connection {
     async fn converse(&mut self, elsewhere: fn(&Frame) -> bool) -> io::Result<Option<Frame>> {
         let mut client_finished = false;
         loop {
+            let mut has_begun_any = false;
             while self.outbox.bytes() < UNSENT_BYTES {
                 if let Some(finished) = self.tasks.try_join_next() {
                     let (id, response, _charges) = finished?;
@@ -121,7 +124,10 @@ impl Connection {
                 }
                 match self.inbox.next(|bytes| self.caller.lease(&self.server.admission, bytes)) {
                     Ok(Arrival::Frame(frame)) if elsewhere(&frame) => return Ok(Some(frame)),
-                    Ok(Arrival::Frame(frame)) => self.begin(&frame),
+                    Ok(Arrival::Frame(frame)) => {
+                        has_begun_any = true;
+                        self.begin(&frame);
+                    }
                     Ok(Arrival::Refused(id, error)) => self.outbox.push(id, refusal(error)),
                     Ok(Arrival::Nothing) => break,
                     Err(why) => return self.refuse(Error::invalid(why)).await.map(|()| None),
@@ -132,7 +138,10 @@ impl Connection {
                 let _unsent = meters.map(|meter| meter.charge(self.outbox.bytes() as u64));
                 timeout(STALL_LIMIT, poll_fn(|context| self.poll_some_sent(context))).await??;
                 // The thread's other connections, and its reads of the disk, get their turn.
-                tokio::task::yield_now().await;
+                // Answers that tasks have finished had theirs, and would only pile up.
+                if has_begun_any {
+                    tokio::task::yield_now().await;
+                }
                 continue;
             }
 
@@ -192,7 +201,11 @@ impl Connection {
         let (bytes, is_heavy) = match &operation {
             Operation::Read { pages, .. } => (pages.len() * Pages::SLOT_BYTES, false),
             Operation::Append { entries, .. } => {
-                (entries.len(), entries.len() > self.inline_append_bytes)
+                let most = match self.reader {
+                    Some(_) => INLINE_APPEND_BYTES_AMONG_READS,
+                    None => INLINE_APPEND_BYTES,
+                };
+                (entries.len(), entries.len() > most)
             }
             Operation::Flush { .. } | Operation::Watch { .. } => (0, false),
         };
@@ -219,8 +232,16 @@ impl Connection {
         if bytes > UNSENT_BYTES && (!may_wait || all.bytes() > 2 * config.waiting_bytes()) {
             return self.outbox.push(id, too_many_waiting());
         }
+        let own_reader = self.reader.as_ref().filter(|_| frame.is_read());
+        let relief = own_reader.and_then(|own| self.server.threads.relief_for(own));
+        // A read that is more than a copy must neither pass a backlog nor begin work for another thread.
+        let is_put_off = is_heavy
+            || may_wait
+                && (relief.is_some() || backlog::is_long())
+                && self.server.is_slow_read(&target.tenant, &operation);
+        let tenant = target.tenant.clone();
         let mut answer = Box::pin(answer(self.server.clone(), target, wait, may_wait, operation));
-        if !is_heavy && let Some(response) = answer.as_mut().now_or_never() {
+        if !is_put_off && let Some(response) = answer.as_mut().now_or_never() {
             return self.outbox.push(id, response);
         }
         if !may_wait {
@@ -229,8 +250,15 @@ impl Connection {
 
         let charges = [all, own].map(|meter| meter.charge((bytes + TASK_BYTES) as u64));
         let task = async move { (id, answer.await, charges) };
-        let runtime = if is_heavy { &self.server.threads.ingest } else { &Handle::current() };
-        self.tasks.spawn_on(task, runtime);
+        match relief.or(own_reader) {
+            Some(Reader { runtime, waiting, .. }) => {
+                let counted = waiting.charge(1);
+                let task = backlog::in_turns(tenant, task).inspect(|_| drop(counted));
+                self.tasks.spawn_on(task, runtime)
+            }
+            None if is_heavy => self.tasks.spawn_on(task, &self.server.threads.ingest),
+            None => self.tasks.spawn(task),
+        };
     }
 
     /// Says why the connection is closing.

@@ -1,6 +1,7 @@
 //! The page server: the binary protocol and HTTP in front of a host of tenants.
 
 mod answer;
+mod backlog;
 mod buffer;
 mod caller;
 mod config;

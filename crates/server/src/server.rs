@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewell_protocol::http::ServerStatus;
+use tidewell_protocol::wire::Operation;
 use tidewell_remote::Store;
 use tidewell_residency::Meter;
 use tidewell_tenant::{Host, Tenant};
@@ -68,6 +69,12 @@ impl Server {
         let holds_little =
             |it: Tenant| it.waiting().bytes() + more_bytes <= most.min(budget / 16) / 16;
         self.host.attached(name).is_some_and(holds_little)
+    }
+
+    /// Whether this is a read that will need more than kept pages.
+    pub fn is_slow_read(&self, name: &TenantName, operation: &Operation) -> bool {
+        let Operation::Read { lsn, pages } = operation else { return false };
+        !self.host.attached(name).is_some_and(|tenant| tenant.has_at_hand(*lsn, pages))
     }
 
     pub async fn wait_until_registered(&self, wait: Duration) -> Result<(), Error> {

@@ -9,18 +9,36 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::cores::{Seat, Seating};
-use crate::triage;
+use crate::{backlog, triage};
+
+/// Waking another thread costs more than it gains, until it has this many fewer reads waiting.
+const UNEVEN_READS: u64 = 64;
 
 /// Where to run things.
 #[derive(Clone)]
 pub struct Threads {
     /// Each is one thread with its own sockets and its own queue to the disk, so a read is served
-    /// from start to finish without waking another. The meter counts its connections.
-    readers: Vec<(Handle, Meter)>,
+    /// from start to finish without waking another.
+    readers: Vec<Reader>,
     /// Connections that have not asked for a page, and large appends.
     pub ingest: Handle,
     /// Flushes, compaction, the store and HTTP, at a lower priority.
     pub background: Handle,
+}
+
+/// A thread that answers reads.
+#[derive(Clone)]
+pub(crate) struct Reader {
+    pub runtime: Handle,
+    connections: Meter,
+    /// Counts its reads that wait.
+    pub waiting: Meter,
+}
+
+impl Reader {
+    fn on(runtime: Handle) -> Reader {
+        Reader { runtime, connections: Meter::default(), waiting: Meter::default() }
+    }
 }
 
 /// Keeps the threads running.
@@ -41,8 +59,7 @@ impl Threads {
         };
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
-        let readers =
-            readers.map(|seat| Ok((reader(seat, disk.clone(), &stop)?, Meter::default())));
+        let readers = readers.map(|seat| reader(seat, disk.clone(), &stop).map(Reader::on));
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
             ingest: running.ingest.handle().clone(),
@@ -53,15 +70,22 @@ impl Threads {
 
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
-        let readers = vec![(runtime.clone(), Meter::default())];
+        let readers = vec![Reader::on(runtime.clone())];
         Threads { readers, ingest: runtime.clone(), background: runtime }
     }
 
     /// The reader with the fewest connections. It has one more until the charge is dropped.
-    pub(crate) fn idlest_reader(&self) -> (&Handle, Charge) {
-        let idlest = self.readers.iter().min_by_key(|(_, connections)| connections.bytes());
-        let (reader, connections) = idlest.expect("there is at least one");
-        (reader, connections.charge(1))
+    pub(crate) fn idlest_reader(&self) -> (&Reader, Charge) {
+        let idlest = self.readers.iter().min_by_key(|reader| reader.connections.bytes());
+        let reader = idlest.expect("there is at least one");
+        (reader, reader.connections.charge(1))
+    }
+
+    /// A reader with far fewer reads waiting than `own` has, which should take its next.
+    pub(crate) fn relief_for(&self, own: &Reader) -> Option<&Reader> {
+        let most = own.waiting.bytes().checked_sub(UNEVEN_READS)?;
+        let idlest = self.readers.iter().min_by_key(|reader| reader.waiting.bytes());
+        idlest.filter(|reader| reader.waiting.bytes() <= most)
     }
 }
 
@@ -91,6 +115,7 @@ fn reader(seat: Seat, disk: Seat, stop: &CancellationToken) -> io::Result<Handle
     let run = move || {
         seat.take();
         triage::begin_on_this_thread();
+        runtime.spawn(backlog::serve());
         runtime.block_on(stop.cancelled());
     };
     thread::Builder::new().name("reader".into()).spawn(run)?;
@@ -103,4 +128,20 @@ fn pool(name: &str, seats: &[Seat]) -> io::Result<Runtime> {
     builder.worker_threads(seats.len()).thread_name(name).on_thread_start(move || seat.take());
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_read_goes_to_another_thread_only_if_that_has_far_fewer_waiting() {
+        let readers = Vec::from_iter([(); 3].map(|()| Reader::on(Handle::current())));
+        let threads = Threads { readers: readers.clone(), ..Threads::only(Handle::current()) };
+        let relief = || threads.relief_for(&readers[0]).map(|other| other.waiting.bytes());
+        let _even = [0, 1, 2].map(|at| readers[at].waiting.charge(1000 + at as u64));
+        assert_eq!(relief(), None);
+        let _more = readers[0].waiting.charge(UNEVEN_READS + 2);
+        assert_eq!(relief(), Some(1001));
+    }
 }
