@@ -14,7 +14,8 @@ pub struct ClientOptions {
     pub work_deadline: Duration,
     /// Which connections carry reads. The default is two for each server.
     pub read_connections: ReadConnections,
-    /// How many further connections to each server carry log. The default is one.
+    /// How many further connections to each server carry log, and as many again long appends.
+    /// The default is one.
     pub log_connections: usize,
     /// Seeds the jitter of retries. Give each client its own, so that they do not retry in step.
     pub seed: u64,

@@ -1,6 +1,7 @@
 //! Chooses the connection for a request, and replaces connections that have failed.
 //!
-//! Reads and log never share a connection, so that no read queues behind a megabyte of log. A
+//! Reads and log never share a connection, so that no read queues behind a megabyte of log. Nor do
+//! long appends and short ones, so that writers who are catching up hold up none who are current. A
 //! connection lives for as long as some tenant's route leads to it.
 
 use std::collections::HashMap;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_net::Network;
 use tidewell_protocol::http::Route;
+use tidewell_protocol::wire::Operation;
 use tokio::time::sleep;
 
 use crate::connection::{Connection, ConnectionError, Health};
@@ -24,12 +26,25 @@ const RECENT_FAILURE: Duration = Duration::from_secs(1);
 const SHORTEST_TURN: Duration = Duration::from_millis(2);
 /// A connection takes more while the server has yet to reach fewer pages than this on it.
 const SHORT_QUEUE: u64 = 6;
+/// A writer that has more than this to send at once is behind already.
+const SHORT_APPEND_BYTES: usize = 256 << 10;
 
 /// Which kind of traffic a request is.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Lane {
     Read,
     Log,
+    Bulk,
+}
+
+impl Lane {
+    pub fn of(operation: &Operation) -> Lane {
+        match operation {
+            Operation::Read { .. } => Lane::Read,
+            Operation::Append { entries, .. } if entries.len() > SHORT_APPEND_BYTES => Lane::Bulk,
+            _ => Lane::Log,
+        }
+    }
 }
 
 /// Every pool of one client. Only a change of route takes its lock.
@@ -52,6 +67,7 @@ impl Pools {
         let Route { address, tenant, .. } = route;
         let (key, size) = match (lane, self.reads) {
             (Lane::Log, _) => (format!("log {address}"), self.log_connections),
+            (Lane::Bulk, _) => (format!("bulk {address}"), self.log_connections),
             (Lane::Read, ReadConnections::PerServer(size)) => (format!("read {address}"), size),
             (Lane::Read, ReadConnections::PerTenant) => (format!("read {address} {tenant}"), 1),
         };

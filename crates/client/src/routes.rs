@@ -42,6 +42,7 @@ pub(crate) struct Owner {
     pub route: Route,
     reads: Arc<Pool>,
     log: Arc<Pool>,
+    bulk: Arc<Pool>,
 }
 
 impl Owner {
@@ -49,6 +50,7 @@ impl Owner {
         match lane {
             Lane::Read => &self.reads,
             Lane::Log => &self.log,
+            Lane::Bulk => &self.bulk,
         }
     }
 }
@@ -214,8 +216,9 @@ impl Router {
         if !is_news(&tenant.owner()) {
             return;
         }
-        let [reads, log] = [Lane::Read, Lane::Log].map(|lane| self.pools.get(&route, lane));
-        let owner = Arc::new(Owner { route: route.clone(), reads, log });
+        let [reads, log, bulk] =
+            [Lane::Read, Lane::Log, Lane::Bulk].map(|lane| self.pools.get(&route, lane));
+        let owner = Arc::new(Owner { route: route.clone(), reads, log, bulk });
         tenant
             .owner
             .rcu(|cached| if is_news(cached) { Some(owner.clone()) } else { cached.clone() });
@@ -312,7 +315,8 @@ impl Router {
 
 /// A lookup names the owners that cannot be reached. Only clients can tell the controller that.
 fn lookup_path(owners: impl Iterator<Item = Arc<Owner>>) -> String {
-    let failing = owners.filter(|owner| owner.reads.is_failing() || owner.log.is_failing());
+    let failing =
+        owners.filter(|it| [&it.reads, &it.log, &it.bulk].iter().any(|it| it.is_failing()));
     let servers: BTreeSet<_> = failing.map(|owner| owner.route.server).collect();
     let servers: Vec<_> = servers.iter().map(ToString::to_string).collect();
     match servers.is_empty() {

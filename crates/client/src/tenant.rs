@@ -196,7 +196,7 @@ impl Tenant {
         wait: Duration,
         deadline: Instant,
     ) -> Result<Response, Setback> {
-        let lane = if let Operation::Read { .. } = operation { Lane::Read } else { Lane::Log };
+        let lane = Lane::of(&operation);
         let target = Target {
             tenant: self.name().clone(),
             incarnation: owner.route.incarnation,
@@ -281,21 +281,22 @@ impl Tenant {
         };
         if error.code == ErrorCode::NoSuchTenant && self.incarnation.get().is_none() {
             // The cached route may be that of an earlier tenant, which this handle never meant.
-            self.look_up(run.cutoff).await?;
+            Box::pin(self.look_up(run.cutoff)).await?;
         } else if error.code.is_retryable() {
             // The other refusals concern one page or one position, and say nothing of the rest.
             let is_crowded =
                 in_turns || matches!(error.code, ErrorCode::Overloaded | ErrorCode::Moved);
             run.place.iter_mut().for_each(|place| place.has_failed = true);
             run.place.take_if(|_| !is_crowded);
+            let &mut Run { cutoff, retries, .. } = run;
             let pause = async {
-                let pause = self.pause(owner, run.retries, started, in_turns);
+                let pause = || self.pause(owner, retries, started, in_turns);
                 match is_crowded && run.place.is_none() {
-                    true => run.place = self.whereabouts.window.enter(pause).await,
-                    false => pause.await,
+                    true => run.place = self.whereabouts.window.enter(cutoff, pause).await,
+                    false => Box::pin(pause()).await,
                 }
             };
-            if timeout_at(run.cutoff, pause).await.is_err() || Instant::now() >= run.cutoff {
+            if timeout_at(cutoff, pause).await.is_err() || Instant::now() >= cutoff {
                 return Err(error);
             }
         } else {

@@ -304,3 +304,17 @@ async fn an_inherited_tail_that_is_lost_fails_the_open() {
         inherit(&mut scene, |flush| flush.conflict(marks(2, EMPTY, EMPTY))).await.unwrap_err();
     assert!(lost.code == ErrorCode::Conflict && lost.message.contains("lost"), "{lost}");
 }
+
+#[tokio::test]
+async fn a_long_append_comes_on_another_connection_than_a_short_one() {
+    let mut scene = Scene::new().await;
+    let writer = open(&mut scene).await;
+    writer.append(&entry(1)).await.unwrap();
+    let short = scene.server.next().await.appends(0, 1);
+    let last = (300 << 10) / ENTRY_BYTES as u64;
+    writer.append_all(&(2..=last).map(entry).collect::<Vec<_>>()).await.unwrap();
+    let known = marks(1, mark(1), EMPTY);
+    short.tell(known);
+    let long = scene.server.next_work(known).await.appends(1, last);
+    assert_ne!(long.connection, short.connection);
+}
