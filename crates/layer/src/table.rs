@@ -120,6 +120,11 @@ impl Table {
         runs.first().zip(runs.last()).map_or(0..0, |(first, last)| first.block..last.block + 1)
     }
 
+    /// The pages that it has versions of, in order.
+    pub fn pages(&self) -> impl Iterator<Item = PageNo> {
+        self.pages.chunk_by(PageNo::eq).map(|runs| runs[0])
+    }
+
     /// How many blocks the layer has.
     pub fn blocks(&self) -> u32 {
         self.block_ends.len() as u32

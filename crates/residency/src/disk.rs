@@ -8,25 +8,21 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter};
 use rustix::io::Errno;
 use tokio::runtime::Handle;
 
+use crate::bulk::{Bulk, LARGE_PIECE_BYTES};
 use crate::extent::{ExtentFile, ExtentKey, padded};
 use crate::files::{FileSystem, OpenFile};
 use crate::ring::{self, Opener, Outcome, Transfer};
 use crate::span::{ALIGNMENT, Span, aligned_buffer};
+use crate::spares::Spares;
 
-/// A read that queues behind a transfer of this size is barely delayed.
-const TRANSFER_BYTES: usize = 256 << 10;
-/// When reads fill the device, writes that went one at a time would fall behind the log.
-const LONGEST_TURN_WAIT: Duration = Duration::from_millis(2);
 /// Files are spread over directories because each directory has one lock.
 const DIRECTORIES: u8 = 16;
 /// Fewer names than this are parsed too soon to be worth another thread.
@@ -43,8 +39,8 @@ pub struct Disk {
     root: PathBuf,
     files: Arc<dyn FileSystem>,
     descriptors: Cache<Inode, Arc<dyn OpenFile>, UnitWeighter, FixedState>,
-    /// Lets one large write reach the device at a time, while that keeps up.
-    write_turn: Mutex<()>,
+    bulk: Bulk,
+    spares: Spares,
 }
 
 impl Disk {
@@ -54,6 +50,7 @@ impl Disk {
         files: Arc<dyn FileSystem>,
         root: &Path,
         open_files: usize,
+        spares: Spares,
     ) -> io::Result<(Disk, Vec<ExtentFile>)> {
         let directories: Vec<_> = (0..DIRECTORIES).map(|number| directory(root, number)).collect();
         let paths = files.list(&directories)?;
@@ -74,7 +71,10 @@ impl Disk {
         let options = options.build().expect("every required option is set");
         let descriptors =
             Cache::with_options(options, UnitWeighter, FixedState::default(), Default::default());
-        Ok((Disk { root: root.to_owned(), files, descriptors, write_turn: Mutex::new(()) }, found))
+        Ok((
+            Disk { root: root.to_owned(), files, descriptors, bulk: Bulk::default(), spares },
+            found,
+        ))
     }
 
     /// Runs `work`, which may make the calls that block, off the runtime's own threads.
@@ -88,9 +88,11 @@ impl Disk {
         let descriptor =
             self.descriptors.get_or_insert_with(&inode, || self.files.open(&self.path(file)))?;
         let (mut span, mut filled) = (Span::around(range, self.files.sector_bytes()), 0);
-        for transfer in span.buffer[span.target.clone()].chunks_mut(TRANSFER_BYTES) {
-            filled += descriptor.read(transfer, span.offset + filled as u64)?;
-        }
+        let target = &mut span.buffer[span.target.clone()];
+        self.bulk.in_pieces(target.len(), |piece| {
+            let read = descriptor.read(&mut target[piece], span.offset + filled as u64);
+            read.map(|bytes| filled += bytes)
+        })?;
         span.into_wanted(filled)
     }
 
@@ -100,9 +102,10 @@ impl Disk {
         file: &Arc<ExtentFile>,
         range: Range<u64>,
     ) -> Option<impl Future<Output = Outcome> + use<>> {
-        if range.end - range.start > TRANSFER_BYTES as u64 || !ring::has_room() {
+        if range.end - range.start > LARGE_PIECE_BYTES as u64 || !ring::has_room() {
             return None;
         }
+        self.bulk.note_small_read();
         let ((_, range), sector_bytes) = (locate(file, range), self.files.sector_bytes());
         let outcome =
             ring::read(Transfer { opener: self.clone(), file: file.clone(), range, sector_bytes });
@@ -115,10 +118,12 @@ impl Disk {
     /// restart drops everything that was not uploaded anyway.
     pub fn write(&self, file: &ExtentFile, data: &[u8]) -> io::Result<()> {
         let path = self.path(file);
-        let temporary = path.with_added_extension("tmp");
+        let spare = self.spares.take(file.bytes);
+        let reused = spare.as_ref().and_then(|spare| self.files.open_to_write(spare).ok());
+        let temporary = spare.unwrap_or_else(|| path.with_added_extension("tmp"));
         // A bundle is written in full now, so that its blocks lie together on the device.
         let bytes = file.slot.map_or(padded(file.bytes), |slot| slot.bundle_bytes) as usize;
-        let written = (self.files.create(&temporary))
+        let written = (reused.map_or_else(|| self.files.create(&temporary), Ok))
             .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes))
             .and_then(|()| self.files.rename(&temporary, &path));
         if written.is_err() {
@@ -148,6 +153,21 @@ impl Disk {
         }
     }
 
+    /// Takes a file's name away and keeps it as a spare, if that is worth while. Returns where it is.
+    pub fn set_aside(&self, file: &ExtentFile) -> Option<PathBuf> {
+        self.spares.keep(file.bytes, |number| {
+            let path = self.path(file);
+            let spare = path.with_file_name(format!("spare-{number}.tmp"));
+            self.descriptors.remove(&inode_of(file));
+            self.files.rename(&path, &spare).ok().map(|()| spare)
+        })
+    }
+
+    /// Removes a spare, unless it has been written over.
+    pub fn give_up(&self, spare: &Path) {
+        self.spares.give_up(spare, || self.files.remove(spare).is_ok());
+    }
+
     /// Writes `data` at `offset`, and zeros after it up to `bytes`.
     fn fill(
         &self,
@@ -156,18 +176,16 @@ impl Disk {
         data: &[u8],
         bytes: usize,
     ) -> io::Result<()> {
-        let (mut buffer, aligned) = aligned_buffer(bytes.min(TRANSFER_BYTES), ALIGNMENT);
+        let (mut buffer, aligned) = aligned_buffer(bytes.min(LARGE_PIECE_BYTES), ALIGNMENT);
         let buffer = &mut buffer[aligned];
-        for (number, transfer) in data.chunks(TRANSFER_BYTES).enumerate() {
+        self.bulk.in_pieces(bytes, |piece| {
             // The last block is padded. The file's name has its true length.
-            let start = number * TRANSFER_BYTES;
-            let padded = &mut buffer[..TRANSFER_BYTES.min(bytes - start)];
-            padded[..transfer.len()].copy_from_slice(transfer);
-            padded[transfer.len()..].fill(0);
-            let _turn = (transfer.len() == TRANSFER_BYTES)
-                .then(|| self.write_turn.try_lock_for(LONGEST_TURN_WAIT));
-            descriptor.write(padded, offset + start as u64)?;
-        }
+            let (rest, padded) = (&data[piece.start.min(data.len())..], &mut buffer[..piece.len()]);
+            let (copied, padding) = padded.split_at_mut(rest.len().min(piece.len()));
+            copied.copy_from_slice(&rest[..copied.len()]);
+            padding.fill(0);
+            descriptor.write(padded, offset + piece.start as u64)
+        })?;
         descriptor.sync()
     }
 

@@ -10,6 +10,7 @@
 //!
 //! The unit on disk is the [extent](extent), and [`ledger`] is the one state machine for them.
 
+mod bulk;
 mod bundle;
 mod cells;
 mod chunks;
@@ -34,6 +35,7 @@ mod residency;
 mod ring;
 mod shelf;
 mod span;
+mod spares;
 mod stage;
 mod turns;
 mod window;

@@ -22,6 +22,12 @@ const OVERHEAD_BYTES: u64 = 240;
 #[derive(Debug)]
 pub struct Owner(Arc<Family>);
 
+impl Owner {
+    pub fn items(&self) -> u32 {
+        self.0.items()
+    }
+}
+
 impl Drop for Owner {
     fn drop(&mut self) {
         self.0.abandon();
@@ -113,7 +119,7 @@ impl MemoryCache {
 
     pub fn remove(&self, layer: LayerId) {
         if let Some((_, table)) = self.tables.remove(&layer) {
-            for number in (0..table.blocks()).take_while(|_| table.owner.0.items() > 0) {
+            for number in (0..table.blocks()).take_while(|_| table.owner.items() > 0) {
                 self.place(&table.owner, number.into()).remove();
             }
         }

@@ -52,6 +52,11 @@ impl PageSet {
         PageSet { owner: Arc::new(self.memory.new_owner()), ..self.clone() }
     }
 
+    /// How many pages it has.
+    pub fn pages(&self) -> u64 {
+        self.owner.items().into()
+    }
+
     /// The position of the last change that a page reflects, if it is kept.
     pub fn changed_at(&self, page: PageNo) -> Option<Lsn> {
         self.place(page).item().map(|(label, _)| label.lsn)

@@ -36,6 +36,7 @@ use crate::metrics::Metrics;
 use crate::pages::PageSet;
 use crate::prefetch::Prefetcher;
 use crate::shelf::Shelf;
+use crate::spares::Spares;
 use crate::stage::{Stage, Staging};
 
 /// A layer this small is read whole with its table, since that is one I/O either way.
@@ -99,8 +100,11 @@ pub struct Residency {
 impl Residency {
     /// Lists the directory, which blocks. Downloads and writes will run on `background`.
     pub fn open(config: &Config, store: Store, background: Handle) -> io::Result<Arc<Residency>> {
-        let (disk, files) = Disk::open(config.files.clone(), &config.directory, config.open_files)?;
-        let mut ledger = Ledger::new(config.disk_bytes, config.files.sector_bytes(), config.seed);
+        let spares = Spares::for_disk(config.disk_bytes);
+        let disk_bytes = config.disk_bytes - spares.room_bytes();
+        let (disk, files) =
+            Disk::open(config.files.clone(), &config.directory, config.open_files, spares)?;
+        let mut ledger = Ledger::new(disk_bytes, config.files.sector_bytes(), config.seed);
         ledger.expect_files(files.len());
         let mut unreconciled: HashMap<_, Vec<_>> = HashMap::default();
         // A directory with a file's name holds nothing of ours, and is no reason not to start.
@@ -130,7 +134,7 @@ impl Residency {
         let memory = Arc::new(MemoryCache::new(chunks.clone(), config.cache_bytes));
         let shelf = Arc::new(Shelf::new(ledger, disk, background.clone(), metrics.clone()));
         let (buffer_bytes, parts) = (config.buffer_bytes, config.download_parts);
-        let (disk_bytes, counters) = (config.disk_bytes, metrics.clone());
+        let counters = metrics.clone();
         let prefetcher =
             Prefetcher::new(store.clone(), shelf.clone(), disk_bytes, buffer_bytes, counters);
         let fetcher = Fetcher::new(

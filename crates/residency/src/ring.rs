@@ -73,7 +73,9 @@ impl Drop for Served {
 /// Gives this thread a ring for as long as this runs. It must run on a runtime of one thread.
 #[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
 pub async fn serve_disk_reads() -> io::Result<()> {
-    let uring = IoUring::new(DEPTH as u32)?;
+    // Since Linux 5.19 a completion need not interrupt a thread that is busy.
+    let polite = IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(DEPTH as u32);
+    let uring = polite.or_else(|_| IoUring::new(DEPTH as u32))?;
     // Linux 5.1 to 5.5 has rings that refuse every read, which would condemn every file.
     let mut probe = Probe::new();
     uring.submitter().register_probe(&mut probe)?;

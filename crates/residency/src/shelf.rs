@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::disk::{Disk, is_transient};
 use crate::error::Error;
-use crate::extent::{ExtentFile, ExtentKey};
+use crate::extent::{ExtentFile, ExtentKey, SMALL_BYTES};
 use crate::ledger::{Ledger, Removal, Room, Site};
 use crate::metrics::Metrics;
 use crate::ring::Outcome;
@@ -29,6 +29,7 @@ const CONCURRENT_CHANGES: usize = 16;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
+const SPARE_LIFE: Duration = Duration::from_secs(5);
 /// Readers hold a file for one read, so they are gone within moments.
 const MOMENT: Duration = Duration::from_millis(1);
 
@@ -173,7 +174,7 @@ impl Shelf {
                 Room::After(removal) => {
                     self.metrics.note_eviction(removal.key());
                     // Going on would condemn every file of a disk that refuses all changes.
-                    if !self.clone().remove(removal).await {
+                    if !self.recycle(removal).await {
                         *self.failed_at.lock() = Some(Instant::now());
                         return None;
                     }
@@ -196,6 +197,23 @@ impl Shelf {
             Err(_) => self.ledger().write_failed(&file),
         }
         written
+    }
+
+    /// As [`Shelf::remove`], but the file may stay for a while as a spare.
+    async fn recycle(self: &Arc<Self>, removal: Removal) -> bool {
+        if removal.unread().is_none_or(|file| file.bytes < SMALL_BYTES) {
+            return self.clone().remove(removal).await;
+        }
+        let set_aside = |disk: &Disk| (removal.unread().and_then(|it| disk.set_aside(it)), removal);
+        let Ok((spare, removal)) = self.change(set_aside).await else { return false };
+        let Some(spare) = spare else { return self.clone().remove(removal).await };
+        self.ledger().removed(removal);
+        let shelf = self.clone();
+        self.background.spawn(async move {
+            sleep(SPARE_LIFE).await;
+            shelf.change(move |disk| disk.give_up(&spare)).await
+        });
+        true
     }
 
     /// False if the disk refuses. The file then keeps its space, and is tried again until it goes.

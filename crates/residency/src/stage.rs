@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use tidewell_layer::{Finished, Layer, LayerId, checksum};
 use tidewell_types::TenantName;
 
@@ -56,6 +57,8 @@ pub struct Staging {
     offset: u64,
     pinned: bool,
     pins: Pins,
+    /// The write of the last extent, which goes on while the next is made.
+    writing: Option<BoxFuture<'static, bool>>,
 }
 
 /// A layer that has been made. If it was pinned, it cannot be evicted until this is dropped.
@@ -67,11 +70,20 @@ pub struct Staged {
 impl Staging {
     pub(crate) fn new(stage: Arc<Stage>, tenant: TenantName, layer: LayerId, pinned: bool) -> Self {
         let pins = Pins { shelf: stage.shelf.clone(), extents: Vec::new() };
-        Staging { stage, tenant, next: ExtentKey { layer, number: 0 }, offset: 0, pinned, pins }
+        Staging {
+            stage,
+            tenant,
+            next: ExtentKey { layer, number: 0 },
+            offset: 0,
+            pinned,
+            pins,
+            writing: None,
+        }
     }
 
     /// Takes the layer's next [`EXTENT_BYTES`](crate::EXTENT_BYTES) of blocks.
     pub async fn add(&mut self, data: Bytes) {
+        self.finish_writing().await;
         let (stage, key, bytes) = (&self.stage, self.next, data.len() as u64);
         self.next.number += 1;
         self.offset += bytes;
@@ -80,10 +92,14 @@ impl Staging {
             let copy = Some((data.clone(), stage.held.charge(bytes)));
             self.pins.extents.push(Pinned { key, bytes, checksum: checksum(&data), copy });
         }
-        let on_disk = stage.shelf.keep(self.tenant.clone(), key, data).await;
-        if let Some(pinned) = self.pins.extents.last_mut()
-            && on_disk
-            && stage.held.bytes() > stage.spare_copy_bytes
+        self.writing = Some(Box::pin(stage.shelf.keep(self.tenant.clone(), key, data)));
+    }
+
+    async fn finish_writing(&mut self) {
+        if let Some(writing) = self.writing.take()
+            && writing.await
+            && let Some(pinned) = self.pins.extents.last_mut()
+            && self.stage.held.bytes() > self.stage.spare_copy_bytes
         {
             pinned.copy = None;
         }
@@ -94,6 +110,7 @@ impl Staging {
         for extent in Extent::covering(&layer, self.offset..layer.bytes) {
             self.add(rest.split_to(extent.bytes() as usize)).await;
         }
+        self.finish_writing().await;
         self.stage.memory.insert_table(layer.id, table);
         Staged { layer: Arc::new(layer), pins: self.pins }
     }

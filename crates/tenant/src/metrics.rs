@@ -17,6 +17,7 @@ pub struct Metrics {
     pub flushes: Counter,
     pub flushed_bytes: Counter,
     pub compactions: Counter,
+    pub recalled_images: Counter,
     pub compacted_bytes: Counter,
 }
 
@@ -38,6 +39,7 @@ impl Metrics {
             ("flushes", "Open layers flushed", &self.flushes),
             ("flushed_bytes", "Bytes of layers made by flushes", &self.flushed_bytes),
             ("compactions", "Compactions committed", &self.compactions),
+            ("recalled_images", "Image strata made from kept pages", &self.recalled_images),
             ("compacted_bytes", "Bytes of layers made by compactions", &self.compacted_bytes),
         ] {
             registry.register(name, help, counter.clone());

@@ -12,6 +12,7 @@
 mod trace;
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -89,11 +90,38 @@ pub fn read_kept(
     out: &mut Page,
 ) -> Option<Effort> {
     let (redo, kept) = (&*context.redo, view.kept.as_ref()?);
-    let mut changed_at = kept.read(redo, page, lsn, out)?;
+    let kept_at = kept.read(redo, page, lsn, out)?;
+    let (effort, changed_at, is_stale) = bring_forward(redo, view, page, kept_at..lsn, out);
+    if is_stale && view.held_at.is_none_or(|held_at| changed_at <= held_at) {
+        kept.offer(page, lsn, changed_at, out);
+    }
+    thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
+    if READS.replace((READS.get() + 1) % KEPT_SAMPLE) == 0 {
+        Read::new(context, page, lsn).note_use_of_files(view);
+    }
+    Some(effort)
+}
+
+/// As [`read_kept`], but leaves no trace in any cache. False if the page is of no use.
+pub fn peek_kept(context: &Context, view: &View, page: PageNo, lsn: Lsn, out: &mut Page) -> bool {
+    let redo = &*context.redo;
+    let kept_at = view.kept.as_ref().and_then(|kept| kept.peek(redo, page, out));
+    let kept_at = kept_at.filter(|&kept_at| kept_at <= lsn);
+    kept_at.map(|kept_at| bring_forward(redo, view, page, kept_at..lsn, out)).is_some()
+}
+
+/// Applies what the recent layers have for a kept page. Also returns the position of its last change,
+/// and whether the result is worth keeping in its place.
+fn bring_forward(
+    redo: &dyn Redo,
+    view: &View,
+    page: PageNo,
+    Range { start: mut changed_at, end: lsn }: Range<Lsn>,
+    out: &mut Page,
+) -> (Effort, Lsn, bool) {
     let (mut effort, mut is_stale) =
         (Effort { layers: 1, records: 1, waited_on_store: false }, false);
-    let is_news = |layer: &&Arc<OpenLayer>| layer.start() < lsn;
-    for layer in view.recent.iter().take_while(is_news) {
+    for layer in view.recent.iter().take_while(|layer| layer.start() < lsn) {
         if let Some((chain, last)) = layer.advance(redo, page, changed_at..lsn, out) {
             if chain.has_base {
                 (effort.layers, effort.records, is_stale) = (0, 0, true);
@@ -103,14 +131,8 @@ pub fn read_kept(
             changed_at = last;
         }
     }
-    if is_stale || effort.records >= REFRESH_RECORDS {
-        kept.offer(page, lsn, changed_at, out);
-    }
-    thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
-    if READS.replace((READS.get() + 1) % KEPT_SAMPLE) == 0 {
-        Read::new(context, page, lsn).note_use_of_files(view);
-    }
-    Some(effort)
+    let is_stale = is_stale || effort.records >= REFRESH_RECORDS;
+    (effort, changed_at, is_stale)
 }
 
 /// As [`read_page`], without a kept page.

@@ -56,12 +56,14 @@ pub struct View {
     pub recent: Vec<Arc<OpenLayer>>,
     /// Finished pages, which [`tip`](crate::tip) keeps current.
     pub kept: Option<PageSet>,
+    /// Images are being made of the kept pages as of this position, so none should pass it.
+    pub held_at: Option<Lsn>,
 }
 
 impl View {
     /// A view of what is durable, which holds no log and uses no kept page.
     pub fn of_saved(index: Arc<Index>) -> View {
-        View { index, unsaved: Vec::new(), recent: Vec::new(), kept: None }
+        View { index, unsaved: Vec::new(), recent: Vec::new(), kept: None, held_at: None }
     }
 
     /// Where `page` as of `lsn` may have versions: newest first, down to the first image.

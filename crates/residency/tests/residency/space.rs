@@ -1,6 +1,7 @@
 //! The disk's budget is never passed, and nothing waits for room that may never come.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -190,4 +191,32 @@ async fn after_a_restart_the_files_of_a_tenant_that_is_not_attached_again_go_fir
     }
     assert!(layers.iter().all(|layer| rig.cache.local_bytes(layer) == layer.bytes));
     rig.assert_accounted_for(&layers.iter().collect::<Vec<_>>()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_writes_over_what_it_evicts_and_leaves_no_spare_behind() {
+    const BUDGET: u64 = 170 << 20;
+    let rig = Rig::with(|config| (config.disk_bytes, config.cache_bytes) = (BUDGET, 1 << 20));
+    let (mut layers, mut first_files) = (Vec::new(), Vec::new());
+    for number in 0..200 {
+        layers.push(rig.stage(number, 130 + u64::from(number % 3), false).await.layer().clone());
+        assert!(rig.file_bytes() <= BUDGET);
+        if number == 150 {
+            // While these are open, no new file can have the inode of one.
+            first_files
+                .extend(rig.files().iter().map(|it| (it.clone(), fs::File::open(it).unwrap())));
+        }
+    }
+    let is_renamed = |(path, file): &&(std::path::PathBuf, fs::File)| {
+        !path.exists() && file.metadata().unwrap().nlink() == 1
+    };
+    assert!(first_files.iter().filter(is_renamed).count() > 5);
+
+    // The store has none of them, so a byte that was left from another layer would fail the read.
+    let whole = layers.iter().filter(|layer| rig.cache.local_bytes(layer) == layer.bytes);
+    for layer in whole {
+        rig.read(layer, 0).await.unwrap();
+        rig.read(layer, 129).await.unwrap();
+    }
+    rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
 }

@@ -2,7 +2,10 @@
 //!
 //! A layer of the earlier stratum whose pages have not changed is shared, not written again.
 
-use tidewell_layer::{Stratum, Version};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tidewell_layer::{Layer, Stratum, Version};
 use tidewell_residency::Error;
 use tidewell_types::{PAGE_BYTES, PageNo};
 
@@ -20,15 +23,11 @@ pub async fn write_images(
 ) -> Result<Written, Error> {
     let redo = &*attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
-    let spans: Vec<_> = match base {
-        Some(base) => base.spans().map(|(pages, layer)| (pages, Some(layer))).collect(),
-        None => vec![(PageNo(0)..=PageNo(u64::MAX), None)],
-    };
     let mut changes = Scan::open(reading, layers_of(deltas)).await?;
     let mut output = Output::new(attachment, destination, base.unwrap_or(&deltas[0]).bytes());
     let mut contents = Box::new([0; PAGE_BYTES]);
 
-    for (pages, old_layer) in spans {
+    for (pages, old_layer) in spans_of(base) {
         let changed = changes.next_page().is_some_and(|page| pages.contains(&page));
         if let Some(layer) = old_layer.filter(|_| !changed) {
             output.share(*pages.start(), layer).await;
@@ -54,4 +53,12 @@ pub async fn write_images(
         }
     }
     Ok(output.finish(lsn, lsn).await)
+}
+
+/// Each stretch of pages with the layer of `base` that covers it. With no base there is one, of all pages.
+pub fn spans_of(base: Option<&Stratum>) -> Vec<(RangeInclusive<PageNo>, Option<&Arc<Layer>>)> {
+    match base {
+        Some(base) => base.spans().map(|(pages, layer)| (pages, Some(layer))).collect(),
+        None => vec![(PageNo(0)..=PageNo(u64::MAX), None)],
+    }
 }

@@ -6,6 +6,7 @@
 mod image;
 mod merge;
 mod plan;
+mod recall;
 mod scan;
 
 use std::sync::Arc;
@@ -18,10 +19,12 @@ use tidewell_types::{Error, ErrorCode, Lsn};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use self::plan::{DEPTH, Plan, plan, plan_above, plan_around, plan_thorough};
+use self::plan::{DEPTH, Plan, plan, plan_above, plan_around, plan_images, plan_thorough};
+use self::recall::{Hold, is_kept, recall_images};
 use self::scan::{Reading, WINDOWS_BYTES};
 use crate::attachment::Attachment;
 use crate::damage::Place;
+use crate::flush::flush_through;
 use crate::output::{Destination, Written};
 use crate::view::View;
 
@@ -35,10 +38,12 @@ const OUTRUN_DEPTH: usize = 8 * DEPTH;
 /// While readers need the disk, a job waits until this many deltas lie above the newest image.
 const DEFERRED_DEPTH: usize = 4 * DEPTH;
 const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
+/// Holds cost memory and slow reads a little, so a tenant rests this many times as long as one took.
+const REST_AFTER_A_HOLD: u32 = 3;
 
 /// A standing job.
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
-    let context = &attachment.context;
+    let (context, mut rested_at) = (&attachment.context, Instant::now());
     loop {
         let (damaged, retry_at) = attachment.damage.to_avoid().unzip();
         if next_plan(&attachment, damaged).is_none() {
@@ -51,14 +56,17 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         }
         sleep_until(context.started + context.config.compaction_delay).await;
         let deferred_until = Instant::now() + LONGEST_DEFERRAL;
-        while context.disk_pressure.is_high()
+        while (context.disk_pressure.is_high() || Instant::now() < rested_at)
             && !attachment.view.load().has_deltas_on_top(DEFERRED_DEPTH)
             && Instant::now() < deferred_until
         {
             sleep(LONGEST_DEFERRAL.mul_f64((1.0 + context.jitter()) / 100.0)).await;
         }
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
-        if let Err(error) = Box::pin(compact_once(&attachment)).await {
+        let began = Instant::now();
+        if Box::pin(compact_from_memory(&attachment)).await? {
+            rested_at = Instant::now() + REST_AFTER_A_HOLD * began.elapsed();
+        } else if let Err(error) = Box::pin(compact_once(&attachment)).await {
             attachment.check_live()?;
             tracing::warn!(tenant = %attachment.namespace.tenant, %error, "a compaction failed");
             sleep(RETRY_AFTER.mul_f64(1.0 + context.jitter())).await;
@@ -102,6 +110,45 @@ fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
     }
 }
 
+/// Makes images from kept pages, if images of a busy tenant are due and that works. It fails only with
+/// the attachment.
+async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error> {
+    let _alone = attachment.compacting.lock().await;
+    let index = || attachment.view.load().index.clone();
+    let Some(Plan::Image { base, deltas }) = next_plan(attachment, None) else { return Ok(false) };
+    // A hold costs a flush, which is more than scanning a few small files does.
+    let is_busy = deltas.iter().map(Stratum::bytes).sum::<u64>() >= attachment.layer_bytes() / 2;
+    let is_on_top = deltas.last().map(Stratum::end) == Some(index().durable().lsn);
+    if !is_busy || !is_on_top || !is_kept(attachment, base.as_ref(), &deltas).await.unwrap_or(false)
+    {
+        return Ok(false);
+    }
+
+    let memory = attachment.context.compaction_memory.borrow(JOB_MEMORY_BYTES).await;
+    let hold = Hold::begin(attachment).await;
+    let recall = async {
+        flush_through(attachment, hold.lsn, hold.deadline).await.ok()?;
+        let plan = plan_images(index().map().iter(), hold.lsn)?;
+        let Plan::Image { base, deltas } = &plan else { return None };
+        deltas.last().filter(|last| last.end() == hold.lsn)?;
+        Some((recall_images(attachment, base.as_ref(), deltas).await.ok()?, plan))
+    };
+    let recalled = tokio::select! {
+        biased;
+        () = hold.overstayed() => None,
+        recalled = recall => recalled,
+    };
+    let lsn = hold.lsn;
+    drop(hold);
+    attachment.wake.sweeper.notify_one();
+    let Some((output, plan)) = recalled else { return Ok(false) };
+    let written = output.finish(lsn, lsn).await;
+    drop(memory);
+    attachment.context.metrics.recalled_images.inc();
+    let committed = commit(attachment, &plan, Some(written), false).await;
+    attachment.check_live().map(|()| committed.is_ok())
+}
+
 /// Runs the next job. Images of a large tenant take long, so flushes that arrive meanwhile are
 /// merged beside it.
 async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
@@ -138,45 +185,56 @@ async fn run(attachment: &Attachment, plan: Plan, is_paced: bool) -> Result<(), 
     let reading = Reading { context, paced: is_paced.then_some(attachment) };
     let is_past = is_under_an_image(&view, &plan);
     let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };
-    let (written, remove) = match &plan {
-        Plan::Collect(strata) => (Ok(None), strata.clone()),
+    let written = match &plan {
+        Plan::Collect(_) => Ok(None),
         Plan::Image { base, deltas } => {
             let images =
                 image::write_images(attachment, reading, destination, base.as_ref(), deltas);
-            (images.await.map(Some), Vec::new())
+            images.await.map(Some)
         }
-        Plan::Merge(strata) => {
+        Plan::Merge(_) => {
             let deltas: Vec<_> = plan.inputs().collect();
             let merged = merge::write_merged(attachment, &view, reading, destination, &deltas);
-            (merged.await.map(Some), strata.clone())
+            merged.await.map(Some)
         }
     };
     drop(memory);
     // If it has failed, no commit will say that there may be orphans.
     attachment.wake.sweeper.notify_one();
 
-    let mut edit = Edit { remove, ..Edit::default() };
-    let mut to_cool = Vec::new();
     match written {
+        Ok(written) => commit(attachment, &plan, written, is_past).await,
         Err(error) => {
             let unreadable = error.unreadable().cloned();
             let error = attachment.explain(&view, error).await;
             if let Some(object) = unreadable.filter(|_| error.code == ErrorCode::Corrupt) {
                 note_damage(attachment, &plan, &object);
             }
-            return Err(error);
+            Err(error)
         }
-        Ok(None) => {}
-        Ok(Some(Written { stratum, uploaded, .. })) => {
-            let uploaded: Vec<_> =
-                uploaded.into_iter().collect::<Result<_, _>>().map_err(Error::unavailable)?;
-            let new_bytes = uploaded.iter().map(|uploaded| uploaded.layer().bytes).sum();
-            context.metrics.compacted_bytes.inc_by(new_bytes);
-            if !is_past && stratum.kind() == StratumKind::Image {
-                to_cool = covered_layers(&plan, &stratum);
-            }
-            (edit.add, edit.uploaded) = (vec![stratum], uploaded);
+    }
+}
+
+async fn commit(
+    attachment: &Attachment,
+    plan: &Plan,
+    written: Option<Written>,
+    is_past: bool,
+) -> Result<(), Error> {
+    let context = &attachment.context;
+    let (mut edit, mut to_cool) = (Edit::default(), Vec::new());
+    if let Plan::Collect(strata) | Plan::Merge(strata) = plan {
+        edit.remove = strata.clone();
+    }
+    if let Some(Written { stratum, uploaded, .. }) = written {
+        let uploaded: Vec<_> =
+            uploaded.into_iter().collect::<Result<_, _>>().map_err(Error::unavailable)?;
+        let new_bytes = uploaded.iter().map(|uploaded| uploaded.layer().bytes).sum();
+        context.metrics.compacted_bytes.inc_by(new_bytes);
+        if !is_past && stratum.kind() == StratumKind::Image {
+            to_cool = covered_layers(plan, &stratum);
         }
+        (edit.add, edit.uploaded) = (vec![stratum], uploaded);
     }
     attachment.commit(edit).await?;
     context.metrics.compactions.inc();

@@ -5,7 +5,8 @@
 //! 1. **Collect** what lies under an image at or below the horizon.
 //! 2. **Keep the top interval shallow**, since nearly all reads are there: cover it with images if
 //!    they would cost no more than twice its size, and otherwise merge deltas of similar size.
-//! 3. **Fold** expired deltas into an image once that frees more than it writes.
+//! 3. **Fold** expired deltas into an image once that frees more than it writes, unless the horizon
+//!    will reach other images before they are most of the tenant.
 //! 4. **Thin the past** under the newest image. Merge small files within an interval. Then merge
 //!    intervals that are small, or are outweighed by their images, and drop the images between them.
 //!    Each byte is merged only a few times.
@@ -85,11 +86,15 @@ pub fn plan_thorough<'a>(
     tip: Lsn,
     layer_bytes: u64,
 ) -> Option<Plan> {
-    let up_to_tip = strata.clone().rev().skip_while(|stratum| stratum.end() > tip);
     collect(strata.clone(), horizon)
         .or_else(|| Interval::expired(strata.clone(), horizon).image())
-        .or_else(|| Interval::top(up_to_tip).image())
+        .or_else(|| plan_images(strata.clone(), tip))
         .or_else(|| merge_small(strata, horizon, layer_bytes))
+}
+
+/// Images at `tip`, or as near to it as one job gets.
+pub fn plan_images<'a>(strata: impl Strata<'a>, tip: Lsn) -> Option<Plan> {
+    Interval::top(strata.rev().skip_while(|stratum| stratum.end() > tip)).image()
 }
 
 /// A merge of deltas above `floor`, which can run beside a long job below it.
@@ -161,12 +166,18 @@ fn flatten_top<'a>(strata: impl Strata<'a>) -> Option<Plan> {
     if 2 * bytes(batch) >= top.base_bytes() { top.image() } else { top.merge_similar() }
 }
 
-fn fold<'a>(mut strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
+fn fold<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
     let expired = Interval::expired(strata.clone(), horizon);
     // While the horizon is still moving, it may soon pass an image that is there already.
-    let all_expired = strata.next_back()?.end() <= horizon;
+    let all_expired = strata.clone().next_back()?.end() <= horizon;
     let worthwhile = if all_expired { expired.base_bytes() / 2 } else { expired.base_bytes() * 2 };
-    expired.image().filter(|_| bytes(&expired.deltas) >= worthwhile)
+    let freed = bytes(&expired.deltas);
+    let retained = || strata.clone().skip_while(|it| it.end() <= horizon).take(SEARCHED);
+    let can_wait = || {
+        retained().any(|it| !is_delta(it))
+            && freed <= 2 * retained().map(Stratum::bytes).sum::<u64>()
+    };
+    expired.image().filter(|_| freed >= worthwhile && !can_wait())
 }
 
 fn merge_small<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {

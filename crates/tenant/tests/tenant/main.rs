@@ -13,6 +13,7 @@ mod memory;
 mod model;
 mod random;
 mod reads;
+mod recall;
 mod server;
 mod threads;
 mod tip;

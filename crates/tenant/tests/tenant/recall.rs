@@ -1,0 +1,100 @@
+//! Images that are made from kept pages need no file, and are exact whatever happens meanwhile.
+
+use tokio::time::sleep;
+
+use crate::checked::Checked;
+use crate::compaction::depth;
+use crate::server::{SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate};
+
+const PAGES: u64 = 100;
+
+/// A tenant that is due for images, on a server whose every use of a file shows in the bucket's log.
+async fn due_for_images() -> (Server, Checked) {
+    let server = Server::new(Setup::manual().without_disk().layers_of(256 << 10));
+    let mut checked = Checked::create(&server, "a").await;
+    checked.fill(0..PAGES).await;
+    checked.compact().await;
+    checked.check_at(checked.tip()).await;
+    for round in 0..6 {
+        checked.fill(10 * round..10 * round + 10).await;
+        checked.touch(0..PAGES).await;
+        checked.flush().await;
+    }
+    settle().await;
+    server.bucket.take_log();
+    (server, checked)
+}
+
+fn recalled(server: &Server) -> u64 {
+    server.metric("recalled_images_total")
+}
+
+async fn check_from_the_store(checked: &Checked) {
+    checked.flush().await;
+    settle().await;
+    checked.tenant.evict().await;
+    checked.check_history().await;
+}
+
+#[test]
+fn images_of_kept_pages_read_no_file_and_hold_nothing_of_the_log_that_came_meanwhile() {
+    simulate(async {
+        let (server, mut checked) = due_for_images().await;
+        checked.touch(0..PAGES).await;
+        let (held_at, upload) = (checked.tip(), server.hold_next_upload());
+        server.host.pause_compaction(false);
+        upload.caught(1).await;
+
+        // Reads and a retiring layer would each move these pages on.
+        checked.fill(0..20).await;
+        checked.touch((20..PAGES).flat_map(|page| [page; 20])).await;
+        checked.check_at(checked.tip()).await;
+        sleep(SECOND).await;
+        drop(upload);
+        settle().await;
+        let index = checked.tenant.index();
+        let newest = index.map().iter().rev().nth(depth(&checked)).unwrap();
+        assert_eq!((recalled(&server), newest.end()), (1, held_at));
+        assert_eq!(server.bucket.take_log().into_iter().filter(is_layer_read).count(), 0);
+        check_from_the_store(&checked).await;
+    });
+}
+
+#[test]
+fn pages_that_are_evicted_during_a_hold_come_from_their_layers() {
+    simulate(async {
+        let (server, mut checked) = due_for_images().await;
+        checked.touch(0..PAGES).await;
+        let upload = server.hold_next_upload();
+        server.host.pause_compaction(false);
+        upload.caught(1).await;
+
+        checked.tenant.evict().await;
+        // These are kept again, but as of a later position than the images'.
+        checked.touch(0..50).await;
+        checked.check_at(checked.tip()).await;
+        drop(upload);
+        settle().await;
+        assert_eq!(recalled(&server), 1);
+        check_from_the_store(&checked).await;
+    });
+}
+
+#[test]
+fn a_hold_ends_when_the_store_takes_nothing_and_the_images_are_made_later() {
+    simulate(async {
+        let (server, mut checked) = due_for_images().await;
+        checked.touch(0..PAGES).await;
+        let uploads = server.bucket.hold(is_layer_write);
+        server.host.pause_compaction(false);
+        uploads.caught(1).await;
+        let held_bytes = server.host.usage().log_memory_bytes;
+        sleep(11 * SECOND).await;
+        assert!(server.host.usage().log_memory_bytes < held_bytes);
+
+        drop(uploads);
+        settle().await;
+        assert!(depth(&checked) < 6);
+        check_from_the_store(&checked).await;
+    });
+}
