@@ -7,10 +7,12 @@ use crc_fast::{CrcAlgorithm, Digest};
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
 
 use crate::block::put_version;
-use crate::{Layer, LayerId, ObjectName, PageMask, Table, Version, frame};
+use crate::{Block, Layer, LayerId, ObjectName, PageMask, Table, Version, frame};
 
 /// Room for one whole page and a little more, so that reading a page decompresses little else.
 const BLOCK_BYTES: usize = PAGE_BYTES + 256;
+/// A block with versions of this many pages is *shared*.
+const SHARED_BLOCK_PAGES: u32 = 3;
 /// Bytes are taken now and then, and not as soon as they are ready.
 const SPARE_BYTES: usize = 512 << 10;
 
@@ -23,6 +25,9 @@ pub struct LayerWriter {
     last: Option<(PageNo, Lsn)>,
     /// The block being built.
     block: Vec<u8>,
+    pages_in_block: u32,
+    shared_blocks: Vec<(u32, Block)>,
+    most_shared_blocks: usize,
     /// Finished blocks that have not been taken.
     ready: Vec<u8>,
     taken_bytes: u64,
@@ -37,6 +42,8 @@ pub struct Finished {
     pub table: Table,
     /// Its bytes that were not taken earlier, down to the footer.
     pub rest: Bytes,
+    /// The copies that [`LayerWriter::copy_shared_blocks`] asked for, with their numbers.
+    pub shared_blocks: Vec<(u32, Block)>,
 }
 
 impl LayerWriter {
@@ -49,6 +56,9 @@ impl LayerWriter {
             mask: PageMask::default(),
             last: None,
             block: Vec::new(),
+            pages_in_block: 0,
+            shared_blocks: Vec::new(),
+            most_shared_blocks: 0,
             ready: Vec::new(),
             taken_bytes: 0,
             checksum: Digest::new(CrcAlgorithm::Crc32Iscsi),
@@ -58,6 +68,11 @@ impl LayerWriter {
     /// Makes room for this many bytes to be ready at once, which saves copying them as they grow.
     pub fn reserve(&mut self, bytes: usize) {
         self.ready.reserve_exact(bytes + SPARE_BYTES);
+    }
+
+    /// Asks for copies of the blocks that several pages share, unless there are over `most` of them.
+    pub fn copy_shared_blocks(&mut self, most: usize) {
+        self.most_shared_blocks = most;
     }
 
     /// Adds a version. Those at one position of one page are applied in the order they are added.
@@ -72,6 +87,7 @@ impl LayerWriter {
         }
         let previous = self.last.filter(|_| !self.block.is_empty());
         put_version(&mut self.block, previous, version);
+        self.pages_in_block += u32::from(previous.is_none_or(|(other, _)| other != page));
         self.table.note_version(page, lsn, is_base);
         self.mask.insert(page);
         self.last = Some((page, lsn));
@@ -114,13 +130,22 @@ impl LayerWriter {
             checksum: self.checksum.finalize() as u32,
             mask: self.mask,
         };
-        Finished { layer, table: self.table, rest: self.ready.into() }
+        let (table, rest, shared_blocks) = (self.table, self.ready.into(), self.shared_blocks);
+        Finished { layer, table, rest, shared_blocks }
     }
 
     fn end_block(&mut self) {
         if !self.block.is_empty() {
-            let offset = self.bytes();
+            let (offset, start) = (self.bytes(), self.ready.len());
             frame::put(&mut self.ready, self.id, offset, &self.block);
+            if mem::take(&mut self.pages_in_block) >= SHARED_BLOCK_PAGES {
+                if self.shared_blocks.len() < self.most_shared_blocks {
+                    let block = Block::from_checked(&self.ready[start..]);
+                    self.shared_blocks.push((self.table.blocks(), block));
+                } else {
+                    (self.shared_blocks, self.most_shared_blocks) = (Vec::new(), 0);
+                }
+            }
             self.table.note_block_end(self.bytes());
             self.block.clear();
         }

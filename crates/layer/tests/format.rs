@@ -25,7 +25,7 @@ fn write(id: u8, shapes: &[Shape]) -> (Layer, Table, Vec<u8>) {
         writer.add(Version { page: PageNo(page), lsn: Lsn(lsn), record: &record }, is_base);
         file.extend(writer.take(5000).into_iter().flatten());
     }
-    let Finished { layer, table, rest } = writer.finish();
+    let Finished { layer, table, rest, .. } = writer.finish();
     file.extend(rest);
     (layer, table, file)
 }

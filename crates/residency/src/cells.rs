@@ -148,6 +148,11 @@ impl Cells {
         }
     }
 
+    /// Counts a hit for a family that has not had it yet.
+    pub fn note_promise(&self, family: &Family) {
+        family.note_hit(self.now());
+    }
+
     fn quota(&self, shard_number: usize) -> usize {
         let share = (self.limit_chunks.load(Relaxed) + shard_number) / self.shards.len();
         share.min(MAX_SHARD_CHUNKS)

@@ -59,7 +59,7 @@ impl Chunks {
                 && let Some(mut chunk) = free.warm.pop()
             {
                 drop(free);
-                give_back(&mut chunk);
+                advise(&mut chunk, Advice::LinuxDontNeed);
                 self.0.lock().cold.push(chunk);
             } else if spare + CHUNK_BYTES as u64 <= least_bytes.min(most_bytes) {
                 let mut chunk = free.take_cold();
@@ -79,6 +79,7 @@ impl Free {
             let count = self.made.clamp(1, LARGEST_GROWTH);
             let mut slab = BytesMut::zeroed((count + 1) * CHUNK_BYTES);
             slab.advance(slab.as_ptr().addr().wrapping_neg() % CHUNK_BYTES);
+            advise(&mut slab[..count * CHUNK_BYTES], Advice::LinuxHugepage);
             self.cold.extend((0..count).map(|_| slab.split_to(CHUNK_BYTES)));
             self.made += count;
         }
@@ -86,10 +87,10 @@ impl Free {
     }
 }
 
-#[expect(unsafe_code, reason = "only the system can take back part of an allocation")]
-fn give_back(chunk: &mut [u8]) {
-    // SAFETY: the chunk is whole pages that nothing else refers to, and this only makes them zeros.
-    let _ = unsafe { madvise(chunk.as_mut_ptr().cast(), chunk.len(), Advice::LinuxDontNeed) };
+#[expect(unsafe_code, reason = "only the system can take back or remap part of an allocation")]
+fn advise(chunks: &mut [u8], advice: Advice) {
+    // SAFETY: they are whole pages that nothing else refers to, and at most they become zeros.
+    let _ = unsafe { madvise(chunks.as_mut_ptr().cast(), chunks.len(), advice) };
 }
 
 impl Chunk {

@@ -18,6 +18,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::fmt;
 use std::sync::Arc;
 
@@ -418,9 +419,11 @@ impl<A: Clone> Ledger<A> {
         if places.is_empty() {
             places.extend((0..count).find(evictable));
         }
-        // The bits of a float that is not negative sort as it does.
+        // The bits of a float that is not negative sort as it does. Among equals, one large removal
+        // spares many small ones.
         places.sort_by_cached_key(|&at| {
-            (entries[at].heat.worth(self.now, entries[at].bytes).to_bits(), at)
+            let Entry { heat, bytes, .. } = entries[at];
+            (heat.worth(self.now, bytes).to_bits(), Reverse(bytes), at)
         });
         places.dedup();
         let keys = places.iter().filter_map(|&at| Some(*entries.get_index(at)?.0));

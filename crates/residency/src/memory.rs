@@ -117,6 +117,12 @@ impl MemoryCache {
         self.place(&table.owner, number.into()).put(Lsn(0), block.frame());
     }
 
+    /// For a block that will be read soon, and would look worthless until then.
+    pub fn insert_wanted_block(&self, table: &OpenTable, number: u32, block: &Block) {
+        self.items.note_promise(&table.owner.0);
+        self.insert_block(table, number, block);
+    }
+
     pub fn remove(&self, layer: LayerId) {
         if let Some((_, table)) = self.tables.remove(&layer) {
             for number in (0..table.blocks()).take_while(|_| table.owner.items() > 0) {

@@ -105,13 +105,18 @@ impl Staging {
         }
     }
 
-    /// Takes the rest of the layer, and keeps its table in memory.
-    pub async fn finish(mut self, Finished { layer, table, mut rest }: Finished) -> Staged {
+    /// Takes the rest of the layer, and keeps its table and shared blocks in memory.
+    pub async fn finish(mut self, finished: Finished) -> Staged {
+        let Finished { layer, table, mut rest, shared_blocks } = finished;
         for extent in Extent::covering(&layer, self.offset..layer.bytes) {
             self.add(rest.split_to(extent.bytes() as usize)).await;
         }
         self.finish_writing().await;
-        self.stage.memory.insert_table(layer.id, table);
+        let table = self.stage.memory.insert_table(layer.id, table);
+        for (number, block) in shared_blocks {
+            self.stage.memory.insert_wanted_block(&table, number, &block);
+            tokio::task::coop::consume_budget().await;
+        }
         Staged { layer: Arc::new(layer), pins: self.pins }
     }
 }

@@ -119,6 +119,7 @@ async fn flush(attachment: Arc<Attachment>, stretch: Stretch, end: Lsn) -> Resul
 async fn write(attachment: &Attachment, layer: &OpenLayer, end: Lsn) -> Written {
     let _turn = attachment.context.flush_turns.acquire().await;
     let mut output = Output::new(attachment, Destination::Disk, layer.memory_bytes());
+    output.expect_misses(attachment.traffic.take_misses());
     output.reach(PageNo(0)).await;
     let pages = layer.pages();
     for (at, &(page, versions)) in pages.iter().enumerate() {

@@ -13,6 +13,8 @@ use crate::attachment::Attachment;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
 const MAX_RUNS: usize = 1 << 17;
+/// With fewer, most of a block's pages are kept, and its room is better spent on a page.
+const MISSES_A_SHARED_BLOCK: usize = 4;
 /// Compressing this much takes a few hundred microseconds; then other tasks get the thread.
 const BYTES_A_TURN: usize = 128 << 10;
 
@@ -46,6 +48,7 @@ pub struct Output<'a> {
     destination: Destination,
     layer_bytes: u64,
     expected_bytes: u64,
+    expected_misses: usize,
     current: Option<Current>,
     bytes_this_turn: usize,
     tiles: Vec<Tile>,
@@ -60,12 +63,19 @@ impl<'a> Output<'a> {
             destination,
             layer_bytes: attachment.layer_bytes(),
             expected_bytes,
+            expected_misses: 0,
             current: None,
             bytes_this_turn: 0,
             tiles: Vec::new(),
             uploaded: Vec::new(),
             waiting: Vec::new(),
         }
+    }
+
+    /// So many reads are expected to need the new layers. If that is several for each block of small
+    /// records, most of those would be read back, and so they go straight into the cache.
+    pub fn expect_misses(&mut self, misses: usize) {
+        self.expected_misses = misses;
     }
 
     /// Makes sure that a new layer covers `page`, which must be above all that were added.
@@ -82,6 +92,7 @@ impl<'a> Output<'a> {
             let (object, pinned) = (names.next(), self.destination == Destination::Disk);
             let stage = || context.residency.stage(namespace.tenant.clone(), object.id(), pinned);
             let mut writer = LayerWriter::new(object.name().clone(), object.id());
+            writer.copy_shared_blocks(self.expected_misses / MISSES_A_SHARED_BLOCK);
             if self.expected_bytes.min(self.layer_bytes) >= EXTENT_BYTES / 2 {
                 writer.reserve(EXTENT_BYTES as usize);
             }

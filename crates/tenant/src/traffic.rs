@@ -4,7 +4,7 @@
 //! So each thread counts reads by itself, and books a whole batch to whichever tenant completes it.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// A prime, so that tenants which are read in rotation seldom fall in step with it.
 const READS_IN_A_BATCH: u64 = 61;
@@ -22,6 +22,7 @@ pub struct Traffic {
 pub struct TrafficCounter {
     reads: AtomicU64,
     ingested_bytes: AtomicU64,
+    misses: AtomicUsize,
 }
 
 impl TrafficCounter {
@@ -36,6 +37,19 @@ impl TrafficCounter {
 
     pub fn note_log(&self, bytes: usize) {
         self.ingested_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// Notes a read near the tip that no kept page answered.
+    pub fn note_miss(&self) {
+        self.misses.fetch_add(1, Relaxed);
+    }
+
+    /// A guess at the misses until the next call. Earlier ones count too, so that a short interval says
+    /// little.
+    pub fn take_misses(&self) -> usize {
+        let misses = self.misses.load(Relaxed);
+        self.misses.store(misses / 2, Relaxed);
+        misses
     }
 
     pub fn take(&self) -> Traffic {
