@@ -6,6 +6,7 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
@@ -34,7 +35,15 @@ pub struct Chunks(Arc<Mutex<Free>>);
 /// Bytes with no defined contents, which return to their pool when they are dropped.
 pub struct Chunk {
     bytes: BytesMut,
-    pool: Option<Chunks>,
+    pool: Chunks,
+}
+
+/// Memory that several threads may use at once.
+pub struct Words(Backing);
+
+enum Backing {
+    Pooled { start: AtomicPtr<AtomicU64>, _chunk: Chunk },
+    Small(Box<[AtomicU64]>),
 }
 
 impl Chunks {
@@ -42,7 +51,7 @@ impl Chunks {
     pub fn take(&self) -> Chunk {
         let mut free = self.0.lock();
         let bytes = free.warm.pop().unwrap_or_else(|| free.take_cold());
-        Chunk { bytes, pool: Some(self.clone()) }
+        Chunk { bytes, pool: self.clone() }
     }
 
     /// The memory that free chunks take.
@@ -93,18 +102,9 @@ fn advise(chunks: &mut [u8], advice: Advice) {
     let _ = unsafe { madvise(chunks.as_mut_ptr().cast(), chunks.len(), advice) };
 }
 
-impl Chunk {
-    /// One of any size from the allocator, for a user that would waste most of a whole one.
-    pub fn small(bytes: usize) -> Chunk {
-        Chunk { bytes: BytesMut::zeroed(bytes), pool: None }
-    }
-}
-
 impl Drop for Chunk {
     fn drop(&mut self) {
-        if let Some(pool) = &self.pool {
-            pool.0.lock().warm.push(std::mem::take(&mut self.bytes));
-        }
+        self.pool.0.lock().warm.push(std::mem::take(&mut self.bytes));
     }
 }
 
@@ -119,6 +119,36 @@ impl Deref for Chunk {
 impl DerefMut for Chunk {
     fn deref_mut(&mut self) -> &mut [u8] {
         &mut self.bytes
+    }
+}
+
+impl Words {
+    /// So many from the allocator, for a user that would waste most of a chunk.
+    pub fn small(count: usize) -> Words {
+        Words(Backing::Small((0..count).map(|_| AtomicU64::new(0)).collect()))
+    }
+}
+
+impl From<Chunk> for Words {
+    fn from(mut chunk: Chunk) -> Words {
+        Words(Backing::Pooled { start: AtomicPtr::new(chunk.as_mut_ptr().cast()), _chunk: chunk })
+    }
+}
+
+impl Deref for Words {
+    type Target = [AtomicU64];
+
+    #[inline]
+    #[expect(unsafe_code, reason = "the pool's memory is bytes for the cache and words for the log")]
+    fn deref(&self) -> &[AtomicU64] {
+        match &self.0 {
+            // SAFETY: a chunk is initialised, aligned to its size, and does not move with its handle.
+            // The pointer came from the only reference to it, and nothing else uses it until the drop.
+            Backing::Pooled { start, .. } => unsafe {
+                std::slice::from_raw_parts(start.load(Relaxed), CHUNK_BYTES / size_of::<AtomicU64>())
+            },
+            Backing::Small(words) => words,
+        }
     }
 }
 

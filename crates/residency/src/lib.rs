@@ -41,7 +41,7 @@ mod turns;
 mod window;
 mod worth;
 
-pub use chunks::{CHUNK_BYTES, Chunk, Chunks};
+pub use chunks::{CHUNK_BYTES, Chunks, Words};
 pub use error::{Error, OnlyCopyLost};
 pub use extent::{EXTENT_BYTES, ExtentFile};
 pub use files::{FileSystem, LocalFiles, OpenFile};

@@ -121,19 +121,17 @@ async fn write(attachment: &Attachment, layer: &OpenLayer, end: Lsn) -> Written 
     let mut output = Output::new(attachment, Destination::Disk, layer.memory_bytes());
     output.expect_misses(attachment.traffic.take_misses());
     output.reach(PageNo(0)).await;
-    let pages = layer.pages();
-    for (at, &(page, versions)) in pages.iter().enumerate() {
-        if at % PAGES_A_TOUCH == 0 {
-            layer.touch(&pages[at..pages.len().min(at + PAGES_A_TOUCH)]);
-        }
-        output.reach(page).await;
-        for first in (0..versions).step_by(VERSIONS_A_STEP) {
-            let step = first..versions.min(first + VERSIONS_A_STEP);
-            let Ok(()) = layer.visit::<Infallible>(page, step, |version| {
-                output.add(version);
-                Ok(())
-            });
-            output.drain().await;
+    for pages in layer.pages().chunks(PAGES_A_TOUCH) {
+        layer.touch(pages);
+        for &(page, history) in pages {
+            output.reach(page).await;
+            for step in layer.versions(history).chunks(VERSIONS_A_STEP) {
+                let Ok(()) = layer.visit::<Infallible>(page, step, |version| {
+                    output.add(version);
+                    Ok(())
+                });
+                output.drain().await;
+            }
         }
     }
     output.finish(layer.start(), end).await

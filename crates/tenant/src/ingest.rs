@@ -8,8 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::attachment::{Attachment, Progress};
 use crate::log::{Log, Stretch};
-use crate::open::OpenLayer;
-use crate::records::Parcels;
+use crate::open::{OpenLayer, Parcels};
 use crate::{compact, condense, flush};
 
 /// How often an append that waits for room looks again.

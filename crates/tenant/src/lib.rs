@@ -26,7 +26,6 @@ mod open;
 mod output;
 mod pace;
 mod read;
-mod records;
 mod report;
 mod retention;
 mod sweep;

@@ -122,13 +122,13 @@ fn bring_forward(
     let (mut effort, mut is_stale) =
         (Effort { layers: 1, records: 1, waited_on_store: false }, false);
     for layer in view.recent.iter().take_while(|layer| layer.start() < lsn) {
-        if let Some((chain, last)) = layer.advance(redo, page, changed_at..lsn, out) {
+        if let Some(chain) = layer.chain(page, changed_at, lsn) {
             if chain.has_base {
                 (effort.layers, effort.records, is_stale) = (0, 0, true);
             }
             effort.layers += 1;
             effort.records += chain.versions.len() as u32;
-            changed_at = last;
+            changed_at = layer.apply(redo, page, &chain, out);
         }
     }
     let is_stale = is_stale || effort.records >= REFRESH_RECORDS;

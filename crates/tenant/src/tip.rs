@@ -68,12 +68,12 @@ fn advance(redo: &dyn Redo, layer: &OpenLayer, pages: &PageSet, page: PageNo, sc
     }
     let mut pending = Pending::default();
     let push = |version: Version| pending.push(version.lsn, version.record).ok_or(());
-    if layer.visit(page, chain.versions, push).is_ok() && pages.extend(page, changed_at, &pending) {
+    if layer.visit(page, &chain.versions, push).is_ok() && pages.extend(page, changed_at, &pending) {
         return;
     }
     if let Some(changed_at) = pages.peek(redo, page, scratch)
-        && let Some((_, last)) = layer.advance(redo, page, changed_at..END, scratch)
+        && let Some(chain) = layer.chain(page, changed_at, END)
     {
-        pages.replace(page, last, scratch);
+        pages.replace(page, layer.apply(redo, page, &chain, scratch), scratch);
     }
 }

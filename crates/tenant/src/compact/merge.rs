@@ -17,7 +17,7 @@ use crate::read::{Read, apply_record, read_page};
 use crate::view::{Source, View};
 
 /// A little longer than ingest allows, so that a chain is not cut just before its next base.
-const MAX_CHAIN: u32 = LONG_CHAIN + 8;
+const MAX_CHAIN: u32 = LONG_CHAIN as u32 + 8;
 
 pub async fn write_merged(
     attachment: &Attachment,

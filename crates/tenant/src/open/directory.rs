@@ -1,0 +1,84 @@
+//! A hash table from pages to words, which one thread changes while others read it, with no lock.
+//!
+//! An entry is never removed, and its value is never 0. A table that fills is copied to a larger one,
+//! and a reader that still has the old one sees all that was there when it took it.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use foldhash::fast::RandomState;
+use tidewell_types::PageNo;
+
+pub struct Directory {
+    entries: Box<[Entry]>,
+    hasher: RandomState,
+}
+
+#[derive(Default)]
+#[repr(align(16))]
+pub struct Entry {
+    page: AtomicU64,
+    value: AtomicU64,
+}
+
+impl Directory {
+    pub fn with_room_for(pages: usize) -> Directory {
+        let entries = (0..(pages + 2).div_ceil(2) * 3).map(|_| Entry::default()).collect();
+        Directory { entries, hasher: RandomState::default() }
+    }
+
+    pub fn has_room_for(&self, pages: usize) -> bool {
+        pages <= self.entries.len() / 3 * 2
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&*self.entries)
+    }
+
+    pub fn copy_with_room_for(&self, pages: usize) -> Directory {
+        let copy = Directory::with_room_for(pages);
+        self.iter().for_each(|(page, value)| copy.find(page).0.set(page, value));
+        copy
+    }
+
+    /// The page's entry and value, or else the entry that it would have, and 0.
+    #[inline]
+    pub fn find(&self, page: PageNo) -> (&Entry, u64) {
+        let mut at = self.home(page);
+        loop {
+            let entry = &self.entries[at];
+            let value = entry.value.load(Acquire);
+            if value == 0 || entry.page.load(Relaxed) == page.0 {
+                return (entry, value);
+            }
+            at = if at + 1 == self.entries.len() { 0 } else { at + 1 };
+        }
+    }
+
+    /// Brings the entries of these pages into the processor's cache, all at once.
+    pub fn touch(&self, pages: impl Iterator<Item = PageNo>) {
+        let values = pages.map(|page| self.entries[self.home(page)].value.load(Relaxed));
+        std::hint::black_box(values.fold(0, |all, value| all | value));
+    }
+
+    /// In no order.
+    pub fn iter(&self) -> impl Iterator<Item = (PageNo, u64)> {
+        self.entries.iter().filter_map(|entry| {
+            let value = entry.value.load(Acquire);
+            (value != 0).then(|| (PageNo(entry.page.load(Relaxed)), value))
+        })
+    }
+
+    fn home(&self, page: PageNo) -> usize {
+        ((u128::from(self.hasher.hash_one(page)) * self.entries.len() as u128) >> 64) as usize
+    }
+}
+
+impl Entry {
+    /// A reader that sees `value` also sees everything that this thread wrote before.
+    pub fn set(&self, page: PageNo, value: u64) {
+        self.page.store(page.0, Relaxed);
+        self.value.store(value, Release);
+    }
+}

@@ -1,0 +1,112 @@
+//! The versions of one page in an open layer: a list of *runs* in its arena, newest first.
+//!
+//! ```text
+//! run = older:History (lsn:u64 place:Place){capacity}
+//! ```
+//!
+//! Each run has twice the room of the one before, so few are needed and none has to move.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use tidewell_types::Lsn;
+
+use super::arena::{Address, Arena, Fill};
+use super::records::Place;
+
+/// The longest run has room for two to the power of this.
+const LAST_SIZE: u8 = 8;
+
+/// One version.
+#[derive(Clone, Copy)]
+pub struct Slot {
+    pub lsn: Lsn,
+    pub place: Place,
+}
+
+/// A page's newest run, and how much of that is used. It fits a word, which is 0 for no versions.
+#[derive(Clone, Copy)]
+pub struct History {
+    address: Address,
+    used: u16,
+    size: u8,
+    /// Records since the last base, or since the last cut that was asked for.
+    pub chain: u8,
+}
+
+impl History {
+    pub fn from_word(word: u64) -> History {
+        let (address, used) = (word as Address, (word >> 32) as u16);
+        History { address, used, size: (word >> 48) as u8, chain: (word >> 56) as u8 }
+    }
+
+    pub fn to_word(self) -> u64 {
+        let History { address, used, size, chain } = self;
+        u64::from(address) | u64::from(used) << 32 | u64::from(size) << 48 | u64::from(chain) << 56
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.used == 0
+    }
+
+    /// Adds a version, which those who have an earlier copy of `self` do not see.
+    pub fn push(&mut self, arena: &Arena, fill: &mut Fill, Slot { lsn, place }: Slot) {
+        if self.is_empty() || self.used == 1 << self.size {
+            let size = if self.is_empty() { 0 } else { LAST_SIZE.min(self.size + 1) };
+            let address = arena.allot(fill, 1 + (2 << size));
+            arena.words(address, 1)[0].store(self.to_word(), Relaxed);
+            *self = History { address, used: 0, size, ..*self };
+        }
+        self.used += 1;
+        let [own_lsn, own_place] = self.run(arena).1.last().expect("one is used");
+        own_lsn.store(lsn.0, Relaxed);
+        own_place.store(place.to_word(), Relaxed);
+    }
+
+    /// The versions up to `lsn`, newest first.
+    #[inline]
+    pub fn down_from(self, arena: &Arena, lsn: Lsn) -> impl Iterator<Item = Slot> {
+        self.words_down_from(arena, lsn).map(|[lsn, place]| Slot {
+            lsn: Lsn(lsn.load(Relaxed)),
+            place: Place::from_word(place.load(Acquire)),
+        })
+    }
+
+    /// Makes the last version at `lsn` the record at `place`.
+    pub fn replace(self, arena: &Arena, lsn: Lsn, place: Place) {
+        let [_, own] = self.words_down_from(arena, lsn).next().expect("there is such a version");
+        own.store(place.to_word(), Release);
+    }
+
+    /// A word from beside the newest version, for the sake of the processor's cache.
+    pub fn touch(self, arena: &Arena) -> u64 {
+        if self.is_empty() { 0 } else { self.run(arena).1.last().map_or(0, |it| it[0].load(Relaxed)) }
+    }
+
+    fn words_down_from(self, arena: &Arena, lsn: Lsn) -> impl Iterator<Item = &[AtomicU64; 2]> {
+        let (mut next, mut slots): (Option<&AtomicU64>, &[_]) = (None, &[]);
+        let mut history = self;
+        std::iter::from_fn(move || {
+            while slots.is_empty() {
+                history = next.map_or(history, |word| History::from_word(word.load(Relaxed)));
+                if history.is_empty() {
+                    return None;
+                }
+                let (older, all) = history.run(arena);
+                let is_wanted = |slot: &[AtomicU64; 2]| slot[0].load(Relaxed) <= lsn.0;
+                let end = match (all.first(), all.last()) {
+                    (_, Some(last)) if is_wanted(last) => all.len(),
+                    (Some(first), _) if !is_wanted(first) => 0,
+                    _ => all.partition_point(is_wanted),
+                };
+                (next, slots) = (Some(older), &all[..end]);
+            }
+            slots.split_off_last()
+        })
+    }
+
+    fn run(self, arena: &Arena) -> (&AtomicU64, &[[AtomicU64; 2]]) {
+        let words = arena.words(self.address, 1 + 2 * usize::from(self.used));
+        (&words[0], words[1..].as_chunks().0)
+    }
+}
