@@ -139,13 +139,19 @@ impl Deref for Words {
     type Target = [AtomicU64];
 
     #[inline]
-    #[expect(unsafe_code, reason = "the pool's memory is bytes for the cache and words for the log")]
+    #[expect(
+        unsafe_code,
+        reason = "the pool's memory is bytes for the cache and words for the log"
+    )]
     fn deref(&self) -> &[AtomicU64] {
         match &self.0 {
             // SAFETY: a chunk is initialised, aligned to its size, and does not move with its handle.
             // The pointer came from the only reference to it, and nothing else uses it until the drop.
             Backing::Pooled { start, .. } => unsafe {
-                std::slice::from_raw_parts(start.load(Relaxed), CHUNK_BYTES / size_of::<AtomicU64>())
+                std::slice::from_raw_parts(
+                    start.load(Relaxed),
+                    CHUNK_BYTES / size_of::<AtomicU64>(),
+                )
             },
             Backing::Small(words) => words,
         }

@@ -23,6 +23,8 @@ use crate::ring::{self, Opener, Outcome, Transfer};
 use crate::span::{ALIGNMENT, Span, aligned_buffer};
 use crate::spares::Spares;
 
+/// Discarding this much holds up reads no longer than a few writes do.
+const SHORTENING_BYTES: u64 = 1 << 20;
 /// Files are spread over directories because each directory has one lock.
 const DIRECTORIES: u8 = 16;
 /// Fewer names than this are parsed too soon to be worth another thread.
@@ -118,7 +120,7 @@ impl Disk {
     /// restart drops everything that was not uploaded anyway.
     pub fn write(&self, file: &ExtentFile, data: &[u8]) -> io::Result<()> {
         let path = self.path(file);
-        let spare = self.spares.take(file.bytes);
+        let spare = self.spares.take_covered_by(file.bytes).map(|spare| spare.path);
         let reused = spare.as_ref().and_then(|spare| self.files.open_to_write(spare).ok());
         let temporary = spare.unwrap_or_else(|| path.with_added_extension("tmp"));
         // A bundle is written in full now, so that its blocks lie together on the device.
@@ -147,25 +149,42 @@ impl Disk {
 
     pub fn remove(&self, file: &ExtentFile) -> io::Result<()> {
         self.descriptors.remove(&inode_of(file));
-        match self.files.remove(&self.path(file)) {
+        self.unlink(&self.path(file))
+    }
+
+    pub fn spares(&self) -> &Spares {
+        &self.spares
+    }
+
+    /// Takes a file's name away and keeps it as a spare. False if that was not done.
+    pub fn set_aside(&self, file: &ExtentFile) -> bool {
+        let path = self.path(file);
+        self.descriptors.remove(&inode_of(file));
+        let spare = self.spares.admit(&path, file.bytes);
+        let renamed = spare.filter(|spare| self.files.rename(&path, &spare.path).is_ok());
+        renamed.map(|spare| self.spares.put(spare)).is_some()
+    }
+
+    /// Shortens the oldest spare, or removes what is left of it. False if nothing more can be done.
+    pub fn shorten_a_spare(&self) -> bool {
+        let Some(spare) = self.spares.take_oldest() else { return false };
+        let left = spare.bytes.saturating_sub(SHORTENING_BYTES);
+        // Without the sync, the file system would save up the pieces and discard them as one.
+        let shorten = |file: Arc<dyn OpenFile>| file.shorten(left).and_then(|()| file.sync());
+        if left > 0 && self.files.open_to_write(&spare.path).and_then(shorten).is_ok() {
+            self.spares.put_back(spare, left);
+        } else if self.unlink(&spare.path).is_err() {
+            self.spares.put(spare);
+            return false;
+        }
+        true
+    }
+
+    fn unlink(&self, path: &Path) -> io::Result<()> {
+        match self.files.remove(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             removed => removed,
         }
-    }
-
-    /// Takes a file's name away and keeps it as a spare, if that is worth while. Returns where it is.
-    pub fn set_aside(&self, file: &ExtentFile) -> Option<PathBuf> {
-        self.spares.keep(file.bytes, |number| {
-            let path = self.path(file);
-            let spare = path.with_file_name(format!("spare-{number}.tmp"));
-            self.descriptors.remove(&inode_of(file));
-            self.files.rename(&path, &spare).ok().map(|()| spare)
-        })
-    }
-
-    /// Removes a spare, unless it has been written over.
-    pub fn give_up(&self, spare: &Path) {
-        self.spares.give_up(spare, || self.files.remove(spare).is_ok());
     }
 
     /// Writes `data` at `offset`, and zeros after it up to `bytes`.

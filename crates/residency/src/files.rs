@@ -60,6 +60,9 @@ pub trait OpenFile: Send + Sync {
     /// Writes all the bytes.
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
 
+    /// Cuts off all but the first `bytes`.
+    fn shorten(&self, bytes: u64) -> io::Result<()>;
+
     /// Makes what was written survive a power cut.
     fn sync(&self) -> io::Result<()>;
 
@@ -181,6 +184,10 @@ impl OpenFile for File {
 
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_all_at(bytes, offset)
+    }
+
+    fn shorten(&self, bytes: u64) -> io::Result<()> {
+        self.set_len(bytes)
     }
 
     fn sync(&self) -> io::Result<()> {

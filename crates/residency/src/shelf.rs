@@ -29,6 +29,7 @@ const CONCURRENT_CHANGES: usize = 16;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
+const SHORTENING_PAUSE: Duration = Duration::from_millis(2);
 const SPARE_LIFE: Duration = Duration::from_secs(5);
 /// Readers hold a file for one read, so they are gone within moments.
 const MOMENT: Duration = Duration::from_millis(1);
@@ -46,6 +47,8 @@ pub struct Shelf {
     disk: Arc<Disk>,
     changes: Semaphore,
     failed_at: Mutex<Option<Instant>>,
+    /// When a file was last set aside. While this is set, a job tends the spares.
+    spared_at: Mutex<Option<Instant>>,
     background: Handle,
     metrics: Metrics,
 }
@@ -57,6 +60,7 @@ impl Shelf {
             disk: Arc::new(disk),
             changes: Semaphore::new(CONCURRENT_CHANGES),
             failed_at: Mutex::new(None),
+            spared_at: Mutex::new(None),
             background,
             metrics,
         }
@@ -204,16 +208,32 @@ impl Shelf {
         if removal.unread().is_none_or(|file| file.bytes < SMALL_BYTES) {
             return self.clone().remove(removal).await;
         }
-        let set_aside = |disk: &Disk| (removal.unread().and_then(|it| disk.set_aside(it)), removal);
-        let Ok((spare, removal)) = self.change(set_aside).await else { return false };
-        let Some(spare) = spare else { return self.clone().remove(removal).await };
+        let set_aside =
+            |disk: &Disk| (removal.unread().is_some_and(|it| disk.set_aside(it)), removal);
+        let Ok((is_spare, removal)) = self.change(set_aside).await else { return false };
+        if !is_spare {
+            return self.clone().remove(removal).await;
+        }
         self.ledger().removed(removal);
-        let shelf = self.clone();
-        self.background.spawn(async move {
-            sleep(SPARE_LIFE).await;
-            shelf.change(move |disk| disk.give_up(&spare)).await
-        });
+        if self.spared_at.lock().replace(Instant::now()).is_none() {
+            self.background.spawn(self.clone().tend_spares());
+        }
         true
+    }
+
+    /// Keeps room among the spares, and removes them all once no more are coming.
+    async fn tend_spares(self: Arc<Self>) {
+        loop {
+            sleep(SHORTENING_PAUSE).await;
+            let is_over = |at: &mut Instant| at.elapsed() > SPARE_LIFE;
+            let are_unwanted = self.spared_at.lock().as_mut().is_some_and(is_over);
+            if (are_unwanted || self.disk.spares().are_crowded())
+                && !self.change(Disk::shorten_a_spare).await.unwrap_or(false)
+                && self.spared_at.lock().take_if(is_over).is_some()
+            {
+                return;
+            }
+        }
     }
 
     /// False if the disk refuses. The file then keeps its space, and is tried again until it goes.

@@ -320,6 +320,13 @@ impl OpenFile for Opened {
         })
     }
 
+    fn shorten(&self, bytes: u64) -> io::Result<()> {
+        self.mount.call(true, |_| {
+            self.node.lock().bytes.truncate(bytes as usize);
+            Ok(())
+        })
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.mount.call(true, |state| {
             self.node.lock().last_write.1 = true;

@@ -239,7 +239,12 @@ impl OpenLayer {
     }
 
     /// Says where to cut, if this record makes its chain long.
-    fn add(&self, writer: &mut Writer, directory: &Directory, parcel: Parcel) -> Option<(PageNo, Lsn)> {
+    fn add(
+        &self,
+        writer: &mut Writer,
+        directory: &Directory,
+        parcel: Parcel,
+    ) -> Option<(PageNo, Lsn)> {
         let (Parcel { page, lsn, .. }, (entry, word)) = (parcel, directory.find(parcel.page));
         let mut history = History::from_word(word);
         if history.is_empty() {

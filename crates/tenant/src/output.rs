@@ -8,6 +8,7 @@ use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, Version};
 use tidewell_remote::{Upload, UploadError, Uploaded};
 use tidewell_residency::{EXTENT_BYTES, Staged, Staging};
 use tidewell_types::{Lsn, PageNo};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::attachment::Attachment;
 
@@ -52,6 +53,8 @@ pub struct Output<'a> {
     current: Option<Current>,
     bytes_this_turn: usize,
     tiles: Vec<Tile>,
+    /// The end of the last layer's upload, which goes on while the next is made.
+    finishing: Option<AbortOnDropHandle<Result<Uploaded, UploadError>>>,
     uploaded: Vec<Result<Uploaded, UploadError>>,
     waiting: Vec<(Staged, Upload)>,
 }
@@ -67,6 +70,7 @@ impl<'a> Output<'a> {
             current: None,
             bytes_this_turn: 0,
             tiles: Vec::new(),
+            finishing: None,
             uploaded: Vec::new(),
             waiting: Vec::new(),
         }
@@ -138,6 +142,7 @@ impl<'a> Output<'a> {
 
     pub async fn finish(mut self, start: Lsn, end: Lsn) -> Written {
         self.end_layer().await;
+        self.finish_upload().await;
         let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
         Written { stratum, uploaded: self.uploaded, waiting: self.waiting }
     }
@@ -162,7 +167,21 @@ impl<'a> Output<'a> {
             }
         };
         self.tiles.push(Tile { first_page, layer: layer.clone() });
-        upload.push(rest).await;
-        self.uploaded.push(upload.finish(layer).await);
+        self.finish_upload().await;
+        self.finishing = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            upload.push(rest).await;
+            upload.finish(layer).await
+        })));
+    }
+
+    async fn finish_upload(&mut self) {
+        if let Some(finishing) = self.finishing.take() {
+            self.uploaded.push(match finishing.await {
+                Ok(uploaded) => uploaded,
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down, and will drop this task too.
+                Err(_) => std::future::pending().await,
+            });
+        }
     }
 }

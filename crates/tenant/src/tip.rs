@@ -68,7 +68,8 @@ fn advance(redo: &dyn Redo, layer: &OpenLayer, pages: &PageSet, page: PageNo, sc
     }
     let mut pending = Pending::default();
     let push = |version: Version| pending.push(version.lsn, version.record).ok_or(());
-    if layer.visit(page, &chain.versions, push).is_ok() && pages.extend(page, changed_at, &pending) {
+    if layer.visit(page, &chain.versions, push).is_ok() && pages.extend(page, changed_at, &pending)
+    {
         return;
     }
     if let Some(changed_at) = pages.peek(redo, page, scratch)

@@ -29,7 +29,7 @@ use crate::output::{Destination, Written};
 use crate::view::View;
 
 /// What a large job holds: its windows, and extents on their way to the disk and the store.
-const JOB_MEMORY_BYTES: u64 = WINDOWS_BYTES + 6 * EXTENT_BYTES;
+const JOB_MEMORY_BYTES: u64 = WINDOWS_BYTES + 8 * EXTENT_BYTES;
 const SMALLEST_JOB_MEMORY_BYTES: u64 = 2 << 20;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(600);
@@ -40,6 +40,8 @@ const DEFERRED_DEPTH: usize = 4 * DEPTH;
 const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
 /// Holds cost memory and slow reads a little, so a tenant rests this many times as long as one took.
 const REST_AFTER_A_HOLD: u32 = 3;
+/// Unless this many deltas come first.
+const RESTING_DEPTH: usize = 3 * DEPTH;
 
 /// A standing job.
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -56,9 +58,10 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         }
         sleep_until(context.started + context.config.compaction_delay).await;
         let deferred_until = Instant::now() + LONGEST_DEFERRAL;
-        while (context.disk_pressure.is_high() || Instant::now() < rested_at)
-            && !attachment.view.load().has_deltas_on_top(DEFERRED_DEPTH)
-            && Instant::now() < deferred_until
+        let is_below = |depth| !attachment.view.load().has_deltas_on_top(depth);
+        while Instant::now() < deferred_until
+            && (context.disk_pressure.is_high() && is_below(DEFERRED_DEPTH)
+                || Instant::now() < rested_at && is_below(RESTING_DEPTH))
         {
             sleep(LONGEST_DEFERRAL.mul_f64((1.0 + context.jitter()) / 100.0)).await;
         }
@@ -90,11 +93,13 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
 
 /// Whether the tenant's ingest should wait for its compaction. Many small deltas do not count,
 /// since they are dealt with in moments once their turn comes. Nor do those that damage keeps it from.
+/// A hold is soon over, and is not waited for.
 pub fn is_outrun(attachment: &Attachment) -> bool {
     let view = attachment.view.load();
     let newest = || view.index.map().iter().rev().take(OUTRUN_DEPTH);
     let least_bytes = attachment.context.config.layer_bytes / 8 * OUTRUN_DEPTH as u64;
     view.has_deltas_on_top(OUTRUN_DEPTH)
+        && view.held_at.is_none()
         && newest().map(Stratum::bytes).sum::<u64>() >= least_bytes
         && newest().last().is_some_and(|oldest| attachment.damage.is_below(oldest))
         && !*attachment.context.compaction_paused.borrow()

@@ -38,8 +38,11 @@ impl Arena {
         if fill.next + count.max(1) > fill.end {
             // Thousands of tenants trickle, so chunks start small and grow.
             let wanted = (fill.memory_bytes / WORD_BYTES / 2).max(count).max(SMALLEST_CHUNK_WORDS);
-            let chunk =
-                if wanted < CHUNK_WORDS / 2 { Words::small(wanted) } else { self.pool.take().into() };
+            let chunk = if wanted < CHUNK_WORDS / 2 {
+                Words::small(wanted)
+            } else {
+                self.pool.take().into()
+            };
             let length = chunk.len();
             fill.memory_bytes += length * WORD_BYTES;
             fill.next = self.chunks.push(chunk) * CHUNK_WORDS;

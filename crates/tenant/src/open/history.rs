@@ -80,7 +80,11 @@ impl History {
 
     /// A word from beside the newest version, for the sake of the processor's cache.
     pub fn touch(self, arena: &Arena) -> u64 {
-        if self.is_empty() { 0 } else { self.run(arena).1.last().map_or(0, |it| it[0].load(Relaxed)) }
+        if self.is_empty() {
+            0
+        } else {
+            self.run(arena).1.last().map_or(0, |it| it[0].load(Relaxed))
+        }
     }
 
     fn words_down_from(self, arena: &Arena, lsn: Lsn) -> impl Iterator<Item = &[AtomicU64; 2]> {

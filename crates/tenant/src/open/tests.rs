@@ -48,7 +48,11 @@ fn a_reader_beside_the_writer_finds_exactly_the_chain_that_was_published() {
             assert_eq!(chain.has_base, base.is_some());
             let is_right = |found: Version| {
                 let is_next = expected.next() == Some(&&found.lsn.0);
-                if is_next && found.record == record_at(found.lsn.0) { Ok(()) } else { Err(found.lsn) }
+                if is_next && found.record == record_at(found.lsn.0) {
+                    Ok(())
+                } else {
+                    Err(found.lsn)
+                }
             };
             layer.visit(page, &chain.versions, is_right).unwrap();
         }
@@ -56,7 +60,8 @@ fn a_reader_beside_the_writer_finds_exactly_the_chain_that_was_published() {
     };
     std::thread::scope(|scope| {
         for seed in 0..3 {
-            let (mut random, published, check) = (fastrand::Rng::with_seed(seed), &published, &check);
+            let (mut random, published, check) =
+                (fastrand::Rng::with_seed(seed), &published, &check);
             scope.spawn(move || {
                 while published.load(SeqCst) < LAST {
                     check(&mut random, published.load(SeqCst));
@@ -83,7 +88,7 @@ fn a_cut_replaces_the_last_version_at_its_position_and_no_other() {
     layer.cut(PageNo(0), Lsn(38), &[255]);
     let records = |after, lsn| {
         let (chain, mut all) = (layer.chain(PageNo(0), Lsn(after), Lsn(lsn)).unwrap(), Vec::new());
-        let add = |version: Version| Ok::<_, ()>(all.extend_from_slice(version.record));
+        let add = |version: Version| std::io::Write::write_all(&mut all, version.record);
         layer.visit(PageNo(0), &chain.versions, add).unwrap();
         all
     };
