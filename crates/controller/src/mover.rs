@@ -1,8 +1,9 @@
 //! Moves tenants while they are in use.
 //!
-//! The owner publishes what is hot, the target fetches that, and the owner flushes; all the while it
-//! serves. Only then does the record change. The target's attach fences the old owner, which is told
-//! next and sends its clients on, and the writer sends again the little log that came after the flush.
+//! The owner publishes what is hot, the target fetches that, the owner flushes, and the target fetches
+//! that too; all the while the owner serves. Only then does the record change. The target's attach
+//! fences the old owner, which is told next and sends its clients on, and the writer sends again the
+//! little log that came after the flush.
 //! The steps before the record changes only make the pause short, so any of them may fail.
 
 use std::sync::Arc;
@@ -20,6 +21,8 @@ use crate::metrics::Metrics;
 use crate::placement::{Balancer, Move};
 use crate::servers::Servers;
 
+/// Log gathers meanwhile, and will have to be sent again.
+const LAST_WARM_LIMIT: Duration = Duration::from_secs(1);
 const ORDER_POLL: Duration = Duration::from_millis(100);
 const REBALANCE_PAUSE: Duration = Duration::from_secs(1);
 
@@ -49,7 +52,10 @@ impl Mover {
             let flushed = timeout(self.timing.handover, self.servers.flush(&owner)).await;
             is_flushed = matches!(flushed, Ok(Ok(_)));
         }
-        if !is_flushed {
+        if is_flushed {
+            // Every page that has changed lately needs the new layer, so nearly every first read does.
+            _ = timeout(LAST_WARM_LIMIT, self.servers.warm(&target, &owner)).await;
+        } else {
             tracing::warn!(tenant = %name, from = %owner.server, "moving without a flush");
         }
         look().await?.map(drop)

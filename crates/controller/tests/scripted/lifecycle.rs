@@ -129,6 +129,8 @@ async fn a_move_warms_then_flushes_then_attaches_then_redirects_then_detaches() 
     let flush = old.expect(FLUSH, None).await;
     assert!(rig.get(TENANT).await.location.unwrap().starts_with(&old.url));
     flush.answer(state("a", 0, 1));
+    // What was flushed is fetched too. A target that takes long over that is not waited for.
+    let _unanswered = new.expect(WARM_PATH, None).await;
 
     let attach = new.expect(ATTACH_PATH, Some(2)).await;
     assert_eq!(attach.body["intent"], json!({"existing": 1}));
