@@ -76,10 +76,11 @@ pub async fn is_kept(
     if kept.pages() * 2 * (PAGE_BYTES as u64) < base.map_or(0, Stratum::bytes) {
         return Ok(false);
     }
-    let pages = pages_of(attachment, base, deltas).await?;
+    let most = 2 * kept.pages() as usize;
+    let pages = pages_of(attachment, base, deltas, most).await?;
     let sample = pages.iter().step_by(pages.len().div_ceil(SAMPLE).max(1));
     let missing = sample.clone().filter(|&&page| kept.changed_at(page).is_none()).count();
-    Ok(missing * MISSING_SHARE <= sample.len())
+    Ok(pages.len() <= most && missing * MISSING_SHARE <= sample.len())
 }
 
 /// Adds to `output` every page as of the end of `deltas`, which follow `base`.
@@ -90,7 +91,7 @@ pub async fn recall_images<'a>(
 ) -> Result<Output<'a>, Error> {
     let redo = &*attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
-    let changed = pages_of(attachment, None, deltas).await?;
+    let changed = pages_of(attachment, None, deltas, usize::MAX).await?;
     let expected_bytes = base.unwrap_or(&deltas[0]).bytes();
     let mut output = Output::new(attachment, Destination::DiskAndStore, expected_bytes);
     for (span, old_layer) in spans_of(base) {
@@ -132,19 +133,26 @@ async fn page_at(
     Ok((page, contents))
 }
 
-/// Every page that has a version in these strata, in order.
+/// Every page that has a version in these strata, in order. It stops early once it has over `most`.
 async fn pages_of(
     attachment: &Attachment,
     base: Option<&Stratum>,
     deltas: &[Stratum],
+    most: usize,
 ) -> Result<Vec<PageNo>, Error> {
     let mut pages = Vec::new();
     for stratum in Vec::from_iter(base.into_iter().chain(deltas)) {
         let mut more = Vec::new();
         for tile in stratum.tiles() {
             more.extend(attachment.context.residency.table_for_scan(&tile.layer).await?.pages());
+            if more.len() > most {
+                return Ok(more);
+            }
         }
         pages = pages.into_iter().merge(more).dedup().collect();
+        if pages.len() > most {
+            break;
+        }
         tokio::task::yield_now().await;
     }
     Ok(pages)

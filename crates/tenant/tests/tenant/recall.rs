@@ -98,3 +98,24 @@ fn a_hold_ends_when_the_store_takes_nothing_and_the_images_are_made_later() {
         check_from_the_store(&checked).await;
     });
 }
+
+/// The list of a tenant's pages is in no budget, and small records can name millions in each delta.
+#[test]
+fn the_pages_of_a_tenant_that_keeps_few_are_listed_only_until_that_shows() {
+    simulate(async {
+        let server =
+            Server::new(Setup::manual().without_disk().without_cache().layers_of(256 << 10));
+        let mut checked = Checked::create(&server, "a").await;
+        for round in 0..6 {
+            checked.fill(10 * round..10 * round + 10).await;
+            checked.flush().await;
+        }
+        settle().await;
+        server.bucket.take_log();
+        server.host.pause_compaction(false);
+        settle().await;
+        // The scan reads each delta's table and then its blocks.
+        let reads = server.bucket.take_log().into_iter().filter(is_layer_read).count();
+        assert_eq!((depth(&checked), reads), (0, 1 + 2 * 6));
+    });
+}
