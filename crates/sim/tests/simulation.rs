@@ -24,6 +24,8 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "a file was evicted for room",
         "an append was held back",
         "retention moved a horizon",
+        "images were made from kept pages",
+        "a flush put a block in the cache",
     ] {
         assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
     }

@@ -153,6 +153,7 @@ impl<'a> Output<'a> {
         };
         self.bytes_this_turn = 0;
         let finished = writer.finish();
+        self.attachment.context.metrics.shared_blocks.inc_by(finished.shared_blocks.len() as u64);
         let rest = finished.rest.clone();
         let layer = match staging {
             None => Arc::new(finished.layer),

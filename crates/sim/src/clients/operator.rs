@@ -109,6 +109,7 @@ pub async fn move_tenants(User { client, .. }: User, plan: Plan) {
             _ => {
                 let (name, force) = (one_of(&plan.tenants).name, chance(0.5));
                 trace!("{name} is to move to server {server}; by force: {force}");
+                model::name(&name, |name| name.force_was_asked |= force);
                 let moved = client.migrate(&name, &Migrate { server, force }).await;
                 (if force { "moves by force" } else { "moves" }, moved.map(drop))
             }

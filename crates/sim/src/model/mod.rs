@@ -43,6 +43,8 @@ pub struct Name {
     /// The one whose creation was confirmed, until somebody asks for its deletion.
     confirmed: Option<Incarnation>,
     is_being_deleted: bool,
+    /// Without this, the controller's word that it moved the name by force excuses nobody.
+    pub force_was_asked: bool,
     /// The generation in which each server last attached it.
     attached: BTreeMap<Host, Generation>,
     /// The generation in which each server was last its owner on record at a move by force.
@@ -105,6 +107,7 @@ impl Name {
     }
 
     pub fn moved_by_force(&mut self, from: Host, generation: Generation) {
+        demand!(self.force_was_asked, "Recovery", "{from:?} was displaced by force, unasked");
         self.displaced.insert(from, generation);
     }
 
