@@ -57,6 +57,7 @@ that fixed each. Bugs that were planted to try a test are not here.
 | ff77c5c | A server that had come back empty was given every tenant of the next one to fail. |
 | 045336a | Under overload, a calm tenant whose name had the same counter as a noisy one's was refused as often. |
 | ede3184 | A server that took no log gave memory back at 4 MB a second, however far it was over its budget. |
+| 3a2782c | To see whether its pages were kept, compaction listed all of a tenant's, outside every budget. Small records can name millions in a delta. |
 
 ## Found by the 30-minute history check, or by reading after it
 
@@ -114,6 +115,7 @@ An attach now names the registration that it follows, as a heartbeat does, and t
 The server could have obeyed and registered again, but that would replace an owner whose route had been confirmed. The
 price of refusing is that a new leader's attaches wait until the server has registered with it, about one heartbeat.
 `an_attach_from_a_forgotten_term` keeps the call back in a relay, and delivers it after the controller has been wiped.
+It has since moved to a relay that other tests share, and a review found every assertion kept.
 Without the refusal it fails. The seed passes too, but that proves little, since a change of code changes what a seed does.
 
 ## A detach or a deletion from a forgotten term
@@ -130,6 +132,7 @@ met none of these in 100,000 seeds.
 | A late detach ended a later tenant's attachment, which stayed unserved. | The same. | `a_detach_from` |
 
 Naming the registration would not have mended the first two: a server that is cut off has heard of no new leader.
+A review of the fix by someone else found nothing to change.
 
 Two gaps remain, both known from reading. An unconfirmed deletion can still reach its own tenant through such a server.
 And a saved record of a deletion that has seen no incarnation yet dooms any below its generation, since it must outlive a restart.

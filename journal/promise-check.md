@@ -53,6 +53,11 @@ things were checked less. Each is mended, and has a test in `crates/check` that 
 We tried the first and the last on a real run too, by planting an object under each of two tenants and one under a name that nobody had.
 It ended with exactly three violations, which named them.
 
+A second review found no rule on answers loosened, no limit on recovery raised, and the short run's nine counts all among the quotas.
+Overtime only adds judged history, so 600 s hides no wrong answer. Two things are tried less. The short run's counts were due
+within its length and may now come in overtime, which is mostly lull, so it would not notice a system that gets little done under faults.
+And a deletion follows its proof within 2 s, so it seldom meets a tenant that has been unwell for long. The simulation's deletions wait for nothing.
+
 ## What it found
 
 No wrong page, and no living tenant lost durable log. A run of 300 s with seed 2, just before ae18a25, had 4,152 violations
@@ -120,3 +125,8 @@ The third was meant: a drained server was the last resort when no other was well
 The protocol promises otherwise, and an operator stops such a server without asking again, so now creations and failovers
 wait (a4ad1f2). The simulation at once found the flaw in our first version: the last server could be drained while
 it was empty, and then nothing could be created. That drain is now refused.
+A review upheld the reversed assertion: the protocol's sentence is older than the change, and the test still demands the
+failover, after a fill.
+
+It also read `a_name_that_a_new_controller…`, which for a while had asked only the controller for the other tenant's route.
+That assertion stays, and a new handle must now be routed, served and appended to during the outage as well.

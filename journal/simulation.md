@@ -157,3 +157,15 @@ Now only a server whose last attachment such a move displaced is asked. We first
 one seed of 3,000 failed: the displaced owner's attach had landed a second after the move. It is the owner on record that
 goes untold, so the controller now logs whom it displaces, and the simulation listens. With that check, and the fixes for
 [late deletions](bugs.md#a-detach-or-a-deletion-from-a-forgotten-term), seeds 100,000 to 199,999 pass at `019b8d4`.
+
+A second review agreed that the check was wrong there, and not the system: the protocol says that the old owner is not told of a move
+by force, whenever its attach lands. But the excuse had come to rest on the controller's word alone. Now an operator must have asked too.
+
+## Images from kept pages
+
+The load needed no change to reach them. Seeds 400,000 to 429,999 pass, with 79,825 such images in 13,337 seeds, and 346,266 blocks that
+a flush put in the cache in 20,884. A fifteenth planted bug makes an image from a kept page that has moved past its position.
+*ExactReads* catches it in 5 of the first 1,000 seeds, first in 211. We tried adding a tenant whose pages are all read at the tip all the
+time. That made it 8, so we left it out.
+
+No seed writes over an evicted file, which takes a full disk of over 128 MB. Only `residency`'s tests aim at that, and none cuts the power.
