@@ -4,6 +4,7 @@
 //! frees nothing that the log could use. A chunk that has been used also stays mapped, so taking one
 //! costs no page fault.
 
+use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering::Relaxed};
@@ -18,13 +19,16 @@ pub const CHUNK_BYTES: usize = 64 << 10;
 const LARGEST_GROWTH: usize = 512;
 /// One call of [`Chunks::keep_spare`] changes at most this many, which takes a few milliseconds.
 const CHANGES_A_CALL: usize = 128;
+/// Linux mends a huge page that has holes by mapping them again. That memory looks like another part's,
+/// for which ever more chunks would be given back. So with each, this many earlier ones go again.
+const REPEATS_A_CHUNK: usize = 8;
 
 #[derive(Default)]
 struct Free {
     /// These take memory.
     warm: Vec<BytesMut>,
     /// These are only addresses.
-    cold: Vec<BytesMut>,
+    cold: VecDeque<BytesMut>,
     made: usize,
 }
 
@@ -65,11 +69,13 @@ impl Chunks {
             let mut free = self.0.lock();
             let spare = (free.warm.len() * CHUNK_BYTES) as u64;
             if spare > most_bytes
-                && let Some(mut chunk) = free.warm.pop()
+                && let Some(chunk) = free.warm.pop()
             {
+                let repeats = REPEATS_A_CHUNK.min(free.cold.len());
+                let mut chunks = Vec::from_iter(free.cold.drain(..repeats).chain([chunk]));
                 drop(free);
-                advise(&mut chunk, Advice::LinuxDontNeed);
-                self.0.lock().cold.push(chunk);
+                chunks.iter_mut().for_each(|chunk| advise(chunk, Advice::LinuxDontNeed));
+                self.0.lock().cold.extend(chunks);
             } else if spare + CHUNK_BYTES as u64 <= least_bytes.min(most_bytes) {
                 let mut chunk = free.take_cold();
                 drop(free);
@@ -92,7 +98,7 @@ impl Free {
             self.cold.extend((0..count).map(|_| slab.split_to(CHUNK_BYTES)));
             self.made += count;
         }
-        self.cold.pop().expect("it has just grown")
+        self.cold.pop_back().expect("it has just grown")
     }
 }
 
@@ -175,5 +181,15 @@ mod tests {
         }
         pool.keep_spare(9 * CHUNK_BYTES as u64, u64::MAX);
         assert_eq!(pool.0.lock().warm.len(), 9);
+    }
+
+    #[test]
+    fn chunks_that_the_system_has_mapped_again_are_given_back_again() {
+        let pool = Chunks::default();
+        drop(Vec::from_iter((0..32).map(|_| pool.take())));
+        pool.keep_spare(0, 8 * CHUNK_BYTES as u64);
+        pool.0.lock().cold.iter_mut().for_each(|chunk| chunk.fill(1));
+        pool.keep_spare(0, 4 * CHUNK_BYTES as u64);
+        assert!(pool.0.lock().cold.iter().all(|chunk| chunk[0] == 0));
     }
 }
