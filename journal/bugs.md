@@ -58,6 +58,7 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 045336a | Under overload, a calm tenant whose name had the same counter as a noisy one's was refused as often. |
 | ede3184 | A server that took no log gave memory back at 4 MB a second, however far it was over its budget. |
 | 3a2782c | To see whether its pages were kept, compaction listed all of a tenant's, outside every budget. Small records can name millions in a delta. |
+| 3c0c272 | Linux maps the holes in a huge page again: in a small trial, all of 6 MB within 11 s. Chunks that had been given back would then pass for another part's memory, and the cache would keep shrinking for them. We have not seen that in a server. |
 
 ## Found by the 30-minute history check, or by reading after it
 
