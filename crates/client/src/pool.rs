@@ -26,6 +26,8 @@ const RECENT_FAILURE: Duration = Duration::from_secs(1);
 const SHORTEST_TURN: Duration = Duration::from_millis(2);
 /// A connection takes more while the server has yet to reach fewer pages than this on it.
 const SHORT_QUEUE: u64 = 6;
+/// These take a thread about half a millisecond.
+const FLOOD_PAGES: usize = 64;
 /// A writer that has more than this to send at once is behind already.
 const SHORT_APPEND_BYTES: usize = 256 << 10;
 
@@ -33,13 +35,17 @@ const SHORT_APPEND_BYTES: usize = 256 << 10;
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Lane {
     Read,
+    /// The reads of a tenant that has many unanswered, which other tenants' would wait behind.
+    Flood,
     Log,
     Bulk,
 }
 
 impl Lane {
-    pub fn of(operation: &Operation) -> Lane {
+    /// For a request of a tenant whose earlier reads have this many pages unanswered.
+    pub fn of(operation: &Operation, open_pages: usize) -> Lane {
         match operation {
+            Operation::Read { .. } if open_pages >= FLOOD_PAGES => Lane::Flood,
             Operation::Read { .. } => Lane::Read,
             Operation::Append { entries, .. } if entries.len() > SHORT_APPEND_BYTES => Lane::Bulk,
             _ => Lane::Log,
@@ -69,7 +75,10 @@ impl Pools {
             (Lane::Log, _) => (format!("log {address}"), self.log_connections),
             (Lane::Bulk, _) => (format!("bulk {address}"), self.log_connections),
             (Lane::Read, ReadConnections::PerServer(size)) => (format!("read {address}"), size),
-            (Lane::Read, ReadConnections::PerTenant) => (format!("read {address} {tenant}"), 1),
+            (Lane::Flood, ReadConnections::PerServer(size)) => (format!("flood {address}"), size),
+            (Lane::Read | Lane::Flood, ReadConnections::PerTenant) => {
+                (format!("read {address} {tenant}"), 1)
+            }
         };
         let mut pools = self.pools.lock();
         if let Some(pool) = pools.get(&key).and_then(Weak::upgrade) {

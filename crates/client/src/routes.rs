@@ -6,8 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
@@ -17,6 +17,7 @@ use reqwest::Method;
 use tidewell_protocol::http::{Located, Route, RouteAnswer};
 use tidewell_protocol::peers::Peers;
 use tidewell_protocol::token::Token;
+use tidewell_protocol::wire::Operation;
 use tidewell_types::{Error, Generation, TenantName};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
@@ -40,15 +41,35 @@ const DOUBT_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Debug)]
 pub(crate) struct Owner {
     pub route: Route,
+    /// How many pages have been asked of it and not answered.
+    open_pages: AtomicUsize,
     reads: Arc<Pool>,
+    flood: Arc<Pool>,
     log: Arc<Pool>,
     bulk: Arc<Pool>,
 }
 
+/// Counts a read's pages as unanswered until it is dropped.
+pub(crate) struct OpenPages<'a>(&'a AtomicUsize, usize);
+
+impl Drop for OpenPages<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
 impl Owner {
+    /// The connections for a request that is about to be sent.
+    pub fn pool_for(&self, operation: &Operation) -> (&Pool, OpenPages<'_>) {
+        let pages = if let Operation::Read { pages, .. } = operation { pages.len() } else { 0 };
+        let lane = Lane::of(operation, self.open_pages.fetch_add(pages, Relaxed));
+        (self.pool(lane), OpenPages(&self.open_pages, pages))
+    }
+
     pub fn pool(&self, lane: Lane) -> &Pool {
         match lane {
             Lane::Read => &self.reads,
+            Lane::Flood => &self.flood,
             Lane::Log => &self.log,
             Lane::Bulk => &self.bulk,
         }
@@ -216,9 +237,10 @@ impl Router {
         if !is_news(&tenant.owner()) {
             return;
         }
-        let [reads, log, bulk] =
-            [Lane::Read, Lane::Log, Lane::Bulk].map(|lane| self.pools.get(&route, lane));
-        let owner = Arc::new(Owner { route: route.clone(), reads, log, bulk });
+        let [reads, flood, log, bulk] = [Lane::Read, Lane::Flood, Lane::Log, Lane::Bulk]
+            .map(|lane| self.pools.get(&route, lane));
+        let owner =
+            Arc::new(Owner { route: route.clone(), open_pages: 0.into(), reads, flood, log, bulk });
         tenant
             .owner
             .rcu(|cached| if is_news(cached) { Some(owner.clone()) } else { cached.clone() });

@@ -196,7 +196,7 @@ impl Tenant {
         wait: Duration,
         deadline: Instant,
     ) -> Result<Response, Setback> {
-        let lane = Lane::of(&operation);
+        let (pool, _open) = owner.pool_for(&operation);
         let target = Target {
             tenant: self.name().clone(),
             incarnation: owner.route.incarnation,
@@ -205,7 +205,7 @@ impl Tenant {
         let wait_ms = u32::try_from(wait.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
         let is_append = matches!(operation, Operation::Append { .. });
         let request = Request::Tenant { target, wait_ms, operation };
-        let connection = owner.pool(lane).connection()?;
+        let connection = pool.connection()?;
         let mut response = connection.call(&request, deadline).await?;
         if let Response::Refused { error, .. } = &response
             && error.code == ErrorCode::Unauthorized

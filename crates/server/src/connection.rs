@@ -1,6 +1,7 @@
 //! One connection of the binary protocol.
 //!
-//! It starts on the threads for ingest, and moves to a reader's thread with its first read. Each
+//! It starts on the threads for ingest, and moves to a reader's thread with its first read, and
+//! later to another if that one has too much [load](crate::load). Each
 //! request is tried at once, on the thread that read it, and most are answered there with no
 //! wake-up. One that has to wait becomes a task, so it holds up no other. If it is a read, it then
 //! takes turns in the thread's [backlog](crate::backlog), or in that of a thread with a shorter one.
@@ -13,7 +14,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use tidewell_access::serving::Lobby;
@@ -32,6 +33,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::answer::{answer, refusal, too_many_waiting};
 use crate::caller::Caller;
 use crate::inbox::{Arrival, Inbox};
+use crate::load::Rate;
 use crate::outbox::Outbox;
 use crate::server::Server;
 use crate::threads::Reader;
@@ -76,27 +78,22 @@ async fn serve(server: Arc<Server>, stream: Stream, caller: Caller) -> io::Resul
         tasks: JoinSet::new(),
         caller,
         reader: None,
+        next_reader: None,
+        rate: Rate::zero(Instant::now()),
     };
     if greeting != GREETING {
         let error = Error::invalid("this port speaks version 1 of Tidewell's binary protocol");
         return connection.refuse(error).await;
     }
-    if let Some(first_read) = connection.converse(Frame::is_read).await? {
-        let Connection { server, stream, inbox, outbox, tasks, caller, .. } = connection;
-        let (stream, threads) = (stream.detach()?, server.threads.clone());
-        let (reader, _counted) = threads.idlest_reader();
-        let own = reader.clone();
-        let moved = reader.runtime.spawn(async move {
-            let (stream, reader) = (stream.attach()?, Some(own));
-            let mut connection =
-                Connection { server, stream, inbox, outbox, tasks, caller, reader };
-            connection.begin(&first_read);
-            connection.converse(|_| false).await
-        });
-        AbortOnDropHandle::new(moved).await??;
+    let mut stay = connection.stay().await?;
+    while let Some(Stay(task)) = stay {
+        stay = task.await??;
     }
     Ok(())
 }
+
+/// A connection's time on one reader, which ends with the next unless it has closed.
+struct Stay(AbortOnDropHandle<io::Result<Option<Stay>>>);
 
 struct Connection {
     server: Arc<Server>,
@@ -108,11 +105,49 @@ struct Connection {
     caller: Caller,
     /// The thread that it has moved to.
     reader: Option<Reader>,
+    /// Where it goes with its next read.
+    next_reader: Option<Reader>,
+    rate: Rate,
 }
 
 impl Connection {
-    /// Returns when the conversation is over, or with a frame that belongs `elsewhere`.
-    async fn converse(&mut self, elsewhere: fn(&Frame) -> bool) -> io::Result<Option<Frame>> {
+    /// Goes on until the conversation is over, or has moved to another thread.
+    async fn stay(mut self) -> io::Result<Option<Stay>> {
+        self.converse().await?.map(|(read, reader)| self.move_to(reader, read)).transpose()
+    }
+
+    fn move_to(self, reader: Reader, read: Frame) -> io::Result<Stay> {
+        let Connection { server, stream, inbox, outbox, tasks, caller, rate, .. } = self;
+        let (stream, counted) = (stream.detach()?, reader.connections.charge(1));
+        Ok(Stay(AbortOnDropHandle::new(reader.runtime.clone().spawn(async move {
+            let (stream, reader, next_reader, _counted) =
+                (stream.attach()?, Some(reader), None, counted);
+            let mut connection = Connection {
+                server,
+                stream,
+                inbox,
+                outbox,
+                tasks,
+                caller,
+                reader,
+                next_reader,
+                rate,
+            };
+            connection.begin(&read);
+            connection.stay().await
+        }))))
+    }
+
+    /// The thread that a read should be begun on, unless it is this one.
+    fn elsewhere(&mut self) -> Option<Reader> {
+        match self.reader {
+            Some(_) => self.next_reader.take(),
+            None => Some(self.server.threads.idlest_reader().clone()),
+        }
+    }
+
+    /// Returns when the conversation is over, or with a read that belongs on another thread.
+    async fn converse(&mut self) -> io::Result<Option<(Frame, Reader)>> {
         let mut client_finished = false;
         loop {
             let mut has_begun_any = false;
@@ -123,7 +158,12 @@ impl Connection {
                     continue;
                 }
                 match self.inbox.next(|bytes| self.caller.lease(&self.server.admission, bytes)) {
-                    Ok(Arrival::Frame(frame)) if elsewhere(&frame) => return Ok(Some(frame)),
+                    Ok(Arrival::Frame(frame))
+                        if frame.is_read()
+                            && let Some(reader) = self.elsewhere() =>
+                    {
+                        return Ok(Some((frame, reader)));
+                    }
                     Ok(Arrival::Frame(frame)) => {
                         has_begun_any = true;
                         self.begin(&frame);
@@ -219,6 +259,10 @@ impl Connection {
         {
             let error = Error::overloaded("this tenant is asking for more than its share");
             return self.outbox.push(id, refusal(error));
+        }
+        if let (Operation::Read { pages, .. }, Some(own)) = (&operation, &self.reader) {
+            self.next_reader =
+                self.server.threads.note_read(own, &mut self.rate, pages.len()).cloned();
         }
         // A caller may hold as much as is still free, so floods always leave room for others.
         let Server { config, waiting_reads, waiting_log, .. } = &*self.server;

@@ -9,6 +9,7 @@ mod connection;
 mod cores;
 mod http;
 mod inbox;
+mod load;
 mod membership;
 mod metrics;
 mod outbox;

@@ -1,14 +1,16 @@
 //! The server's three kinds of threads, which keep a read from ever queueing behind other work.
 
 use std::io;
+use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use tidewell_residency::{Charge, Meter, serve_disk_reads};
+use tidewell_residency::{Meter, serve_disk_reads};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::cores::{Seat, Seating};
+use crate::load::{Load, Rate};
 use crate::{backlog, triage};
 
 /// Waking another thread costs more than it gains, until it has this many fewer reads waiting.
@@ -30,14 +32,16 @@ pub struct Threads {
 #[derive(Clone)]
 pub(crate) struct Reader {
     pub runtime: Handle,
-    connections: Meter,
+    pub connections: Meter,
+    load: Arc<Load>,
     /// Counts its reads that wait.
     pub waiting: Meter,
 }
 
 impl Reader {
     fn on(runtime: Handle) -> Reader {
-        Reader { runtime, connections: Meter::default(), waiting: Meter::default() }
+        let load = Arc::new(Load::new(Instant::now()));
+        Reader { runtime, connections: Meter::default(), load, waiting: Meter::default() }
     }
 }
 
@@ -74,11 +78,16 @@ impl Threads {
         Threads { readers, ingest: runtime.clone(), background: runtime }
     }
 
-    /// The reader with the fewest connections. It has one more until the charge is dropped.
-    pub(crate) fn idlest_reader(&self) -> (&Reader, Charge) {
+    /// The reader with the fewest connections.
+    pub(crate) fn idlest_reader(&self) -> &Reader {
         let idlest = self.readers.iter().min_by_key(|reader| reader.connections.bytes());
-        let reader = idlest.expect("there is at least one");
-        (reader, reader.connections.charge(1))
+        idlest.expect("there is at least one")
+    }
+
+    /// Counts a read of so many pages by a connection on `own`, and says if that should move.
+    pub(crate) fn note_read(&self, own: &Reader, rate: &mut Rate, pages: usize) -> Option<&Reader> {
+        let all = self.readers.iter().map(|reader| &*reader.load);
+        own.load.note_work(rate, 1 + pages, Instant::now(), all).map(|at| &self.readers[at])
     }
 
     /// A reader with far fewer reads waiting than `own` has, which should take its next.

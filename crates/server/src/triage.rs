@@ -15,6 +15,8 @@ use tidewell_types::TenantName;
 const PATIENCE: Duration = Duration::from_millis(250);
 /// While there is a cap, it falls whenever no request in a whole period has waited less than this.
 const SHORT_WAIT: Duration = Duration::from_micros(700);
+/// Or whenever one has waited this long, as on a flooded connection beside a calm one.
+const LONG_WAIT: Duration = Duration::from_millis(20);
 const PERIOD: Duration = Duration::from_millis(5);
 const FALL: f32 = 0.95;
 const RISE: f32 = 1.015;
@@ -35,6 +37,7 @@ struct Triage {
     woke_at: Instant,
     period_began: Instant,
     shortest_wait: Duration,
+    longest_wait: Duration,
     /// Pages that were asked for lately. They are counted only while there is a cap, or is about to be.
     demand: Vec<f32>,
     cap: Option<f32>,
@@ -91,6 +94,7 @@ impl Triage {
             woke_at: now,
             period_began: now,
             shortest_wait: Duration::MAX,
+            longest_wait: Duration::ZERO,
             demand: Vec::new(),
             cap: None,
             random: fastrand::Rng::with_seed(0),
@@ -99,12 +103,15 @@ impl Triage {
 
     fn note_wait(&mut self, now: Instant, wait: Duration) {
         self.shortest_wait = self.shortest_wait.min(wait);
+        self.longest_wait = self.longest_wait.max(wait);
         let periods = (now - self.period_began).div_duration_f32(PERIOD);
         if periods < 1.0 {
             return;
         }
         self.period_began = now;
-        let wait = std::mem::replace(&mut self.shortest_wait, Duration::MAX);
+        let shortest = std::mem::replace(&mut self.shortest_wait, Duration::MAX);
+        let longest = std::mem::take(&mut self.longest_wait);
+        let wait = if longest > LONG_WAIT { longest } else { shortest };
         let greatest = self.demand.iter().copied().fold(0.0, f32::max);
         let left = FADING.powf(periods);
         self.demand.iter_mut().for_each(|demand| *demand *= left);

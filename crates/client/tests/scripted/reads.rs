@@ -351,3 +351,19 @@ async fn reads_pass_over_a_connection_that_is_held_up() {
     }
     assert_eq!((held.len(), served), (6, 24));
 }
+
+#[tokio::test]
+async fn reads_leave_the_shared_connections_while_their_tenant_has_many_unanswered() {
+    let options =
+        ClientOptions { read_connections: ReadConnections::PerServer(1), ..Default::default() };
+    let mut scene = Scene::with(options).await;
+    let many = read_at(&scene.tenant, Lsn(5).into(), 64);
+    let first = scene.server.next().await;
+    let behind = read(&scene.tenant);
+    let (second, shared) = (scene.server.next().await, first.connection);
+    assert_ne!(second.connection, shared);
+    [first, second].into_iter().for_each(|request| request.serve(1));
+    assert_eq!([retries(many).await, retries(behind).await], [0, 0]);
+    let _calm = read(&scene.tenant);
+    assert_eq!(scene.server.next().await.connection, shared);
+}

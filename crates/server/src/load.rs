@@ -1,0 +1,121 @@
+//! How busy each thread that reads is, and when a connection should move to another.
+//!
+//! A connection stays on one thread, so that a read wakes no other. But one compute's connection can
+//! carry a thousand times what the next does. So connections leave a busy thread, one at a time, for as
+//! long as that evens things out. In the end the busiest has a thread nearly to itself.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+const MEMORY: Duration = Duration::from_millis(100);
+/// About a third of what a thread can do. Below it, spreading reads would only wake more threads.
+const BUSY_WORK_A_SECOND: f32 = 25_000.0;
+/// A move must lower the greater of the two loads by this share of it, or chance would keep them moving.
+const LEAST_GAIN: f32 = 0.1;
+/// A thread compares itself with the others no more often than this.
+const LOOK_PERIOD: Duration = Duration::from_micros(500);
+
+/// Work a second, lately. A request counts as one, and so does each of its pages.
+#[derive(Clone, Copy)]
+pub struct Rate {
+    value: f32,
+    as_of: Instant,
+}
+
+impl Rate {
+    pub fn zero(now: Instant) -> Rate {
+        Rate { value: 0.0, as_of: now }
+    }
+
+    fn at(self, now: Instant) -> f32 {
+        self.value * (-now.saturating_duration_since(self.as_of).div_duration_f32(MEMORY)).exp()
+    }
+
+    fn add(&mut self, now: Instant, more: f32) {
+        *self = Rate { value: (self.at(now) + more).max(0.0), as_of: now };
+    }
+}
+
+/// One thread's rate, and when it last looked at the others.
+#[repr(align(128))]
+pub struct Load(Mutex<(Rate, Instant)>);
+
+impl Load {
+    pub fn new(now: Instant) -> Load {
+        Load(Mutex::new((Rate::zero(now), now)))
+    }
+
+    /// Counts `work` of a connection of this thread. If that should move, its rate is handed over to
+    /// one of `all`, whose place is returned.
+    pub fn note_work<'a>(
+        &self,
+        connection: &mut Rate,
+        work: usize,
+        now: Instant,
+        all: impl Iterator<Item = &'a Load>,
+    ) -> Option<usize> {
+        let more = work as f32 / MEMORY.as_secs_f32();
+        connection.add(now, more);
+        let own = {
+            let (rate, looked_at) = &mut *self.0.lock();
+            rate.add(now, more);
+            if rate.value < BUSY_WORK_A_SECOND || now < *looked_at + LOOK_PERIOD {
+                return None;
+            }
+            *looked_at = now;
+            rate.value
+        };
+        // Another thread may be stopped while it holds its lock, and is then no place to go.
+        let rate_of = |(at, load): (_, &'a Load)| Some((load.0.try_lock()?.0.at(now), at, load));
+        let idlest = all.enumerate().filter_map(rate_of).min_by(|a, b| a.0.total_cmp(&b.0));
+        let (_, at, other) =
+            idlest.filter(|it| it.0 + connection.value < own * (1.0 - LEAST_GAIN))?;
+        other.0.try_lock()?.0.add(now, connection.value);
+        self.0.lock().0.add(now, -connection.value);
+        Some(at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Runs connections with these rates on four threads for three seconds, dealt out in turn.
+    /// Returns the threads' rates at the end, and how many moves there were in the last second.
+    fn settle(rates: &[u32]) -> ([u32; 4], u32) {
+        let (began, mut random) = (Instant::now(), fastrand::Rng::with_seed(1));
+        let loads = [(); 4].map(|()| Load::new(began));
+        let mut connections =
+            Vec::from_iter((0..rates.len()).map(|at| (at % 4, Rate::zero(began))));
+        let (mut moves, total) = (0, rates.iter().sum::<u32>());
+        let ends = Vec::from_iter(
+            rates.iter().scan(0, |sum, rate| Some(*sum + rate).inspect(|&it| *sum = it)),
+        );
+        for request in 0..3 * total {
+            let (now, lot) =
+                (began + Duration::from_secs(request.into()) / total, random.u32(..total));
+            let (thread, rate) = &mut connections[ends.partition_point(|&end| end <= lot)];
+            if let Some(other) = loads[*thread].note_work(rate, 1, now, loads.iter()) {
+                (*thread, moves) = (other, moves + u32::from(request > 2 * total));
+            }
+        }
+        let mut threads = [0; 4];
+        connections.iter().zip(rates).for_each(|((thread, _), rate)| threads[*thread] += rate);
+        (threads, moves)
+    }
+
+    #[test]
+    fn small_connections_leave_the_thread_of_a_large_one_and_then_stay_put() {
+        let mut rates = vec![100; 1000];
+        (rates[0], rates[4]) = (45_000, 20_000);
+        let (threads, moves) = settle(&rates);
+        assert!(threads.iter().all(|&rate| rate < 48_000), "{threads:?}");
+        assert!(moves < 30, "{moves}");
+    }
+
+    #[test]
+    fn nothing_moves_while_no_thread_is_busy() {
+        assert_eq!(settle(&[10_000, 10, 10, 10, 10_000]), ([20_000, 10, 10, 10], 0));
+    }
+}
