@@ -33,7 +33,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::answer::{answer, refusal, too_many_waiting};
 use crate::caller::Caller;
 use crate::inbox::{Arrival, Inbox};
-use crate::load::Rate;
+use crate::load::{Advice, Rate};
 use crate::outbox::Outbox;
 use crate::server::Server;
 use crate::threads::Reader;
@@ -78,7 +78,8 @@ async fn serve(server: Arc<Server>, stream: Stream, caller: Caller) -> io::Resul
         tasks: JoinSet::new(),
         caller,
         reader: None,
-        next_reader: None,
+        advice: Advice::Stay,
+        shared_reads: 0,
         rate: Rate::zero(Instant::now()),
     };
     if greeting != GREETING {
@@ -105,8 +106,8 @@ struct Connection {
     caller: Caller,
     /// The thread that it has moved to.
     reader: Option<Reader>,
-    /// Where it goes with its next read.
-    next_reader: Option<Reader>,
+    advice: Advice,
+    shared_reads: usize,
     rate: Rate,
 }
 
@@ -120,8 +121,7 @@ impl Connection {
         let Connection { server, stream, inbox, outbox, tasks, caller, rate, .. } = self;
         let (stream, counted) = (stream.detach()?, reader.connections.charge(1));
         Ok(Stay(AbortOnDropHandle::new(reader.runtime.clone().spawn(async move {
-            let (stream, reader, next_reader, _counted) =
-                (stream.attach()?, Some(reader), None, counted);
+            let (stream, reader, _counted) = (stream.attach()?, Some(reader), counted);
             let mut connection = Connection {
                 server,
                 stream,
@@ -130,7 +130,8 @@ impl Connection {
                 tasks,
                 caller,
                 reader,
-                next_reader,
+                advice: Advice::Stay,
+                shared_reads: 0,
                 rate,
             };
             connection.begin(&read);
@@ -139,10 +140,11 @@ impl Connection {
     }
 
     /// The thread that a read should be begun on, unless it is this one.
-    fn elsewhere(&mut self) -> Option<Reader> {
-        match self.reader {
-            Some(_) => self.next_reader.take(),
-            None => Some(self.server.threads.idlest_reader().clone()),
+    fn elsewhere(&self) -> Option<Reader> {
+        match (&self.reader, self.advice) {
+            (None, _) => Some(self.server.threads.idlest_reader().clone()),
+            (_, Advice::MoveTo(number)) => Some(self.server.threads.reader(number).clone()),
+            _ => None,
         }
     }
 
@@ -261,8 +263,8 @@ impl Connection {
             return self.outbox.push(id, refusal(error));
         }
         if let (Operation::Read { pages, .. }, Some(own)) = (&operation, &self.reader) {
-            self.next_reader =
-                self.server.threads.note_read(own, &mut self.rate, pages.len()).cloned();
+            let news = self.server.threads.note_read(own, &mut self.rate, pages.len());
+            self.advice = news.unwrap_or(self.advice);
         }
         // A caller may hold as much as is still free, so floods always leave room for others.
         let Server { config, waiting_reads, waiting_log, .. } = &*self.server;
@@ -277,9 +279,13 @@ impl Connection {
             return self.outbox.push(id, too_many_waiting());
         }
         let own_reader = self.reader.as_ref().filter(|_| frame.is_read());
-        let relief = own_reader.and_then(|own| self.server.threads.relief_for(own));
+        let is_shared = self.advice == Advice::Share && own_reader.is_some() && may_wait;
+        self.shared_reads = self.shared_reads.wrapping_add(is_shared.into());
+        let sharer = is_shared.then(|| self.server.threads.reader(self.shared_reads));
+        let relief = sharer.or_else(|| self.server.threads.relief_for(own_reader?));
         // A read that is more than a copy must neither pass a backlog nor begin work for another thread.
         let is_put_off = is_heavy
+            || sharer.is_some()
             || may_wait
                 && (relief.is_some() || backlog::is_long())
                 && self.server.is_slow_read(&target.tenant, &operation);

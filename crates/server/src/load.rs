@@ -37,6 +37,15 @@ impl Rate {
     }
 }
 
+/// What a connection should do about the load of its thread. Threads go by their numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advice {
+    Stay,
+    MoveTo(usize),
+    /// It is too much for any one thread, so all of them should take turns to build its pages.
+    Share,
+}
+
 /// One thread's rate, and when it last looked at the others.
 #[repr(align(128))]
 pub struct Load(Mutex<(Rate, Instant)>);
@@ -46,21 +55,23 @@ impl Load {
         Load(Mutex::new((Rate::zero(now), now)))
     }
 
-    /// Counts `work` of a connection of this thread. If that should move, its rate is handed over to
-    /// one of `all`, whose place is returned.
+    /// Counts `work` of a connection of this thread, and now and then says what that should do. If it
+    /// should move, its rate has been handed over.
     pub fn note_work<'a>(
         &self,
         connection: &mut Rate,
         work: usize,
         now: Instant,
         all: impl Iterator<Item = &'a Load>,
-    ) -> Option<usize> {
+    ) -> Option<Advice> {
         let more = work as f32 / MEMORY.as_secs_f32();
         connection.add(now, more);
         let own = {
             let (rate, looked_at) = &mut *self.0.lock();
             rate.add(now, more);
-            if rate.value < BUSY_WORK_A_SECOND || now < *looked_at + LOOK_PERIOD {
+            if rate.value < BUSY_WORK_A_SECOND {
+                return Some(Advice::Stay);
+            } else if now < *looked_at + LOOK_PERIOD {
                 return None;
             }
             *looked_at = now;
@@ -68,12 +79,15 @@ impl Load {
         };
         // Another thread may be stopped while it holds its lock, and is then no place to go.
         let rate_of = |(at, load): (_, &'a Load)| Some((load.0.try_lock()?.0.at(now), at, load));
-        let idlest = all.enumerate().filter_map(rate_of).min_by(|a, b| a.0.total_cmp(&b.0));
-        let (_, at, other) =
-            idlest.filter(|it| it.0 + connection.value < own * (1.0 - LEAST_GAIN))?;
-        other.0.try_lock()?.0.add(now, connection.value);
-        self.0.lock().0.add(now, -connection.value);
-        Some(at)
+        let (idlest, at, other) =
+            all.enumerate().filter_map(rate_of).min_by(|a, b| a.0.total_cmp(&b.0))?;
+        if idlest + connection.value < own * (1.0 - LEAST_GAIN) {
+            other.0.try_lock()?.0.add(now, connection.value);
+            self.0.lock().0.add(now, -connection.value);
+            return Some(Advice::MoveTo(at));
+        }
+        let is_too_much = connection.value > 2.0 * BUSY_WORK_A_SECOND.max(idlest / 1.5);
+        Some(if is_too_much { Advice::Share } else { Advice::Stay })
     }
 }
 
@@ -96,7 +110,9 @@ mod tests {
             let (now, lot) =
                 (began + Duration::from_secs(request.into()) / total, random.u32(..total));
             let (thread, rate) = &mut connections[ends.partition_point(|&end| end <= lot)];
-            if let Some(other) = loads[*thread].note_work(rate, 1, now, loads.iter()) {
+            if let Some(Advice::MoveTo(other)) =
+                loads[*thread].note_work(rate, 1, now, loads.iter())
+            {
                 (*thread, moves) = (other, moves + u32::from(request > 2 * total));
             }
         }
@@ -112,6 +128,17 @@ mod tests {
         let (threads, moves) = settle(&rates);
         assert!(threads.iter().all(|&rate| rate < 48_000), "{threads:?}");
         assert!(moves < 30, "{moves}");
+    }
+
+    #[test]
+    fn a_connection_that_fills_a_thread_alone_is_shared_only_while_another_has_room() {
+        for (others, expected) in [(100, Advice::Share), (8000, Advice::Stay)] {
+            let now = Instant::now();
+            let (loads, mut rate) = ([Load::new(now), Load::new(now)], Rate::zero(now));
+            loads[1].note_work(&mut Rate::zero(now), others, now, loads.iter());
+            let advice = loads[0].note_work(&mut rate, 8000, now + LOOK_PERIOD, loads.iter());
+            assert_eq!(advice, Some(expected));
+        }
     }
 
     #[test]

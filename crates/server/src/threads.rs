@@ -10,7 +10,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::cores::{Seat, Seating};
-use crate::load::{Load, Rate};
+use crate::load::{Advice, Load, Rate};
 use crate::{backlog, triage};
 
 /// Waking another thread costs more than it gains, until it has this many fewer reads waiting.
@@ -84,10 +84,15 @@ impl Threads {
         idlest.expect("there is at least one")
     }
 
-    /// Counts a read of so many pages by a connection on `own`, and says if that should move.
-    pub(crate) fn note_read(&self, own: &Reader, rate: &mut Rate, pages: usize) -> Option<&Reader> {
+    /// Counts a read of so many pages by a connection on `own`, and may have new advice for it.
+    pub(crate) fn note_read(&self, own: &Reader, rate: &mut Rate, pages: usize) -> Option<Advice> {
         let all = self.readers.iter().map(|reader| &*reader.load);
-        own.load.note_work(rate, 1 + pages, Instant::now(), all).map(|at| &self.readers[at])
+        own.load.note_work(rate, 1 + pages, Instant::now(), all)
+    }
+
+    /// Numbers wrap around.
+    pub(crate) fn reader(&self, number: usize) -> &Reader {
+        &self.readers[number % self.readers.len()]
     }
 
     /// A reader with far fewer reads waiting than `own` has, which should take its next.

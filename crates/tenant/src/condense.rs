@@ -14,6 +14,7 @@ use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
 
 use crate::attachment::Attachment;
 use crate::open::OpenLayer;
+use crate::pace::give_way;
 use crate::read::read_page;
 use crate::view::View;
 
@@ -65,7 +66,7 @@ pub async fn condense_layer(attachment: &Attachment, layer: &OpenLayer) {
             return;
         }
         stream::iter(cuts).buffer_unordered(CONCURRENT_CUTS).collect::<()>().await;
-        tokio::task::yield_now().await;
+        give_way().await;
     }
 }
 

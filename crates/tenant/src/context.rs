@@ -99,9 +99,9 @@ impl Context {
         self.log_memory_bytes() > log_memory_bytes.midpoint(self.config.open_memory_target())
     }
 
-    /// Whether ingest is about to be held back for want of memory.
-    pub fn log_is_nearly_full(&self) -> bool {
-        self.log_memory_bytes() > self.config.log_memory_bytes / 8 * 7
+    /// Whether so much more memory for log would still leave ingest some room.
+    pub fn log_can_spare(&self, bytes: u64) -> bool {
+        self.log_memory_bytes() + bytes <= self.config.log_memory_bytes / 8 * 7
     }
 
     /// A number from 0 up to 1.

@@ -11,13 +11,14 @@ use tidewell_types::{Lsn, PageNo};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::attachment::Attachment;
+use crate::pace::give_way;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
 const MAX_RUNS: usize = 1 << 17;
 /// With fewer, most of a block's pages are kept, and its room is better spent on a page.
 const MISSES_A_SHARED_BLOCK: usize = 4;
 /// Compressing this much takes a few hundred microseconds; then other tasks get the thread.
-const BYTES_A_TURN: usize = 128 << 10;
+const BYTES_A_TURN: usize = 64 << 10;
 
 /// Where the layers go as they are written.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -131,7 +132,7 @@ impl<'a> Output<'a> {
                 staging.add(extent).await;
             }
         }
-        tokio::task::yield_now().await;
+        give_way().await;
     }
 
     /// Covers the pages from `first_page` on with a layer that exists already.

@@ -18,6 +18,7 @@ use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo, Redo};
 
 use crate::attachment::Attachment;
 use crate::open::OpenLayer;
+use crate::pace::give_way;
 
 /// Computes read a little behind the tip, where a page that has been brought forward is no use.
 const LINGER: Duration = Duration::from_millis(300);
@@ -47,7 +48,7 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
         for &(page, _) in turn {
             advance(redo, &layer, &pages, page, &mut scratch);
         }
-        tokio::task::yield_now().await;
+        give_way().await;
     }
     attachment.view.rcu(|view| view.without_oldest_recent());
     drop(alone);

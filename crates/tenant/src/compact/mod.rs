@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::plan::{DEPTH, Plan, plan, plan_above, plan_around, plan_images, plan_thorough};
-use self::recall::{Hold, is_kept, recall_images};
+use self::recall::{kept_pages, take_snapshot, write_snapshot};
 use self::scan::{Reading, WINDOWS_BYTES};
 use crate::attachment::Attachment;
 use crate::damage::Place;
@@ -38,10 +38,12 @@ const OUTRUN_DEPTH: usize = 8 * DEPTH;
 /// While readers need the disk, a job waits until this many deltas lie above the newest image.
 const DEFERRED_DEPTH: usize = 4 * DEPTH;
 const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
-/// Holds cost memory and slow reads a little, so a tenant rests this many times as long as one took.
-const REST_AFTER_A_HOLD: u32 = 3;
+/// A snapshot costs memory, so a tenant rests this many times as long as it had one.
+const REST_AFTER_A_SNAPSHOT: u32 = 3;
 /// Unless this many deltas come first.
 const RESTING_DEPTH: usize = 3 * DEPTH;
+const LONGEST_FLUSH: Duration = Duration::from_secs(10);
+const MEMORY_POLL: Duration = Duration::from_millis(20);
 
 /// A standing job.
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -68,7 +70,7 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
         let began = Instant::now();
         if Box::pin(compact_from_memory(&attachment)).await? {
-            rested_at = Instant::now() + REST_AFTER_A_HOLD * began.elapsed();
+            rested_at = Instant::now() + REST_AFTER_A_SNAPSHOT * began.elapsed();
         } else if let Err(error) = Box::pin(compact_once(&attachment)).await {
             attachment.check_live()?;
             tracing::warn!(tenant = %attachment.namespace.tenant, %error, "a compaction failed");
@@ -93,13 +95,11 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
 
 /// Whether the tenant's ingest should wait for its compaction. Many small deltas do not count,
 /// since they are dealt with in moments once their turn comes. Nor do those that damage keeps it from.
-/// A hold is soon over, and is not waited for.
 pub fn is_outrun(attachment: &Attachment) -> bool {
     let view = attachment.view.load();
     let newest = || view.index.map().iter().rev().take(OUTRUN_DEPTH);
     let least_bytes = attachment.context.config.layer_bytes / 8 * OUTRUN_DEPTH as u64;
     view.has_deltas_on_top(OUTRUN_DEPTH)
-        && view.held_at.is_none()
         && newest().map(Stratum::bytes).sum::<u64>() >= least_bytes
         && newest().last().is_some_and(|oldest| attachment.damage.is_below(oldest))
         && !*attachment.context.compaction_paused.borrow()
@@ -121,34 +121,39 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
     let _alone = attachment.compacting.lock().await;
     let index = || attachment.view.load().index.clone();
     let Some(Plan::Image { base, deltas }) = next_plan(attachment, None) else { return Ok(false) };
-    // A hold costs a flush, which is more than scanning a few small files does.
+    // A snapshot costs a flush, which is more than scanning a few small files does.
     let is_busy = deltas.iter().map(Stratum::bytes).sum::<u64>() >= attachment.layer_bytes() / 2;
     let is_on_top = deltas.last().map(Stratum::end) == Some(index().durable().lsn);
-    if !is_busy || !is_on_top || !is_kept(attachment, base.as_ref(), &deltas).await.unwrap_or(false)
-    {
+    if !is_busy || !is_on_top {
         return Ok(false);
     }
+    let Some(pages) = kept_pages(attachment, base.as_ref(), &deltas).await else {
+        return Ok(false);
+    };
 
     let memory = attachment.context.compaction_memory.borrow(JOB_MEMORY_BYTES).await;
-    let hold = Hold::begin(attachment).await;
     let recall = async {
-        flush_through(attachment, hold.lsn, hold.deadline).await.ok()?;
-        let plan = plan_images(index().map().iter(), hold.lsn)?;
+        let snapshot = take_snapshot(attachment, &pages).await?;
+        flush_through(attachment, snapshot.lsn, Instant::now() + LONGEST_FLUSH).await.ok()?;
+        let plan = plan_images(index().map().iter(), snapshot.lsn)?;
         let Plan::Image { base, deltas } = &plan else { return None };
-        deltas.last().filter(|last| last.end() == hold.lsn)?;
-        Some((recall_images(attachment, base.as_ref(), deltas).await.ok()?, plan))
+        deltas.last().filter(|last| last.end() == snapshot.lsn)?;
+        Some((write_snapshot(attachment, snapshot, base.as_ref(), deltas).await.ok()?, plan))
+    };
+    // The snapshot must not be what holds ingest back, least of all while the store is down.
+    let memory_is_needed = async {
+        while attachment.context.log_can_spare(0) {
+            sleep(MEMORY_POLL).await;
+        }
     };
     let recalled = tokio::select! {
         biased;
-        () = hold.overstayed() => None,
+        () = memory_is_needed => None,
         recalled = recall => recalled,
     };
-    let lsn = hold.lsn;
-    drop(hold);
-    attachment.wake.sweeper.notify_one();
-    let Some((output, plan)) = recalled else { return Ok(false) };
-    let written = output.finish(lsn, lsn).await;
     drop(memory);
+    attachment.wake.sweeper.notify_one();
+    let Some((written, plan)) = recalled else { return Ok(false) };
     attachment.context.metrics.recalled_images.inc();
     let committed = commit(attachment, &plan, Some(written), false).await;
     attachment.check_live().map(|()| committed.is_ok())

@@ -2,95 +2,100 @@
 //!
 //! Kept pages move on with the log, and images are of one position. So the job freezes the open layer,
 //! and *holds* the pages at its end while it copies them: no layer retires, and no reader refreshes a
-//! page beyond it. A hold changes no answer, here or for readers. A page that is not kept, or has moved
-//! on all the same, is read from its layers.
+//! page beyond it. That costs memory and slows reads, so the copy waits for nothing, and is written
+//! afterwards. A hold changes no answer. A page that the copy lacks is read from its layers.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tidewell_layer::{Stratum, Version};
 use tidewell_residency::Error;
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo};
-use tokio::sync::MutexGuard;
-use tokio::time::{Instant, sleep};
 
 use super::image::spans_of;
 use crate::attachment::Attachment;
 use crate::flush::freeze;
-use crate::output::{Destination, Output};
+use crate::open::{Legacy, OpenLayer, Parcels};
+use crate::output::{Destination, Output, Written};
+use crate::pace::give_way;
 use crate::read::{peek_kept, read_from_layers};
 use crate::view::View;
 
 /// Reading more than one page in this many from its layers costs more than scanning them all.
 const MISSING_SHARE: usize = 32;
 const SAMPLE: usize = 512;
-/// How many pages are being read at once, for the sake of those that are not kept.
+const PAGES_A_TURN: usize = 32;
+/// How many pages are being read at once, for the sake of those that were not copied.
 const CONCURRENT_PAGES: usize = 32;
-/// The log stays in memory during a hold, and every read looks through it.
-const LONGEST_HOLD: Duration = Duration::from_secs(10);
-const HOLD_POLL: Duration = Duration::from_millis(20);
 
-/// Keeps a tenant's kept pages from moving beyond a position, until it is dropped.
-pub struct Hold<'a> {
-    attachment: &'a Attachment,
+/// Pages as of one position, each as a base. They count as log in memory.
+pub struct Snapshot {
     pub lsn: Lsn,
-    pub deadline: Instant,
-    _no_retiring: MutexGuard<'a, ()>,
+    pages: OpenLayer,
 }
 
-impl Hold<'_> {
-    /// Holds at the end of the log, which it begins to flush.
-    pub async fn begin(attachment: &Arc<Attachment>) -> Hold<'_> {
-        let _no_retiring = attachment.retiring.lock().await;
+struct Hold<'a>(&'a Attachment);
+
+impl Drop for Hold<'_> {
+    fn drop(&mut self) {
+        self.0.view.rcu(|view| View { held_at: None, ..View::clone(view) });
+    }
+}
+
+/// The pages of these strata, if nearly all are kept and there is room for a copy of them.
+pub async fn kept_pages(
+    attachment: &Attachment,
+    base: Option<&Stratum>,
+    deltas: &[Stratum],
+) -> Option<Vec<PageNo>> {
+    let (kept, bytes) = (attachment.view.load().kept.clone()?, base.map_or(0, Stratum::bytes));
+    // This spares a tenant that is far from it the loading of all its tables.
+    if kept.pages() * 2 * (PAGE_BYTES as u64) < bytes || !attachment.context.log_can_spare(bytes) {
+        return None;
+    }
+    let most = 2 * kept.pages() as usize;
+    let pages = pages_of(attachment, base, deltas, most).await.ok()?;
+    let sample = pages.iter().step_by(pages.len().div_ceil(SAMPLE).max(1));
+    let missing = sample.clone().filter(|&&page| kept.changed_at(page).is_none()).count();
+    (pages.len() <= most && missing * MISSING_SHARE <= sample.len()).then_some(pages)
+}
+
+/// Copies `pages` as of the end of the log, which it begins to flush. `None` if too many have gone.
+pub async fn take_snapshot(attachment: &Arc<Attachment>, pages: &[PageNo]) -> Option<Snapshot> {
+    let (context, _no_retiring) = (&attachment.context, attachment.retiring.lock().await);
+    let (lsn, _hold) = {
         let mut log = attachment.log.lock();
         let lsn = log.ingested.lsn;
         attachment.view.rcu(|view| View { held_at: Some(lsn), ..View::clone(view) });
         freeze(attachment, &mut log);
-        Hold { attachment, lsn, deadline: Instant::now() + LONGEST_HOLD, _no_retiring }
-    }
-
-    /// Resolves when it has lasted too long, or the log needs its memory.
-    pub async fn overstayed(&self) {
-        while Instant::now() < self.deadline && !self.attachment.context.log_is_nearly_full() {
-            sleep(HOLD_POLL).await;
+        (lsn, Hold(attachment))
+    };
+    let (chunks, mut contents) = (context.residency.chunks(), Box::new([0; PAGE_BYTES]));
+    let copy = OpenLayer::new(Lsn(0), Legacy::default(), chunks, &context.layer_memory);
+    for turn in pages.chunks(PAGES_A_TURN) {
+        let (view, mut parcels) =
+            (attachment.view.load_full(), Parcels::for_log(turn.len() * PAGE_BYTES));
+        for &page in turn {
+            if peek_kept(context, &view, page, lsn, &mut contents) {
+                parcels.push(page, lsn, &context.redo.base_of(&contents), true);
+            }
         }
+        copy.insert(&parcels);
+        give_way().await;
     }
+    let missing = pages.len() - copy.page_count() as usize;
+    (missing * MISSING_SHARE <= 2 * pages.len()).then_some(Snapshot { lsn, pages: copy })
 }
 
-impl Drop for Hold<'_> {
-    fn drop(&mut self) {
-        self.attachment.view.rcu(|view| View { held_at: None, ..View::clone(view) });
-    }
-}
-
-/// Whether nearly all the pages of these strata are kept.
-pub async fn is_kept(
+/// Writes every page as of the snapshot, where `deltas` must end. They follow `base`.
+pub async fn write_snapshot(
     attachment: &Attachment,
+    snapshot: Snapshot,
     base: Option<&Stratum>,
     deltas: &[Stratum],
-) -> Result<bool, Error> {
-    let Some(kept) = attachment.view.load().kept.clone() else { return Ok(false) };
-    // This spares a tenant that is far from it the loading of all its tables.
-    if kept.pages() * 2 * (PAGE_BYTES as u64) < base.map_or(0, Stratum::bytes) {
-        return Ok(false);
-    }
-    let most = 2 * kept.pages() as usize;
-    let pages = pages_of(attachment, base, deltas, most).await?;
-    let sample = pages.iter().step_by(pages.len().div_ceil(SAMPLE).max(1));
-    let missing = sample.clone().filter(|&&page| kept.changed_at(page).is_none()).count();
-    Ok(pages.len() <= most && missing * MISSING_SHARE <= sample.len())
-}
-
-/// Adds to `output` every page as of the end of `deltas`, which follow `base`.
-pub async fn recall_images<'a>(
-    attachment: &'a Attachment,
-    base: Option<&Stratum>,
-    deltas: &[Stratum],
-) -> Result<Output<'a>, Error> {
-    let redo = &*attachment.context.redo;
-    let lsn = deltas.last().expect("an image is planned above deltas").end();
+) -> Result<Written, Error> {
+    let (redo, lsn) = (&*attachment.context.redo, snapshot.lsn);
     let changed = pages_of(attachment, None, deltas, usize::MAX).await?;
     let expected_bytes = base.unwrap_or(&deltas[0]).bytes();
     let mut output = Output::new(attachment, Destination::DiskAndStore, expected_bytes);
@@ -107,7 +112,7 @@ pub async fn recall_images<'a>(
             pages = table.pages().filter(|page| span.contains(page)).merge(pages).dedup().collect();
         }
         output.reach(*span.start()).await;
-        let reads = stream::iter(pages).map(|page| page_at(attachment, page, lsn));
+        let reads = stream::iter(pages).map(|page| page_at(attachment, &snapshot, page));
         let mut reads = reads.buffered(CONCURRENT_PAGES);
         while let Some((page, contents)) = reads.next().await.transpose()? {
             if *contents != [0; PAGE_BYTES] {
@@ -117,18 +122,21 @@ pub async fn recall_images<'a>(
             }
         }
     }
-    Ok(output)
+    drop(snapshot);
+    Ok(output.finish(lsn, lsn).await)
 }
 
 async fn page_at(
     attachment: &Attachment,
+    Snapshot { lsn, pages }: &Snapshot,
     page: PageNo,
-    lsn: Lsn,
 ) -> Result<(PageNo, Box<Page>), Error> {
     let (context, mut contents) = (&attachment.context, Box::new([0; PAGE_BYTES]));
-    if !peek_kept(context, &attachment.view.load(), page, lsn, &mut contents) {
+    if let Some(chain) = pages.chain(page, Lsn(0), *lsn) {
+        pages.apply(&*context.redo, page, &chain, &mut contents);
+    } else if !peek_kept(context, &attachment.view.load(), page, *lsn, &mut contents) {
         let saved = View::of_saved(attachment.view.load().index.clone());
-        Box::pin(read_from_layers(context, &saved, page, lsn, &mut contents)).await?;
+        Box::pin(read_from_layers(context, &saved, page, *lsn, &mut contents)).await?;
     }
     Ok((page, contents))
 }
@@ -153,7 +161,7 @@ async fn pages_of(
         if pages.len() > most {
             break;
         }
-        tokio::task::yield_now().await;
+        give_way().await;
     }
     Ok(pages)
 }

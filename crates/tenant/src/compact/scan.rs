@@ -12,12 +12,14 @@ use tidewell_types::{Lsn, Malformed, PageNo};
 
 use crate::attachment::Attachment;
 use crate::context::Context;
+use crate::pace::give_way;
 
 /// What the windows of one job take together.
 pub const WINDOWS_BYTES: u64 = 24 << 20;
 const LARGEST_WINDOW_BYTES: u64 = 4 << 20;
 /// Opening a file counts against the pace as much as reading this many bytes.
 const FILE_COST_BYTES: u64 = 256 << 10;
+const BLOCKS_A_TURN: usize = 16;
 /// How many inputs load their first window at once.
 const CONCURRENT_OPENS: usize = 16;
 
@@ -146,7 +148,9 @@ impl<'a> Input<'a> {
                 (Some(block), Some((layer, ..))) => {
                     let layer = layer.clone();
                     self.decode(&block).map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
-                    tokio::task::coop::consume_budget().await;
+                    if self.window.len().is_multiple_of(BLOCKS_A_TURN) {
+                        give_way().await;
+                    }
                 }
                 (_, Some((layer, table, next))) if *next < table.blocks() => {
                     let bytes_to = |end| table.span(*next..end).end - table.span(*next..end).start;

@@ -1,5 +1,6 @@
 //! Images that are made from kept pages need no file, and are exact whatever happens meanwhile.
 
+use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use crate::checked::Checked;
@@ -61,17 +62,16 @@ fn images_of_kept_pages_read_no_file_and_hold_nothing_of_the_log_that_came_meanw
 }
 
 #[test]
-fn pages_that_are_evicted_during_a_hold_come_from_their_layers() {
+fn pages_that_the_snapshot_lacks_come_from_their_layers() {
     simulate(async {
         let (server, mut checked) = due_for_images().await;
-        checked.touch(0..PAGES).await;
+        checked.fill(PAGES..PAGES + 20).await;
         let upload = server.hold_next_upload();
         server.host.pause_compaction(false);
         upload.caught(1).await;
 
-        checked.tenant.evict().await;
-        // These are kept again, but as of a later position than the images'.
-        checked.touch(0..50).await;
+        // Some of the new pages are kept from now on, but as of a later position than the images'.
+        checked.touch(PAGES..PAGES + 10).await;
         checked.check_at(checked.tip()).await;
         drop(upload);
         settle().await;
@@ -81,13 +81,30 @@ fn pages_that_are_evicted_during_a_hold_come_from_their_layers() {
 }
 
 #[test]
-fn a_hold_ends_when_the_store_takes_nothing_and_the_images_are_made_later() {
+fn a_snapshot_is_exact_while_appends_and_reads_go_on_between_its_turns() {
+    simulate(async {
+        let (server, mut checked) = due_for_images().await;
+        server.host.pause_compaction(false);
+        for _ in 0..40 {
+            checked.fill([0, 40, 70, PAGES - 1]).await;
+            checked.check_at(checked.tip()).await;
+            yield_now().await;
+        }
+        settle().await;
+        assert!(recalled(&server) > 0);
+        check_from_the_store(&checked).await;
+    });
+}
+
+#[test]
+fn a_snapshot_is_dropped_when_the_store_takes_nothing_and_the_images_are_made_later() {
     simulate(async {
         let (server, mut checked) = due_for_images().await;
         checked.touch(0..PAGES).await;
         let uploads = server.bucket.hold(is_layer_write);
         server.host.pause_compaction(false);
         uploads.caught(1).await;
+        sleep(SECOND).await;
         let held_bytes = server.host.usage().log_memory_bytes;
         sleep(11 * SECOND).await;
         assert!(server.host.usage().log_memory_bytes < held_bytes);
