@@ -161,3 +161,32 @@ At `49cacf7`, on otherwise idle machines of 32 AMD EPYC cores. Tying readers and
 
 The two runs in which the tool was late were the first two on a newly started virtual machine, whose memory had never
 been touched. That may be the whole of the 25 ms, but we have not shown it, nor why 58 reads took 15 s.
+
+## What disturbs those that stay put
+
+These are single runs on a shared machine whose free memory the host had taken back, which makes page faults slow.
+
+| Change | p99 of those that stay put | Of their log's lateness | Served after |
+|---|---|---|---|
+| None | 14.6 ms | 134 ms | 7.5 s |
+| Reads that have waited get slices of time ([restart.md](restart.md)) | 14.2 and 11.3 ms | 197 and 168 ms | 6.9 and 7.6 s |
+| Long appends have their own connections, and descriptors their room | 5.9 ms | 84 ms | 6.6 s |
+| With other work on the server, at `be3fe90` | 2.8 ms | | 6.2 s |
+
+**Their log queued behind the log that was being sent again.** We blamed the survivor's lock on its tenants, but a trace of its sleeps
+gave that 26 ms in all, and showed the thread for log idle for up to 50 ms at a time. The queue was in the client, where
+appends of megabytes filled every connection. Those over 256 KiB now go apart. The same trace had a reader asleep for 29 ms in `open`.
+We take that for the kernel growing the table of descriptors, which a server now has done at its start.
+
+**The tool's 5 ms are its huge pages.** While reads pile up, its threads spend an eighth of their time clearing them. Where memory
+had been touched before, it was 0.15 ms late in those seconds.
+
+**The oldest reads could be served last.** A read that overtook its tenant's window and failed again went to the back of the queue, and
+the oldest overtook first. The queue is now in order of deadline. That could explain the 58 reads that failed, but we never saw it happen again.
+
+**A move's first reads waited for the store.** The target was warmed before the owner flushed, so it lacked the one layer that nearly every
+page needed. That was 0.8 to 0.9% of the group's reads, against a bound on the p99, and one recorded run missed it. The target
+is now warmed again after the flush, for a second at most. The longest wait fell from over 100 ms to under 50.
+
+**Still open:** as the backlog clears, the tool's threads stall, for up to 16 ms on a quiet host and 290 on a busy one. We have not found out whether that is
+the client library or the allocator. [The recorded runs](recovery-runs.md) have not passed three times of three.

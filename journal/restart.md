@@ -63,10 +63,31 @@ of 7.8 s likewise. On the idle machine no read failed, and the p99 afterwards wa
 4. **That random names cannot collide.** A test restarted with the same seed, drew the name of a bundle that
    it had found, and wrote over a layer in it. A name that is in use is now drawn again.
 
-## What is left
+## From 4 s to under 3
 
-At `49cacf7`, with threads tied to cores, one run served every tenant after 4.0 s, with no failed read and a p99 of
-1.2 ms afterwards. So the bound on the wait is met, and the bound on the time is **not**. The server now spends 12 to 14 of its 16 cores on the backlog, on 57 tables
-and some twenty blocks for each page that it builds, and an eighth of that on clearing fresh memory. The disk is no longer
-what it waits for on the idle machine. What should help next: a cheaper walk through many tiny layers,
-and attaching while the disk is still being listed.
+At `49cacf7` every tenant was served after 4.0 s, with 12 to 14 cores busy on the backlog. We meant to make the walk through
+57 tables cheaper. A profile of the whole machine showed that the trouble was order more than cost:
+
+- One client's 4,000 first reads came on two connections, so two threads did them all, behind whatever else they had.
+- A ring with a queue opened no file, so a backlog went to the pool of threads. That cost about 6 core-seconds, and took no turns.
+- Every attach was wanted, so all began at once, and each one's PUT queued behind the GETs. The store's 448 connections
+  for indexes were the limit: 8,000 requests of 35 ms.
+- Looking up a tenant's 57 files took about 1 µs each, all of it under the ledger's lock, since they lay anywhere in memory.
+
+Each row is one run on a shared machine of 32 cores, most with a profiler running. The dying alone varied from 0.19 to 0.39 s,
+so neighbouring rows rank nothing.
+
+| Change | Served after |
+|---|---|
+| None | 4.6 s |
+| Files are opened at their turn on the ring. Reads that have waited go to threads with fewer, and tenants take turns at each step. | 3.2 s |
+| 512 wanted attaches at a time, 1,024 connections, and a tenant's oldest read first | 2.9 and 2.7 s |
+| One rank for a read's whole life, in place of turns (`server/backlog.rs`) | 3.0 s; the p99 afterwards was 21 ms, from two bad seconds that we cannot explain |
+| A tenant's files lie together in the ledger, and finished answers are sent without yielding | 2.2 s |
+
+Ranks did not measure better than turns. We kept them because a read of four steps waits for one round and not four; turns were never committed.
+We guessed that the last tenants were being refused, but most had been retried just once.
+
+Now the disk is the limit: it reads about 1 GB/s for most of a second. Attaching during the listing was not built, since
+that reading could start no sooner. Nor was the cheaper walk, and the backlog still takes 3 to 6 s to clear.
+[The recorded runs](recovery-runs.md) took 2.4 to 2.8 s on a quiet host, and **2.8 to 3.6 s on a busy one**.

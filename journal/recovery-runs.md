@@ -1,0 +1,57 @@
+# Recorded runs of stampedes, thrashing, restarts, outages and failovers
+
+Two series, each on a new virtual machine with 32 AMD EPYC cores that ran nothing else, with the workloads unchanged. Every
+run is here, in order. Untouched memory is slow on such a machine, so we first wrote to about 100 of its 125 GiB. No answer
+was wrong and no read failed. Bold misses a bound.
+
+**The second machine's host was busy at first.** Its cores waited for the host's for 435 s in all during the failovers, 156 s during
+the restarts and 4 s during the stampedes. In the first series that was 1, 3 and 0.5 s. The code differs too, in the move and in how pages are kept,
+flushed and compacted, so the runs cannot tell the two causes apart.
+
+| Workload | Figure (bound) | At `b4584d7` | At `be3fe90` |
+|---|---|---|---|
+| `failover.toml` | Seeds | 13614, 23564, 4417 | 32194, 11947, 16599 |
+| | Served after, s (10) | 7.5, 8.3, 8.5 | 9.7, 9.1, **11.3** |
+| | p99 of those that stay put, ms (5) | 1.9, 2.0, 2.3 | **5.8**, 4.5, **9.6** |
+| | p99 of those that are moved, ms (5) | **5.6**, 2.7, 2.7 | 2.3, 2.7, 3.8 |
+| | Their longest wait, ms (500) | 141, 106, 114 | 29, 26, 46 |
+| | p99 afterwards, ms (5) | 0.37, 0.37, 0.43 | 2.9, 2.7, 1.5 |
+| | The tool's lateness, p99, ms | 0.18, 0.24, 0.18 | 1.2, 1.1, 1.3 |
+| `restart.toml` | Seeds | 4273, 22535, 28394 | 16456, 3466, 3724 |
+| | Served after, s (3) | 2.84, 2.45, 2.41 | **3.17**, 2.85, **3.61** |
+| | p99 afterwards, ms (2) | 0.93, 0.82, 0.88 | 0.98, 1.13, 1.37 |
+| | Fetched, MB (200) | 10.5 each | 10.5 each |
+| `stampede.toml` | Seeds | 2516, 21079, 1677 | 22247, 23573, 8802 |
+| | The neighbours' p99, ms (2) | 1.42, 1.83, 0.81 | **2.63**, 1.20, 0.69 |
+| | Served after, s (1) | 0.34, 0.38, 0.34 | 0.39, 0.37, 0.34 |
+| | Requests (24) and MB (270) | 12 and 254.5 each | the same |
+| | The tool's lateness, p99, ms | 2.5, 2.1, 2.5 | 2.8, 2.7, 2.0 |
+| `thrash.toml` | Seeds | 23377, 21905, 31767 | not run |
+| | Remote share (0.27) | 0.166 each | |
+| | p50 and p99, ms (2, 300) | 0.26 and 63, 0.31 and 64, 0.27 and 63 | |
+| | The neighbour's p99, ms (2) | 0.24, 0.29, 0.24 | |
+| | Fetched, MB (5,000) | 612, 599, 607 | |
+| | Memory, MB (600) | 524, 535, 450 | |
+| | Disk, MB (5,000) | 4,950 each | |
+| `outage.toml` | Seeds | 2624, 2641, 31687 | 26295, 26218, 31840 |
+| | Local p99, ms (2) | 0.42, 0.50, 0.47 | 0.45, 0.46, 0.44 |
+| | Remote p99 once healed, ms (300) | 1.1, 1.1, 1.6 | 1.5, 0.7, 1.9 |
+| | Lag of durability, s (60) | 45.1, 45.2, 45.1 | 45.1, 45.1, 45.2 |
+| | Memory, MB (2,000) | 1,949, 1,942, 1,928 | 1,896, 1,878, 1,846 |
+| | Disk, MB (6,000) | 4,088, 4,087, 4,147 | 3,958, 3,910, 4,048 |
+
+The stampede has little margin. In the second of the burst the neighbours' p99 is 10 to 50 ms, and the tool, which sends
+the 5,000 reads from the same threads, is 4 to 5 ms late.
+
+## The tests at full size
+
+Both passed, once each, at `be3fe90` on 16 shared cores with the directory in memory:
+
+```sh
+TIDEWELL_TEST_FILES=200000 TIDEWELL_TEST_LAYER_MB=256 \
+  cargo test -p tidewell --test scale -- --nocapture a_restart_among five_thousand
+```
+
+Among 200,000 files of 4,000 tenants, with temporary files planted and two uploads that landed late, the server listened
+after 0.41 s and was ready after 0.64 s and 8,008 requests. It opened no layer to get there, and fetched none.
+Under 5,000 readers and 249 attempts at eviction, the store saw one request for the layer's table and one for its body.
