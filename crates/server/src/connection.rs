@@ -279,7 +279,11 @@ impl Connection {
             return self.outbox.push(id, too_many_waiting());
         }
         let own_reader = self.reader.as_ref().filter(|_| frame.is_read());
-        let is_shared = self.advice == Advice::Share && own_reader.is_some() && may_wait;
+        // Sharing costs two wake-ups, which only a read that others queue behind is worth.
+        let is_shared = self.advice == Advice::Share
+            && self.inbox.has_more()
+            && own_reader.is_some()
+            && may_wait;
         self.shared_reads = self.shared_reads.wrapping_add(is_shared.into());
         let sharer = is_shared.then(|| self.server.threads.reader(self.shared_reads));
         let relief = sharer.or_else(|| self.server.threads.relief_for(own_reader?));

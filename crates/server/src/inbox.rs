@@ -67,6 +67,11 @@ impl Inbox {
         }
     }
 
+    /// Whether more has arrived after the last frame.
+    pub fn has_more(&self) -> bool {
+        !self.received.is_empty()
+    }
+
     /// Whether it holds memory for a frame of which the rest has yet to come.
     pub fn is_midway(&self) -> bool {
         self.lease.is_some()

@@ -3,14 +3,14 @@
 //! A connection stays on one thread, so that a read wakes no other. But one compute's connection can
 //! carry a thousand times what the next does. So connections leave a busy thread, one at a time, for as
 //! long as that evens things out. In the end the busiest has a thread nearly to itself.
+//!
+//! Nothing leaves a thread that is not busy. Spreading reads wakes more threads, which costs a quarter more.
 
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 const MEMORY: Duration = Duration::from_millis(100);
-/// About a third of what a thread can do. Below it, spreading reads would only wake more threads.
-const BUSY_WORK_A_SECOND: f32 = 25_000.0;
 /// A move must lower the greater of the two loads by this share of it, or chance would keep them moving.
 const LEAST_GAIN: f32 = 0.1;
 /// A thread compares itself with the others no more often than this.
@@ -61,6 +61,7 @@ impl Load {
         &self,
         connection: &mut Rate,
         work: usize,
+        is_busy: bool,
         now: Instant,
         all: impl Iterator<Item = &'a Load>,
     ) -> Option<Advice> {
@@ -69,7 +70,7 @@ impl Load {
         let own = {
             let (rate, looked_at) = &mut *self.0.lock();
             rate.add(now, more);
-            if rate.value < BUSY_WORK_A_SECOND {
+            if !is_busy {
                 return Some(Advice::Stay);
             } else if now < *looked_at + LOOK_PERIOD {
                 return None;
@@ -86,7 +87,7 @@ impl Load {
             self.0.lock().0.add(now, -connection.value);
             return Some(Advice::MoveTo(at));
         }
-        let is_too_much = connection.value > 2.0 * BUSY_WORK_A_SECOND.max(idlest / 1.5);
+        let is_too_much = connection.value > 0.7 * own && idlest < 0.7 * own;
         Some(if is_too_much { Advice::Share } else { Advice::Stay })
     }
 }
@@ -97,7 +98,7 @@ mod tests {
 
     /// Runs connections with these rates on four threads for three seconds, dealt out in turn.
     /// Returns the threads' rates at the end, and how many moves there were in the last second.
-    fn settle(rates: &[u32]) -> ([u32; 4], u32) {
+    fn settle(rates: &[u32], are_busy: bool) -> ([u32; 4], u32) {
         let (began, mut random) = (Instant::now(), fastrand::Rng::with_seed(1));
         let loads = [(); 4].map(|()| Load::new(began));
         let mut connections =
@@ -111,7 +112,7 @@ mod tests {
                 (began + Duration::from_secs(request.into()) / total, random.u32(..total));
             let (thread, rate) = &mut connections[ends.partition_point(|&end| end <= lot)];
             if let Some(Advice::MoveTo(other)) =
-                loads[*thread].note_work(rate, 1, now, loads.iter())
+                loads[*thread].note_work(rate, 1, are_busy, now, loads.iter())
             {
                 (*thread, moves) = (other, moves + u32::from(request > 2 * total));
             }
@@ -125,7 +126,7 @@ mod tests {
     fn small_connections_leave_the_thread_of_a_large_one_and_then_stay_put() {
         let mut rates = vec![100; 1000];
         (rates[0], rates[4]) = (45_000, 20_000);
-        let (threads, moves) = settle(&rates);
+        let (threads, moves) = settle(&rates, true);
         assert!(threads.iter().all(|&rate| rate < 48_000), "{threads:?}");
         assert!(moves < 30, "{moves}");
     }
@@ -135,14 +136,14 @@ mod tests {
         for (others, expected) in [(100, Advice::Share), (8000, Advice::Stay)] {
             let now = Instant::now();
             let (loads, mut rate) = ([Load::new(now), Load::new(now)], Rate::zero(now));
-            loads[1].note_work(&mut Rate::zero(now), others, now, loads.iter());
-            let advice = loads[0].note_work(&mut rate, 8000, now + LOOK_PERIOD, loads.iter());
+            loads[1].note_work(&mut Rate::zero(now), others, false, now, loads.iter());
+            let advice = loads[0].note_work(&mut rate, 8000, true, now + LOOK_PERIOD, loads.iter());
             assert_eq!(advice, Some(expected));
         }
     }
 
     #[test]
     fn nothing_moves_while_no_thread_is_busy() {
-        assert_eq!(settle(&[10_000, 10, 10, 10, 10_000]), ([20_000, 10, 10, 10], 0));
+        assert_eq!(settle(&[10_000, 10, 10, 10, 10_000], false), ([20_000, 10, 10, 10], 0));
     }
 }

@@ -87,7 +87,7 @@ impl Threads {
     /// Counts a read of so many pages by a connection on `own`, and may have new advice for it.
     pub(crate) fn note_read(&self, own: &Reader, rate: &mut Rate, pages: usize) -> Option<Advice> {
         let all = self.readers.iter().map(|reader| &*reader.load);
-        own.load.note_work(rate, 1 + pages, Instant::now(), all)
+        own.load.note_work(rate, 1 + pages, triage::is_busy(), Instant::now(), all)
     }
 
     /// Numbers wrap around.

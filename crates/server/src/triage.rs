@@ -28,6 +28,7 @@ const COUNTERS_A_ROW: usize = 1024;
 const ROWS: usize = 4;
 /// A thread that looks for events and is back sooner than this had some waiting.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
+const BUSY_SHARE: f32 = 0.85;
 
 thread_local!(static TRIAGE: RefCell<Option<Triage>> = const { RefCell::new(None) });
 
@@ -35,6 +36,10 @@ struct Triage {
     parked_at: Instant,
     /// No request can have been waiting since before this.
     woke_at: Instant,
+    /// Since `period_began`.
+    slept: Duration,
+    /// The share of the time that the thread has worked lately.
+    busy: f32,
     period_began: Instant,
     shortest_wait: Duration,
     longest_wait: Duration,
@@ -58,8 +63,14 @@ pub fn note_unparked() {
         let now = Instant::now();
         if now - triage.parked_at >= SHORTEST_SLEEP {
             triage.woke_at = now;
+            triage.slept += now - triage.parked_at;
         }
     });
+}
+
+/// Whether this thread works so much of the time that reads queue on it.
+pub fn is_busy() -> bool {
+    with_triage(|triage| triage.busy > BUSY_SHARE).unwrap_or(false)
 }
 
 /// Whether to answer a read of this many pages.
@@ -92,6 +103,8 @@ impl Triage {
         Triage {
             parked_at: now,
             woke_at: now,
+            slept: Duration::ZERO,
+            busy: 0.0,
             period_began: now,
             shortest_wait: Duration::MAX,
             longest_wait: Duration::ZERO,
@@ -108,12 +121,14 @@ impl Triage {
         if periods < 1.0 {
             return;
         }
+        let idle = std::mem::take(&mut self.slept).div_duration_f32(now - self.period_began);
         self.period_began = now;
         let shortest = std::mem::replace(&mut self.shortest_wait, Duration::MAX);
         let longest = std::mem::take(&mut self.longest_wait);
         let wait = if longest > LONG_WAIT { longest } else { shortest };
         let greatest = self.demand.iter().copied().fold(0.0, f32::max);
         let left = FADING.powf(periods);
+        self.busy = self.busy * left + (1.0 - idle) * (1.0 - left);
         self.demand.iter_mut().for_each(|demand| *demand *= left);
         self.cap = match self.cap {
             Some(cap) if wait > SHORT_WAIT => Some((cap.min(greatest) * FALL).max(1.0)),

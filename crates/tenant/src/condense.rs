@@ -14,7 +14,6 @@ use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
 
 use crate::attachment::Attachment;
 use crate::open::OpenLayer;
-use crate::pace::give_way;
 use crate::read::read_page;
 use crate::view::View;
 
@@ -66,7 +65,7 @@ pub async fn condense_layer(attachment: &Attachment, layer: &OpenLayer) {
             return;
         }
         stream::iter(cuts).buffer_unordered(CONCURRENT_CUTS).collect::<()>().await;
-        give_way().await;
+        attachment.context.give_way().await;
     }
 }
 

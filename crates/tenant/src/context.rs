@@ -99,6 +99,16 @@ impl Context {
         self.log_memory_bytes() > log_memory_bytes.midpoint(self.config.open_memory_target())
     }
 
+    /// Lets other tasks have the thread, and readers the core. Work that computes calls this every few
+    /// hundred microseconds, since the kernel would leave a reader waiting until its next tick.
+    pub async fn give_way(&self) {
+        // That costs the background some of its share. Once log piles up, the cache would pay for it.
+        if self.log_memory_bytes() < self.config.open_memory_target() / 4 * 5 {
+            std::thread::yield_now();
+        }
+        tokio::task::yield_now().await;
+    }
+
     /// Whether so much more memory for log would still leave ingest some room.
     pub fn log_can_spare(&self, bytes: u64) -> bool {
         self.log_memory_bytes() + bytes <= self.config.log_memory_bytes / 8 * 7

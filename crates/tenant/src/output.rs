@@ -11,7 +11,6 @@ use tidewell_types::{Lsn, PageNo};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::attachment::Attachment;
-use crate::pace::give_way;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
 const MAX_RUNS: usize = 1 << 17;
@@ -132,7 +131,7 @@ impl<'a> Output<'a> {
                 staging.add(extent).await;
             }
         }
-        give_way().await;
+        self.attachment.context.give_way().await;
     }
 
     /// Covers the pages from `first_page` on with a layer that exists already.

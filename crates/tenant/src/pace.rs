@@ -6,13 +6,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
 
-/// Lets other tasks have the thread, and other threads the core. Work that computes calls this every
-/// few hundred microseconds, since the kernel would leave a reader waiting until its next tick.
-pub async fn give_way() {
-    std::thread::yield_now();
-    tokio::task::yield_now().await;
-}
-
 /// A pool of memory that jobs borrow from.
 pub struct Pool {
     kibibytes: Semaphore,

@@ -18,7 +18,6 @@ use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo, Redo};
 
 use crate::attachment::Attachment;
 use crate::open::OpenLayer;
-use crate::pace::give_way;
 
 /// Computes read a little behind the tip, where a page that has been brought forward is no use.
 const LINGER: Duration = Duration::from_millis(300);
@@ -27,7 +26,8 @@ const MAX_LINGERING: usize = 4;
 /// Most reads that hold a view are over by then.
 const READ_TIME: Duration = Duration::from_millis(50);
 const LARGE_BYTES: u64 = 4 << 20;
-const PAGES_A_TURN: usize = 32;
+const PAGES_A_TURN: usize = 128;
+const PAGES_A_TOUCH: usize = 32;
 
 /// A job for each layer that is frozen. It retires the oldest, which is that one or is frozen too.
 pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -43,12 +43,12 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
     // If an eviction begins a new set after this, all its pages will be from above the floor.
     let pages = pages();
     let (redo, mut scratch) = (&*attachment.context.redo, Box::new([0; PAGE_BYTES]));
-    for turn in layer.pages().chunks(PAGES_A_TURN) {
-        layer.touch(turn);
-        for &(page, _) in turn {
-            advance(redo, &layer, &pages, page, &mut scratch);
+    for some in layer.pages().chunks(PAGES_A_TURN) {
+        for few in some.chunks(PAGES_A_TOUCH) {
+            layer.touch(few);
+            few.iter().for_each(|&(page, _)| advance(redo, &layer, &pages, page, &mut scratch));
         }
-        give_way().await;
+        attachment.context.give_way().await;
     }
     attachment.view.rcu(|view| view.without_oldest_recent());
     drop(alone);

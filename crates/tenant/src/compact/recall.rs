@@ -18,14 +18,13 @@ use crate::attachment::Attachment;
 use crate::flush::freeze;
 use crate::open::{Legacy, OpenLayer, Parcels};
 use crate::output::{Destination, Output, Written};
-use crate::pace::give_way;
 use crate::read::{peek_kept, read_from_layers};
 use crate::view::View;
 
 /// Reading more than one page in this many from its layers costs more than scanning them all.
 const MISSING_SHARE: usize = 32;
 const SAMPLE: usize = 512;
-const PAGES_A_TURN: usize = 32;
+const PAGES_A_TURN: usize = 64;
 /// How many pages are being read at once, for the sake of those that were not copied.
 const CONCURRENT_PAGES: usize = 32;
 
@@ -73,16 +72,16 @@ pub async fn take_snapshot(attachment: &Arc<Attachment>, pages: &[PageNo]) -> Op
     };
     let (chunks, mut contents) = (context.residency.chunks(), Box::new([0; PAGE_BYTES]));
     let copy = OpenLayer::new(Lsn(0), Legacy::default(), chunks, &context.layer_memory);
-    for turn in pages.chunks(PAGES_A_TURN) {
+    for some in pages.chunks(PAGES_A_TURN) {
         let (view, mut parcels) =
-            (attachment.view.load_full(), Parcels::for_log(turn.len() * PAGE_BYTES));
-        for &page in turn {
+            (attachment.view.load_full(), Parcels::for_log(some.len() * PAGE_BYTES));
+        for &page in some {
             if peek_kept(context, &view, page, lsn, &mut contents) {
                 parcels.push(page, lsn, &context.redo.base_of(&contents), true);
             }
         }
         copy.insert(&parcels);
-        give_way().await;
+        attachment.context.give_way().await;
     }
     let missing = pages.len() - copy.page_count() as usize;
     (missing * MISSING_SHARE <= 2 * pages.len()).then_some(Snapshot { lsn, pages: copy })
@@ -161,7 +160,7 @@ async fn pages_of(
         if pages.len() > most {
             break;
         }
-        give_way().await;
+        attachment.context.give_way().await;
     }
     Ok(pages)
 }

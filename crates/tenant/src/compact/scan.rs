@@ -12,7 +12,6 @@ use tidewell_types::{Lsn, Malformed, PageNo};
 
 use crate::attachment::Attachment;
 use crate::context::Context;
-use crate::pace::give_way;
 
 /// What the windows of one job take together.
 pub const WINDOWS_BYTES: u64 = 24 << 20;
@@ -149,7 +148,7 @@ impl<'a> Input<'a> {
                     let layer = layer.clone();
                     self.decode(&block).map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
                     if self.window.len().is_multiple_of(BLOCKS_A_TURN) {
-                        give_way().await;
+                        self.reading.context.give_way().await;
                     }
                 }
                 (_, Some((layer, table, next))) if *next < table.blocks() => {
