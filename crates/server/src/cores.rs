@@ -31,7 +31,7 @@ pub struct Seating {
     pub readers: Vec<Seat>,
     pub ingest: Vec<Seat>,
     pub background: Vec<Seat>,
-    /// For a thread that does a reader's blocking calls.
+    /// For a thread that makes blocking calls.
     pub disk: Seat,
 }
 
@@ -63,7 +63,7 @@ impl Seating {
                 seat(cores, BACKGROUND_NICENESS, Duration::ZERO);
                 usable.div_ceil(2).max(2)
             ],
-            disk: seat(cores, READER_NICENESS, Duration::ZERO),
+            disk: seat(cores, READER_NICENESS, READER_TURN),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -58,8 +59,8 @@ impl Threads {
         let stop = CancellationToken::new();
         let running = Running {
             _readers: stop.clone().drop_guard(),
-            ingest: pool("ingest", &ingest)?,
-            background: pool("background", &background)?,
+            ingest: pool("ingest", ingest, disk.clone())?,
+            background: pool("background", background, disk.clone())?,
         };
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
@@ -136,10 +137,13 @@ fn reader(seat: Seat, disk: Seat, stop: &CancellationToken) -> io::Result<Handle
     Ok(handle)
 }
 
-/// The `seats` are all alike.
-fn pool(name: &str, seats: &[Seat]) -> io::Result<Runtime> {
-    let (mut builder, seat) = (Builder::new_multi_thread(), seats[0].clone());
-    builder.worker_threads(seats.len()).thread_name(name).on_thread_start(move || seat.take());
+/// The runtime starts its workers first. Later threads make blocking calls, and get the seat `disk`: a
+/// flush waits for each of its thousands of small writes, and they take next to no time on a core.
+fn pool(name: &str, seats: Vec<Seat>, disk: Seat) -> io::Result<Runtime> {
+    let (mut builder, started) = (Builder::new_multi_thread(), AtomicUsize::new(0));
+    builder.worker_threads(seats.len()).thread_name(name);
+    builder
+        .on_thread_start(move || seats.get(started.fetch_add(1, Relaxed)).unwrap_or(&disk).take());
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()
 }
