@@ -10,6 +10,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Holding a server to its memory](memory.md)
 - [The cache and the log own their memory](owned-memory.md)
 - [Towards the peak: what bound, and the designs that lost](peak.md)
+- [Sharing the disk between readers and everything else](sharing-the-disk.md)
+- [Readers of the log take no lock](lock-free-log.md)
 - [More reads than a server can answer](overload.md)
 
 ## History
@@ -18,6 +20,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The layer format](layer-format.md)
 - [Bounded chains](bounded-chains.md)
 - [Compaction: tiered merges, and old images thinned](compaction.md)
+- [Images from kept pages](images-from-memory.md)
 - [When to flush](flush-policy.md)
 - [Who keeps the log that is not yet durable](who-keeps-the-log.md)
 

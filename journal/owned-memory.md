@@ -74,6 +74,8 @@ such pages, so our figures flatter the codec. Files are LZ4 as before.
 - That flushing the largest layer first is best. A small tenant's flush costs only requests, while a
   large one's adds a layer to every page that it touched. The choice now weighs both.
 
-## Open
+## Huge pages for chunks alone
 
-Slots should lie in chunks too. That is about half a gigabyte more of cache.
+Counting live bytes at the height of the peak found 1.1 GB in the allocator, and more than that again in its slack. With huge pages, each of its
+threads' part-used pages is resident in full. The allocator now asks for none, and the pool of chunks does. In one run each, that left the
+cache 4.6 GB where it had 4.2 at the end of the peak. The open layers' slots have since [moved into chunks](lock-free-log.md).
