@@ -23,7 +23,7 @@ page fault, every reader soon meets the busiest tenant and stops too. We did not
 
 ## The options
 
-- **Sixteen parts with a lock each** is what there was, up to `587a3f2`. More parts only change how soon every reader has met the
+- **Sixteen parts with a lock each** is what there was, up to `802bc59`. More parts only change how soon every reader has met the
   locked one.
 - **Keeping background work off the log's cores** had [already lost](peak.md), and does nothing about page faults.
 - **An immutable index for each append** was rejected on paper: a read would search hundreds of them.

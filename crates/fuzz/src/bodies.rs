@@ -51,7 +51,7 @@ const KINDS: &[Kind] = &[
     ("migrate", parses::<Migrate>, r#"{"server":1,"force":true}"#),
     ("reply", parses::<HeartbeatReply>, r#"{"registered":true,"try_store":false}"#),
     ("detach", parses::<Detach>, r#"{"tenant":"t","generation":1}"#),
-    ("delete", parses::<Delete>, r#"{"tenant":"t","incarnation":1,"generation":2}"#),
+    ("delete", parses::<Delete>, r#"{"tenant":"t","incarnation":1,"generation":2,"boot":7}"#),
     ("warm", parses::<Warm>, r#"{"tenant":"t","incarnation":1}"#),
     ("census", parses::<Census>, r#"{"living":["t"],"deleted":["u"]}"#),
     ("outcome", parses::<Outcome>, r#"{"outcome":"found","incarnation":1,"stored":2}"#),

@@ -149,6 +149,7 @@ fn http_seeds() -> Vec<Vec<u8>> {
     let settings = r#"{"layer_bytes":1000,"retention":{"positions":5}}"#;
     let attach =
         format!(r#"{{"tenant":"t","generation":2,"boot":{BOOT},"intent":{{"existing":1}}}}"#);
+    let delete = format!(r#"{{"tenant":"t","incarnation":1,"generation":2,"boot":{BOOT}}}"#);
     let heartbeat = HEARTBEAT
         .replace(r#""server":1"#, r#""server":0"#)
         .replace(r#""generation":2"#, r#""generation":1"#);
@@ -181,7 +182,7 @@ fn http_seeds() -> Vec<Vec<u8>> {
             ("server POST /v1/internal/warm", r#"{"tenant":"t","incarnation":1}"#),
         ],
         &[
-            ("server POST /v1/internal/delete", r#"{"tenant":"t","incarnation":1,"generation":2}"#),
+            ("server POST /v1/internal/delete", &delete),
             ("server POST /v1/internal/purge", subject),
             ("server POST /v1/internal/inspect", subject),
             ("server POST /v1/internal/census", ""),
