@@ -13,7 +13,8 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Log comes first, since every read of a tenant whose log is late must wait, and costs more too.
 const READER_NICENESS: i32 = 3;
-const BACKGROUND_NICENESS: i32 = 10;
+/// Any lower a priority, and flushes fall behind when the cores are nearly full.
+const BACKGROUND_NICENESS: i32 = 6;
 /// A thread that asks for shorter turns than another takes the core from it as soon as it wakes.
 const READER_TURN: Duration = Duration::from_micros(100);
 

@@ -16,6 +16,8 @@ use crate::{backlog, triage};
 
 /// Waking another thread costs more than it gains, until it has this many fewer reads waiting.
 const UNEVEN_READS: u64 = 64;
+/// Fewer on a thread are taken for clients' pools, which spread their own load more cheaply.
+const MANY_CONNECTIONS: u64 = 16;
 
 /// Where to run things.
 #[derive(Clone)]
@@ -88,7 +90,8 @@ impl Threads {
     /// Counts a read of so many pages by a connection on `own`, and may have new advice for it.
     pub(crate) fn note_read(&self, own: &Reader, rate: &mut Rate, pages: usize) -> Option<Advice> {
         let all = self.readers.iter().map(|reader| &*reader.load);
-        own.load.note_work(rate, 1 + pages, triage::is_busy(), Instant::now(), all)
+        let is_busy = own.connections.bytes() >= MANY_CONNECTIONS && triage::is_busy();
+        own.load.note_work(rate, 1 + pages, is_busy, Instant::now(), all)
     }
 
     /// Numbers wrap around.

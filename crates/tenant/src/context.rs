@@ -102,8 +102,9 @@ impl Context {
     /// Lets other tasks have the thread, and readers the core. Work that computes calls this every few
     /// hundred microseconds, since the kernel would leave a reader waiting until its next tick.
     pub async fn give_way(&self) {
-        // That costs the background some of its share. Once log piles up, the cache would pay for it.
-        if self.log_memory_bytes() < self.config.open_memory_target() / 4 * 5 {
+        // That costs the background some of its share. If log piled up, the cache would pay for it.
+        let log_keeps_up = self.log_memory_bytes() < self.config.open_memory_target() / 4 * 5;
+        if log_keeps_up && !self.disk_pressure.is_high() {
             std::thread::yield_now();
         }
         tokio::task::yield_now().await;

@@ -1,5 +1,6 @@
 //! How background work shares memory, time and the disk: first come, first served, and readers first.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -65,6 +66,7 @@ impl Pacer {
 pub struct DiskPressure {
     /// How many reads had needed the disk at the last look, and how many a second have lately.
     reads: Mutex<(u64, f64)>,
+    is_high: AtomicBool,
 }
 
 impl DiskPressure {
@@ -77,9 +79,10 @@ impl DiskPressure {
         let reads = (reads_so_far - std::mem::replace(before, reads_so_far)) as f64;
         let memory = Self::MEMORY.as_secs_f64();
         *rate = (*rate * memory + reads) / (memory + elapsed.as_secs_f64());
+        self.is_high.store(*rate > Self::HIGH_READS_A_SECOND, Relaxed);
     }
 
     pub fn is_high(&self) -> bool {
-        self.reads.lock().1 > Self::HIGH_READS_A_SECOND
+        self.is_high.load(Relaxed)
     }
 }
