@@ -66,7 +66,12 @@ impl Owner {
         (self.pool(lane), OpenPages(&self.open_pages, pages))
     }
 
-    pub fn pool(&self, lane: Lane) -> &Pool {
+    /// The pool that knows whether reads are getting through.
+    pub fn failing_reads(&self) -> &Pool {
+        if self.flood.is_failing() { &self.flood } else { &self.reads }
+    }
+
+    fn pool(&self, lane: Lane) -> &Pool {
         match lane {
             Lane::Read => &self.reads,
             Lane::Flood => &self.flood,
@@ -337,8 +342,8 @@ impl Router {
 
 /// A lookup names the owners that cannot be reached. Only clients can tell the controller that.
 fn lookup_path(owners: impl Iterator<Item = Arc<Owner>>) -> String {
-    let failing =
-        owners.filter(|it| [&it.reads, &it.log, &it.bulk].iter().any(|it| it.is_failing()));
+    let failing = owners
+        .filter(|it| [&it.reads, &it.flood, &it.log, &it.bulk].iter().any(|it| it.is_failing()));
     let servers: BTreeSet<_> = failing.map(|owner| owner.route.server).collect();
     let servers: Vec<_> = servers.iter().map(ToString::to_string).collect();
     match servers.is_empty() {

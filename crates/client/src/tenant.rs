@@ -19,7 +19,6 @@ use crate::backoff::Backoff;
 use crate::connection::ConnectionError;
 use crate::http::Call;
 use crate::options::ClientOptions;
-use crate::pool::Lane;
 use crate::routes::{Owner, Router, Whereabouts};
 use crate::window::Place;
 
@@ -324,7 +323,7 @@ impl Tenant {
         if in_turns {
             let turn = async {
                 let _turn = self.whereabouts.turn.lock().await;
-                let mut turn = pin!(owner.pool(Lane::Read).pause(pause));
+                let mut turn = pin!(owner.failing_reads().pause(pause));
                 while timeout(LOST_DOUBT_INTERVAL, &mut turn).await.is_err() {
                     self.context.router.doubt(&self.whereabouts);
                 }

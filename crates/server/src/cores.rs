@@ -80,7 +80,8 @@ impl Seat {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_OTHER as u32,
             sched_flags: 0,
-            sched_nice: self.priority,
+            // Only root may rise above the thread that started this one, and the call would fail whole.
+            sched_nice: self.priority.max(getpriority_process(None).unwrap_or(self.priority)),
             sched_priority: 0,
             sched_runtime: self.turn.as_nanos() as u64,
             sched_deadline: 0,

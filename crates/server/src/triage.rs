@@ -15,7 +15,7 @@ use tidewell_types::TenantName;
 const PATIENCE: Duration = Duration::from_millis(250);
 /// While there is a cap, it falls whenever no request in a whole period has waited less than this.
 const SHORT_WAIT: Duration = Duration::from_micros(700);
-/// Or whenever one has waited this long, as on a flooded connection beside a calm one.
+/// Or whenever one connection's queue has stood this long, like a flooded one's beside a calm one.
 const LONG_WAIT: Duration = Duration::from_millis(20);
 const PERIOD: Duration = Duration::from_millis(5);
 const FALL: f32 = 0.95;
@@ -78,19 +78,29 @@ pub fn admits(tenant: &TenantName, pages: usize) -> bool {
     with_triage(|triage| triage.admits(tenant, pages)).unwrap_or(true)
 }
 
-/// One connection's part: when its socket was last found with nothing more in it.
+/// One connection's part.
 #[derive(Default)]
-pub struct Queue(Option<Instant>);
+pub struct Queue {
+    /// When its socket was last found with nothing more in it.
+    empty_at: Option<Instant>,
+    /// When it was first found with more, unless it has been emptied since.
+    standing_since: Option<Instant>,
+}
 
 impl Queue {
     /// Notes input from the socket, which `is_all` that it had.
     pub fn note_input(&mut self, is_all: bool) {
-        with_triage(|triage| {
-            let now = Instant::now();
-            let empty_at = *self.0.get_or_insert(now);
-            triage.note_wait(now, now - empty_at.max(triage.woke_at));
-            self.0 = Some(if is_all { now } else { empty_at });
-        });
+        with_triage(|triage| self.note_input_at(triage, Instant::now(), is_all));
+    }
+
+    fn note_input_at(&mut self, triage: &mut Triage, now: Instant, is_all: bool) {
+        // A connection that is seldom used was empty long ago, which only bounds its wait from above.
+        let since = |at: Option<Instant>| now - at.unwrap_or(now).max(triage.woke_at);
+        let (at_most, standing) = (since(self.empty_at), since(self.standing_since));
+        triage.longest_wait = triage.longest_wait.max(standing);
+        triage.note_wait(now, at_most);
+        self.empty_at = Some(self.empty_at.filter(|_| !is_all).unwrap_or(now));
+        self.standing_since = (!is_all).then(|| self.standing_since.unwrap_or(now));
     }
 }
 
@@ -116,7 +126,6 @@ impl Triage {
 
     fn note_wait(&mut self, now: Instant, wait: Duration) {
         self.shortest_wait = self.shortest_wait.min(wait);
-        self.longest_wait = self.longest_wait.max(wait);
         let periods = (now - self.period_began).div_duration_f32(PERIOD);
         if periods < 1.0 {
             return;
@@ -219,6 +228,24 @@ mod tests {
             assert_eq!(calm_refused, 0, "{}", thread.names[0]);
         }
         assert!(thread.triage.cap.is_some());
+    }
+
+    #[test]
+    fn a_flooded_connection_brings_a_cap_and_one_that_is_seldom_used_does_not() {
+        for (period_ms, is_all) in [(1, false), (300, true)] {
+            let (mut thread, mut calm, mut other) =
+                (Thread::new(), Queue::default(), Queue::default());
+            for tick in 0..20_000 {
+                let now = thread.now + Duration::from_micros(100) * tick;
+                calm.note_input_at(&mut thread.triage, now, true);
+                if tick % (10 * period_ms) == 0 {
+                    other.note_input_at(&mut thread.triage, now, is_all);
+                }
+                thread.triage.admits(&thread.names[1], 1);
+                assert!(!is_all || thread.triage.demand.is_empty());
+            }
+            assert_eq!(thread.triage.cap.is_some(), !is_all);
+        }
     }
 
     #[test]

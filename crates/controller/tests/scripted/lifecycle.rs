@@ -128,6 +128,7 @@ async fn a_move_warms_then_flushes_then_attaches_then_redirects_then_detaches() 
     warm.refuse("warming is only an attempt");
     let flush = old.expect(FLUSH, None).await;
     assert!(rig.get(TENANT).await.location.unwrap().starts_with(&old.url));
+    assert!(new.requests.is_empty());
     flush.answer(state("a", 0, 1));
     // What was flushed is fetched too. A target that takes long over that is not waited for.
     let _unanswered = new.expect(WARM_PATH, None).await;

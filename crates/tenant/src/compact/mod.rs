@@ -43,6 +43,7 @@ const REST_AFTER_A_SNAPSHOT: u32 = 3;
 /// Unless this many deltas come first.
 const RESTING_DEPTH: usize = 3 * DEPTH;
 const LONGEST_FLUSH: Duration = Duration::from_secs(10);
+const LONGEST_SNAPSHOT: Duration = Duration::from_secs(60);
 const MEMORY_POLL: Duration = Duration::from_millis(20);
 
 /// A standing job.
@@ -141,14 +142,15 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
         Some((write_snapshot(attachment, snapshot, base.as_ref(), deltas).await.ok()?, plan))
     };
     // The snapshot must not be what holds ingest back, least of all while the store is down.
-    let memory_is_needed = async {
-        while attachment.context.log_can_spare(0) {
+    let deadline = Instant::now() + LONGEST_SNAPSHOT;
+    let overstayed = async {
+        while attachment.context.log_can_spare(0) && Instant::now() < deadline {
             sleep(MEMORY_POLL).await;
         }
     };
     let recalled = tokio::select! {
         biased;
-        () = memory_is_needed => None,
+        () = overstayed => None,
         recalled = recall => recalled,
     };
     drop(memory);

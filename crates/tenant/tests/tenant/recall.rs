@@ -1,5 +1,6 @@
 //! Images that are made from kept pages need no file, and are exact whatever happens meanwhile.
 
+use tidewell_types::PageNo;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
@@ -11,11 +12,17 @@ const PAGES: u64 = 100;
 
 /// A tenant that is due for images, on a server whose every use of a file shows in the bucket's log.
 async fn due_for_images() -> (Server, Checked) {
+    due_for_images_keeping(PAGES).await
+}
+
+async fn due_for_images_keeping(kept: u64) -> (Server, Checked) {
     let server = Server::new(Setup::manual().without_disk().layers_of(256 << 10));
     let mut checked = Checked::create(&server, "a").await;
     checked.fill(0..PAGES).await;
     checked.compact().await;
-    checked.check_at(checked.tip()).await;
+    for page in 0..kept {
+        checked.try_check(PageNo(page), checked.tip()).await.unwrap();
+    }
     for round in 0..6 {
         checked.fill(10 * round..10 * round + 10).await;
         checked.touch(0..PAGES).await;
@@ -64,14 +71,16 @@ fn images_of_kept_pages_read_no_file_and_hold_nothing_of_the_log_that_came_meanw
 #[test]
 fn pages_that_the_snapshot_lacks_come_from_their_layers() {
     simulate(async {
-        let (server, mut checked) = due_for_images().await;
+        // Two pages have their base in the old images, and a record in every delta.
+        let (server, mut checked) = due_for_images_keeping(PAGES - 2).await;
         checked.fill(PAGES..PAGES + 20).await;
         let upload = server.hold_next_upload();
         server.host.pause_compaction(false);
         upload.caught(1).await;
 
-        // Some of the new pages are kept from now on, but as of a later position than the images'.
-        checked.touch(PAGES..PAGES + 10).await;
+        // These are kept from now on, but as of a later position than the images'.
+        checked.tenant.evict().await;
+        checked.touch(PAGES - 1..PAGES + 10).await;
         checked.check_at(checked.tip()).await;
         drop(upload);
         settle().await;
@@ -91,9 +100,32 @@ fn a_snapshot_is_exact_while_appends_and_reads_go_on_between_its_turns() {
             yield_now().await;
         }
         settle().await;
+        // A page that had moved on would have been read from its layers.
+        assert_eq!(server.bucket.take_log().into_iter().filter(is_layer_read).count(), 0);
         assert!(recalled(&server) > 0);
         check_from_the_store(&checked).await;
     });
+}
+
+#[test]
+fn an_eviction_at_any_moment_leaves_the_images_exact() {
+    let recalls = (0..8).map(|turns| {
+        simulate(async {
+            let (server, mut checked) = due_for_images().await;
+            checked.touch(0..PAGES).await;
+            server.host.pause_compaction(false);
+            for _ in 0..2 * turns {
+                yield_now().await;
+            }
+            checked.tenant.evict().await;
+            settle().await;
+            assert!(depth(&checked) < 6);
+            check_from_the_store(&checked).await;
+            recalled(&server)
+        })
+    });
+    let recalls = Vec::from_iter(recalls);
+    assert!(recalls.contains(&0) && recalls.contains(&1), "{recalls:?}");
 }
 
 #[test]
