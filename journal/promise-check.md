@@ -72,7 +72,7 @@ every tenant again for it. The documents promise more than that, so now it does 
 
 Separate machines were nine virtual ones: the emulator, three controllers with a member of etcd each, four servers
 with 32 to 4,000 MB of memory, and the check, given only `--url`. They had no tokens or TLS. Every run had the
-same 42 faults, one at a time:
+same 42 faults, one at a time, though in the last a few fell on other servers:
 
 - 17 power losses, which drop unsynced writes. Five took every server, and one every controller and all of etcd.
 - 13 partitions, four of them one way, and 7 pauses.
@@ -99,6 +99,8 @@ Those were before the check was made strict again, and these after. Seconds do n
 | 1c35311 | separate machines, debug assertions, seed 1506486593 | 480 | 13,749,387 | 3,046,919 | 827 | 0 |
 | 1c35311 | 8 cores, a lone controller, seeds 2, 3 and 4, 2,083 faults | 3 × 720 | 19,308,766 | 9,383,032 | 1,215 | 0 |
 | 1c35311 | 8 cores, etcd, tokens and TLS, seeds 2, 3 and 4, 2,228 faults | 3 × 720 | 16,287,623 | 8,644,583 | 1,136 | 0 |
+| 27ac77b | separate machines, debug assertions, seed 3186523764 | 480 | 12,361,604 | 3,020,377 | 787 | 0 |
+| a3e1fb2 | separate machines, debug assertions, seed 2093942557 | 480 | 11,487,977 | 2,976,515 | 694 | 0 |
 
 Each pair in the first table ran side by side on a busy machine. The pair that failed ended 19 s after its time was up, and took
 1.6 GB of memory in the check, and at most 2.2 GB of files when looked at every 30 s.

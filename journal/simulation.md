@@ -169,3 +169,14 @@ a flush put in the cache in 20,884. A fifteenth planted bug makes an image from 
 time. That made it 8, so we left it out.
 
 No seed writes over an evicted file, which takes a full disk of over 128 MB. Only `residency`'s tests aim at that, and none cuts the power.
+
+## Repeated at `a3e1fb2`
+
+Seeds 500,000 to 599,999 pass. They simulated 42 days, with 1.3 million attaches, 13 million commits and 2.3 million compactions, and
+checked 120 million pages and 31 million reports of marks. There were 2,438,706 faults of the 42 kinds, at least 56,739 of each.
+Images were made from kept pages 259,655 times, in 43,819 seeds.
+
+With nothing planted, all three checks passed. The simulation caught 14 of the 15 planted bugs, each within 5 s. It **missed** the image
+from a later page: seeds 0 to 2,999 passed with the same fingerprint as without the bug. One test and the history check caught that one.
+The tests missed the stale route, and hung on the deletion before the commit. The history check missed the retention by one clock,
+the missing layer and the unchecked upload, and had no verdict on the horizon's fall after five minutes.
