@@ -138,3 +138,16 @@ A review of the fix by someone else found nothing to change.
 Two gaps remain, both known from reading. An unconfirmed deletion can still reach its own tenant through such a server.
 And a saved record of a deletion that has seen no incarnation yet dooms any below its generation, since it must outlive a restart.
 To hit a later tenant, a backup of that very moment would have to be restored after the records had been lost once already.
+
+## From a review of the work on floods
+
+All were found by reading, and none changes an answer.
+
+| Bug | Now | Test |
+|---|---|---|
+| A connection that is seldom used looked like a queue, so a reader that never slept could refuse calm tenants. | Only a socket that was left with more in it counts. | `a_flooded_connection_brings_a_cap…` |
+| A client did not report a lost server that it knew only through a flood's connections. | It does. A retry can still wait 2 s more on an idle connection. | None |
+| Without root, the threads that write kept neither their priority nor their short turns. | They never ask to rise, with root or without. | None |
+| A snapshot stayed in memory through an outage that began after its flush. | It has a minute. | None |
+
+The same review found that the tests of snapshots no longer needed the hold, and tried no eviction. They now do, and one fails without the hold.

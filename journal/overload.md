@@ -21,8 +21,13 @@ server idle that one tenant could use.
 
 A review found that tenants who shared a counter with a noisy one were refused with it. Each now has four.
 
-## What it does not do
+## Floods on shared connections
 
-**Neither of its workloads passes.** The cap cannot reorder a connection, and does not act when it is the client that is
-behind. We think that is why calm reads that share a connection with a flood fail, but have not shown it. After an overload the client's retries
-keep the server busy for seconds. [docs/performance.md](../docs/performance.md) has the figures.
+The cap cannot reorder a connection, so calm reads that shared one with a flood had a p99 of 147 ms, most likely from before the cap had come down. The client
+now sends a tenant's reads on other connections while 64 of its pages are unanswered. That left them about 2 ms.
+
+A calm connection would then hide the flooded one from the cap, which looked for the shortest wait. So it also falls while any connection's queue has stood for
+20 ms. The first version of that took the time since a connection was last empty, and a review showed that idle connections would then have set it off.
+
+The price is that the flooding tenant gets about 500,000 reads a second answered by the server where it got 870,000, the rest of the time going to refusals.
+[docs/performance.md](../docs/performance.md) has the runs.

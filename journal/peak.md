@@ -1,6 +1,6 @@
 # Towards the peak: what bound, and the designs that lost
 
-[docs/performance.md](../docs/performance.md) has where it stands. **The whole peak is not held.** This is how it got so far. Memory has
+[docs/performance.md](../docs/performance.md) has where it stands. **The peak is held on one of our two kinds of machine, and not on the other.** This is how it got so far. Memory has
 [its own page](owned-memory.md).
 
 The first and third diagnoses were made on the Intel machine below. The steps were single runs of `peak.toml` cut to 20 s of peak, without the audit, on virtual machines of
@@ -19,7 +19,11 @@ spoiled were mostly such first runs, and so was the untied run below.
 | The busiest tenant's log | It fell seconds behind with cores idle | Appends of up to 4 MB, a lock for each part of a large open layer, and readers at a lower priority than log | Its lag still came and went |
 | Threads that stopped each other | In 2 s, readers were stopped for over 0.5 ms 260 times, and ingest 127 times, some of them inside a lock | Each reader is tied to a core, and log has the rest | **p99 9 ms** for 20 s of peak, where the same build untied collapsed (on a busier host) |
 | The busiest reader | 32 connections on 12 threads give some a half more | The client takes the first connection with a short queue, and there were 16 readers | `ceiling.toml` from 2.4 to 32 ms down to 1.3 ms, and 0.49 ms once tied |
-| The disk | 45,000 to 60,000 reads a second beside 300 MB/s of writes, at over 1 ms each | Compaction waits, and then goes slowly, while readers need the disk | It still binds |
+| The disk | 45,000 to 60,000 reads a second beside 300 MB/s of writes, at over 1 ms each | Compaction waits, and then goes slowly, while readers need the disk | It still bound |
+| Bursts of writes, and discards | `fio` did the same work with a p99 of 0.35 ms | [Small pieces, and files that are written over](sharing-the-disk.md) | The whole peak held, at 2.3 to 4.6 ms |
+| Compaction's one core a tenant | Log was seconds late with memory to spare | [Images from kept pages](images-from-memory.md) | `sustained.toml` and `alone.toml` pass |
+| The lock of an open layer | Readers waited 4.9 s for it in 30 s | [No lock](lock-free-log.md) | **0.73 ms** on the Intel machine |
+| The cores, on the AMD machine | 14 to 15 of 16 are in use, and flushes fall behind | See below | It still binds |
 
 ## What a read costs
 
@@ -77,12 +81,45 @@ are noise. No read failed and none was wrong.
 - That tying threads to cores had lost. The first three trials confined the background too, and shared
   connections out by rote.
 
+## When the cores are nearly full
+
+On the AMD machines a request costs twice as much in the kernel: readers spend 3.1 to 4.2 cores there, and 1.5 to 2.2 on the Intel one. Flushes then write 190 to 260 MB/s
+where 310 are needed. The log takes the cache's memory, misses take more of the cores, and it collapses. One run each, of the first two phases, in this order:
+
+| Variant | Reads failed, millions | Log's memory after 16 s of peak | The cores' wait for the host |
+|---|---|---|---|
+| `540830d`: connections move between threads, and background work yields its core | 1.9 | 2.8 GB | 2 s |
+| No yielding, and writes at a reader's priority | 3.0 | 2.9 | 9 s |
+| And connections stay put | 2.2 | 2.8 | 29 s |
+| **And the background at niceness 6, not 10** | **0.05** | 1.9 | 12 s |
+| Connections stay put, and the client fills each to 14 pages, not 6 | 0.7 | 1.9 | 5 s |
+| As the second, with writes of 128 KB | 1.5 | 2.2 | 1 s |
+| As the second | 3.3 | 2.8 | 38 s |
+
+We kept the fourth. Fuller connections save 0.6 cores, but with 9 pages the Intel machine's p99 was 1.2 ms.
+
+**Yielding the core** every few hundred microseconds took the p99 beside a tenant that writes all it can from 3.1 to 1.5 ms, since the kernel otherwise lets background
+work finish its tick. It also starves flushes, so it stops while the disk is busy or log piles up.
+
+## One connection for each tenant
+
+The busiest tenant's connection carries 54,000 reads a second, which is most of a core, and the others' requests no longer share system calls. One run each, on
+the Intel machine, in order:
+
+| Design | Result |
+|---|---|
+| Connections are dealt out by count | Collapsed within 4 s |
+| They leave a busy thread (`bafacce`) | 2.5 to 5 ms for 12 s, and then 1.5 million reads failed |
+| And the idlest thread builds every second read of a connection that is too much for one | 2 to 9 ms for 16 s; 1.2 million failed |
+| And all threads take turns at those, in place of the idlest | 1.1 to 2.5 ms for 16 s; 160,000 failed |
+| Two later variants | 450,000 and 2.7 million failed |
+
+None passes. Moving connections also cost clients with pools a core, by keeping more threads awake, so it now happens only on a thread with 16 or more. That gate is crude:
+it also ends the sharing of a large connection once the small ones have left it.
+
 ## What should come next
 
-`sustained.toml` and `alone.toml` have no shortage of memory, and both ended with log that was seconds late. We have not looked
-into why. The first suspect is compaction, which is paced at 480 MB/s, runs on one core for each tenant, and holds ingest back at 48 deltas.
-
-1. **Images from kept pages.** Compaction reads 130 to 240 MB/s from the disk that is already in memory.
-2. **A miss in one transfer,** by keeping the records of a page that is evicted.
-3. **A way back from a collapse.** Waiting reads hold old views and memory, the cache gives way, and the misses stay too many.
-4. **Sockets on the ring too.** Three system calls a request are nearly half of a reader's time.
+1. **Sockets on the ring.** System calls are up to 40% of a reader's time, and the cores are what binds.
+2. **A way back from a collapse.** Log that is late, or reads that are, miss the kept pages, and the cache has given way to the log. It does not recover while the load lasts.
+3. **Flushes that get a core when they are behind.** A thread cannot raise its own priority, so that takes a second pool.
+4. **A miss in one transfer,** by keeping the records of a page that is evicted.
