@@ -16,7 +16,7 @@ Single runs on 32 Intel cores, apart from the first row, which was on AMD.
 |---|---|---|---|
 | Scanning the layers (`6dbb27d`) | 6.7 s | A third failed | |
 | **A long hold** (`6bdb5b0` has it): stop the pages at a position until their images are written | 0.29 ms | 296 ms | 2,900 MB |
-| **A snapshot:** stop them only while they are copied | [As good](../docs/performance.md) | **0.37 ms** | 2,465 MB |
+| **A snapshot:** stop them only while they are copied | 0.23 ms | **0.37 ms** | 2,465 MB |
 
 The long hold lasted 6 s for 600 MB. Meanwhile 20 layers of log stayed in memory, every read looked through them, and the tenant reached 48
 deltas all the same. The snapshot's run also has an upload's end overlapped with the next layer, so the two are not separated.
@@ -24,7 +24,8 @@ deltas all the same. The snapshot's run also has an upload's end overlapped with
 The copy is an open layer of bases, so it needed no new structure and counts as log. It is given up if the log needs the memory.
 
 Neither design can change an answer. A page is taken from memory only if its last change is at or below the position, and any other is read
-from its layers. A planted bug that drops that test is caught by the simulation.
+from its layers. A planted bug that drops that test is caught by a test and by the history check. The simulation caught it under the long hold, and
+[no longer does](simulation.md).
 
 ## Also
 

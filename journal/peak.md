@@ -96,7 +96,7 @@ where 310 are needed. The log takes the cache's memory, misses take more of the 
 | As the second, with writes of 128 KB | 1.5 | 2.2 | 1 s |
 | As the second | 3.3 | 2.8 | 38 s |
 
-We kept the fourth. Fuller connections save 0.6 cores, but with 9 pages the Intel machine's p99 was 1.2 ms.
+We kept the fourth. It was no cure: [three whole runs](../docs/performance.md) then collapsed there too. Fuller connections save 0.6 cores, but with 9 pages the Intel machine's p99 was 1.2 ms.
 
 **Yielding the core** every few hundred microseconds took the p99 beside a tenant that writes all it can from 3.1 to 1.5 ms, since the kernel otherwise lets background
 work finish its tick. It also starves flushes, so it stops while the disk is busy or log piles up.
@@ -113,6 +113,7 @@ the Intel machine, in order:
 | And the idlest thread builds every second read of a connection that is too much for one | 2 to 9 ms for 16 s; 1.2 million failed |
 | And all threads take turns at those, in place of the idlest | 1.1 to 2.5 ms for 16 s; 160,000 failed |
 | Two later variants | 450,000 and 2.7 million failed |
+| `a3e1fb2`, with the background at niceness 6 | 3.6 ms, and none failed |
 
 None passes. Moving connections also cost clients with pools a core, by keeping more threads awake, so it now happens only on a thread with 16 or more. That gate is crude:
 it also ends the sharing of a large connection once the small ones have left it.

@@ -43,6 +43,25 @@ flushed and compacted, so the runs cannot tell the two causes apart.
 The stampede has little margin. In the second of the burst the neighbours' p99 is 10 to 50 ms, and the tool, which sends
 the 5,000 reads from the same threads, is 4 to 5 ms late.
 
+## Later series
+
+Memory was not touched first. No answer was wrong and no read failed. The Intel machine also has 32 cores and ran nothing else.
+
+| Workload | Figure (bound) | AMD, `27ac77b` | Intel, `a3e1fb2` |
+|---|---|---|---|
+| `restart.toml` | Seeds | 7373, 8115, 9608 | 22863, 19723, 25038 |
+| | Served after, s (3) | 2.43, **3.10**, **3.001** | 2.47, 2.34, 2.73 |
+| | p99 afterwards, ms (2) | 0.81, 0.85, 0.92 | 0.65, 0.58, 0.63 |
+| `failover.toml` | Seeds | 6635, 3764, 9961 | 25869, 4999, 16015 |
+| | Served after, s (10) | 7.4, 8.8, 8.0 | 7.0, 6.4, 6.8 |
+| | p99 of those that stay put, ms (5) | 4.2, **5.3**, **5.3** | 1.9, 1.1, 1.8 |
+| | p99 of those that are moved, ms (5) | 0.8, 0.9, 1.5 | 0.6, **25.6**, 0.5 |
+| `stampede.toml` | Seeds | 9972, 2833, 2142 | |
+| | The neighbours' p99, ms (2) | 0.57, 0.68, 0.50 | |
+
+So the restart has no margin on the AMD machines, and the failover has yet to pass three times in a row anywhere. We have not looked into the 25.6 ms. Its longest
+wait was 189 ms, as before the second warming, so that may have come too late.
+
 ## The tests at full size
 
 Both passed, once each, at `be3fe90` on 16 shared cores with the directory in memory:

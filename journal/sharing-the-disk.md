@@ -26,12 +26,12 @@ Each step is one run of `peak.toml` or of its first two phases, on 32 Intel core
 |---|---|
 | Large transfers go in pieces of 64 KB, strictly one at a time | Reads took 0.11 to 0.18 ms. But only 260 MB/s were written, the log filled memory, and it collapsed sooner than before. |
 | A piece waits 0.4 ms for its turn, and then goes anyway | One run collapsed, under a profiler. The next held for the first time: p99 2.3 ms. |
-| Evicted files are written over (in both rows above) | About 100 MB/s were still discarded, since half the files that are wanted are shorter than those that go. |
+| Evicted files are written over (in both rows above) | Some 15 to 60 discards a second remained at first, of up to 3 ms. Many files that are wanted are shorter than those that go. |
 | A flush puts its blocks of small records in the cache | Transfers for each miss fell from 1.45 to 1.2 late in the peak. |
 | Spares that nobody takes are shortened by 1 MB at a time | Misses over 1 ms fell from about 1,000 a second to 100 to 500, and all slow reads from 46,000 to 22,000. |
-| The threads that write have a reader's priority | See [peak.md](peak.md): on busy cores, each of 5,000 writes a second had waited for one. |
+| The threads that write get short turns, so that they have a core at once | No gain was shown; see [peak.md](peak.md). |
 
-**Blocks at flush** first went in for any tenant with as many misses as blocks. That pushed out pages, and misses rose by a sixth. It now takes four
+**Blocks at flush** first went in for any tenant with as many misses as blocks. That pushed out pages, and misses rose by up to a sixth. It now takes four
 times as many.
 
 A cache in a few large files would discard nothing. We did not build it, since a restart now learns everything from the names of files.
