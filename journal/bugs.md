@@ -151,3 +151,17 @@ All were found by reading, and none changes an answer.
 | A snapshot stayed in memory through an outage that began after its flush. | It has a minute. | None |
 
 The same review found that the tests of snapshots no longer needed the hold, and tried no eviction. They now do, and one fails without the hold.
+
+## Open: a replaced owner is vouched for after the controller's records are lost
+
+The last two long runs of the history check failed with `a replaced owner was vouched for`. Both had a lone controller. **The cause is not known, and nothing is
+mended.** No page was wrong and nothing durable was lost in those runs. But a client that reads at a bare position above the durable one trusts such a route, so it could be
+given a replaced owner's log.
+
+- `scripts/check-promises 1800 2876846989`, at `27ac77b`. A tenant in generation 20 on server 0 was moved by force at 180.2 s, and the controller was wiped at 182.2 s. It led again at
+  183.7 s, and server 0 registered at 184.4 s. At 188.0 s it confirmed a route to generation 20 on server 0, once.
+- `scripts/check-promises 1200 4096939259`, at `a3e1fb2`. The controller came back on old disks at 1,350.7 and 1,356.6 s. Server 3 had late commits from 1,346.4 s and unheard ones from 1,355.2 s, and was
+  then cut off. From 1,364.4 to 1,366.3 s, 36 confirmed routes of 11 tenants named replaced generations on it.
+
+The seeds fix the faults that are drawn and not their timing, so they may not show it again. The first thing to look at is an attach of the forgotten term whose commit reaches the store after
+the new leader has looked at the index. Whether the bug is new is not known either: three runs of 720 s passed at `1c35311`.

@@ -101,6 +101,12 @@ Those were before the check was made strict again, and these after. Seconds do n
 | 1c35311 | 8 cores, etcd, tokens and TLS, seeds 2, 3 and 4, 2,228 faults | 3 × 720 | 16,287,623 | 8,644,583 | 1,136 | 0 |
 | 27ac77b | separate machines, debug assertions, seed 3186523764 | 480 | 12,361,604 | 3,020,377 | 787 | 0 |
 | a3e1fb2 | separate machines, debug assertions, seed 2093942557 | 480 | 11,487,977 | 2,976,515 | 694 | 0 |
+| 27ac77b | 8 cores, a lone controller, seed 2876846989 | 1,800 | 11,732,105 | 6,877,141 | 931 | **1** |
+| 27ac77b | 8 cores, etcd, tokens and TLS, the same seed | 1,800 | 8,254,750 | 6,281,523 | 531 | 0 |
+| a3e1fb2 | 8 cores, a lone controller, seed 4096939259 | 1,200 | 6,264,156 | 4,549,616 | 473 | **36** |
+| a3e1fb2 | 8 cores, etcd, tokens and TLS, the same seed | 1,200 | 4,920,759 | 4,206,391 | 254 | 0 |
+
+**Both long runs failed,** on the promise about routes. That is [open](bugs.md), and neither was repeated.
 
 Each pair in the first table ran side by side on a busy machine. The pair that failed ended 19 s after its time was up, and took
 1.6 GB of memory in the check, and at most 2.2 GB of files when looked at every 30 s.

@@ -179,4 +179,5 @@ Images were made from kept pages 259,655 times, in 43,819 seeds.
 With nothing planted, all three checks passed. The simulation caught 14 of the 15 planted bugs, each within 5 s. It **missed** the image
 from a later page: seeds 0 to 2,999 passed with the same fingerprint as without the bug. One test and the history check caught that one.
 The tests missed the stale route, and hung on the deletion before the commit. The history check missed the retention by one clock,
-the missing layer and the unchecked upload, and had no verdict on the horizon's fall after five minutes.
+the missing layer and the unchecked upload, and took 547 s over the horizon's fall. So `scripts/plant-bugs` fails
+until the simulation reaches a page that a snapshot lacks and that is kept later.
