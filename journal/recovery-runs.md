@@ -62,6 +62,14 @@ Memory was not touched first. No answer was wrong and no read failed. The Intel 
 So the restart has no margin on the AMD machines, and the failover has yet to pass three times in a row anywhere. We have not looked into the 25.6 ms. Its longest
 wait was 189 ms, as before the second warming, so that may have come too late.
 
+On an AMD machine at `a3e1fb2`, these three passed every bound in three runs of three:
+
+| Workload | Seeds | Figures |
+|---|---|---|
+| `thrash.toml` | 3858, 5524, 4287 | Remote share 0.17 each; p99 64, 64, 65 ms; fetched 616, 624, 631 MB; memory 509, 492, 490 MB |
+| `outage.toml` | 7807, 4755, 730 | Local p99 0.43, 0.44, 0.43 ms; remote p99 once healed 1.4, 15.7, 1.6 ms; memory 1,924, 1,899, 1,919 MB |
+| `stampede.toml` | 7410, 6083, 8023 | 12 requests each; served after 0.35, 0.40, 0.37 s; the neighbours' p99 0.70, 0.62, 0.64 ms |
+
 ## The tests at full size
 
 Both passed, once each, at `be3fe90` on 16 shared cores with the directory in memory:
