@@ -81,7 +81,7 @@ Two of its three events had been mended meanwhile, by f84dc48 and cd1e5eb below.
 | 9493fb1, 5ef586a | **Lost data.** A deletion named no incarnation. One that its client had given up and repeated could arrive late, and delete the next tenant of that name. | `a_delete_that_comes_late`, `every_attempt_at_a_delete` |
 | 63ac5ae | A heartbeat that was sent before a change of leader and came late confirmed the routes of a replaced owner. | `a_heartbeat_from_before` |
 | 6dbb27d | A former leader's attach arrived after the server had registered with the next, whose route then kept naming the replaced owner. | `an_attach_from_a_forgotten` |
-| 0d8c1fb | A server left attaches that were under way out of its registration. A controller on old records never heard of them, and went on vouching for the replaced owner. | `a_restored_controller_learns` |
+| 0d8c1fb | A server left attaches that were under way out of its registration. A controller on old records never heard of them, and went on vouching for the replaced owner. | [Replaced](#an-attach-that-outlived-its-leader) |
 | f84dc48 | A controller on old records confirmed a creation with the state of the deleted tenant, which a former owner still held. | `a_restored_controller_takes_no` |
 | cd1e5eb | Tenants' records are saved before servers'. After a term that ended between the two, a living tenant was `no_such_tenant`. | `a_tenant_whose_servers_record` |
 | da7e4b1 | A local copy was lost before its upload. A reader who came after the commit joined a fetch from before it, and was told `corrupt`. | `a_fetch_from_before` |
@@ -152,16 +152,28 @@ All were found by reading, and none changes an answer.
 
 The same review found that the tests of snapshots no longer needed the hold, and tried no eviction. They now do, and one fails without the hold.
 
-## Open: a replaced owner is vouched for after the controller's records are lost
+## An attach that outlived its leader
 
-The last two long runs of the history check failed with `a replaced owner was vouched for`. Both had a lone controller. **The cause is not known, and nothing is
-mended.** No page was wrong and nothing durable was lost in those runs. But a client that reads at a bare position above the durable one trusts such a route, so it could be
-given a replaced owner's log.
+Two long runs of the history check failed with `a replaced owner was vouched for`, both just after a lone controller had lost its records. No page was
+wrong and nothing durable was lost. But a client that reads at a bare position above the durable one trusts such a route.
 
-- `scripts/check-promises 1800 2876846989`, at `27ac77b`. A tenant in generation 20 on server 0 was moved by force at 180.2 s, and the controller was wiped at 182.2 s. It led again at
-  183.7 s, and server 0 registered at 184.4 s. At 188.0 s it confirmed a route to generation 20 on server 0, once.
-- `scripts/check-promises 1200 4096939259`, at `a3e1fb2`. The controller came back on old disks at 1,350.7 and 1,356.6 s. Server 3 had late commits from 1,346.4 s and unheard ones from 1,355.2 s, and was
-  then cut off. From 1,364.4 to 1,366.3 s, 36 confirmed routes of 11 tenants named replaced generations on it.
+- `scripts/check-promises 1800 2876846989`, at `27ac77b`, once.
+- `scripts/check-promises 1200 4096939259`, at `a3e1fb2`, 36 times for 11 tenants within two seconds.
 
-The seeds fix the faults that are drawn and not their timing, so they may not show it again. The first thing to look at is an attach of the forgotten term whose commit reaches the store after
-the new leader has looked at the index. Whether the bug is new is not known either: three runs of 720 s passed at `1c35311`.
+The logs of the first show the cause. A leader gave a tenant to a server that could not reach the store, and was wiped. The former owner found its own generation in the
+index, so the next leader vouched for it. Then the store answered, the attach went through, and clients that had the old leader's route were served in the higher generation.
+That server told the new leader 1.3 s later. `0d8c1fb` had made sure that it would, and we had taken "soon" for "first". We did not trace the second run as far.
+
+| Mend | Why not |
+|---|---|
+| Report attaches that are under way when registering | A server that is cut off registers with nobody. |
+| The new leader waits before it vouches | A commit can be late without bound. |
+| The new leader writes its term into every index | Terms are lost with the records, and it costs a write for each tenant. |
+| **An attach serves only if its leader outlasts the commit** | Chosen. |
+
+After its commit an attach asks for a heartbeat at once, and waits until one is accepted. Any later leader then begins after the commit, and its look at the index sees it. A
+server that finds a new leader calls off what is under way, and is ordered again if that leader wants it. The price is one round trip an attach, and that a tenant whose leader
+dies in that moment waits for the next.
+
+`a_restored_controller_learns…` demanded that the forgotten move take effect, which nothing promises. Two tests in `promises/backup.rs` replace it. They demand that
+its generation never answers ahead of a confirmed route, and that the route follows the index. Both fail without the mend.

@@ -16,6 +16,7 @@ mod outbox;
 mod resident;
 mod run;
 mod server;
+mod term;
 mod threads;
 mod triage;
 mod vitals;

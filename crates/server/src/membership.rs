@@ -1,6 +1,6 @@
 //! Registers with the controller, and keeps in touch with it.
 //!
-//! Nothing that a client asks depends on this once it has registered. While the controller is out
+//! Nothing that a client asks depends on this once its tenant is attached. While the controller is out
 //! of reach, the server asks the indexes whether it still owns the tenants that it ingests for.
 
 use std::collections::BTreeMap;
@@ -17,13 +17,15 @@ use tidewell_protocol::control::{
 use tidewell_remote::Expect;
 use tidewell_tenant::{AttachFailure, Loss, Tenant};
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::server::Server;
 use crate::vitals::{LoadMeter, StoreWatch};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// Attaches that end within this time share the heartbeat that they wait for.
+const LEAST_HEARTBEAT_PERIOD: Duration = Duration::from_millis(5);
 const HEARTBEAT_LIMIT: Duration = Duration::from_secs(2);
 const REGISTER_RETRY: Duration = Duration::from_millis(200);
 /// A frozen controller must be given up on before its successor gives up on this server.
@@ -46,15 +48,20 @@ pub fn attach(
         Intent::Create(settings) => Expect::Create(settings),
         Intent::Existing(incarnation) => Expect::Existing(incarnation),
     };
+    let begin = || {
+        let term = server.term.clone();
+        let leave = async move { term.goes_on().await };
+        server.host.attach_with_leave(tenant.clone(), generation, expect, leave)
+    };
     // What a server is given as it registers was here before, and its disk has kept what it could.
     if server.registered.initialized() || server.host.started_empty() {
-        let attached = server.host.attach(tenant.clone(), generation, expect);
+        let attached = begin();
         server
             .threads
             .background
             .spawn(async { attached.await.map(|tenant| drop(tenant.prefetch())) });
     }
-    server.host.attach(tenant, generation, expect)
+    begin()
 }
 
 impl Membership {
@@ -71,8 +78,6 @@ impl Membership {
         let mut last_sure = Instant::now();
         let mut owner_check: Option<JoinHandle<()>> = None;
         let mut complained = false;
-        // An attach that was under way at the registration may be one that the controller forgot.
-        let mut has_told_all = true;
         let mut attempt = 0;
         loop {
             let began = Instant::now();
@@ -91,10 +96,11 @@ impl Membership {
                         .await
                 }
                 None => {
-                    // An attach of an earlier term has begun by now, or will be refused.
+                    // An attach of an earlier term has begun by now, or will be refused. If this
+                    // leader wants one that is under way, it orders it again.
                     attempt += 1;
                     *self.server.attempt.lock() = attempt;
-                    has_told_all = self.server.host.is_settled();
+                    self.server.host.call_off_attaches();
                     self.register(attempt).await.map(|()| true)
                 }
             };
@@ -102,7 +108,6 @@ impl Membership {
                 Ok(true) if known.is_some() => {
                     lost.clear();
                     (last_sure, complained) = (Instant::now(), false);
-                    known.take_if(|_| is_sure && !has_told_all);
                 }
                 Ok(true) => {
                     // The controller may have old records, or have taken this server's word.
@@ -125,8 +130,12 @@ impl Membership {
                 owner_check = Some(self.server.threads.background.spawn(check));
                 last_sure = Instant::now();
             }
-            sleep_until(began + if known.is_some() { HEARTBEAT_PERIOD } else { REGISTER_RETRY })
-                .await;
+            if known.is_some() {
+                sleep_until(began + LEAST_HEARTBEAT_PERIOD).await;
+                _ = timeout_at(began + HEARTBEAT_PERIOD, self.server.term.wants_heartbeat()).await;
+            } else {
+                sleep_until(began + REGISTER_RETRY).await;
+            }
         }
     }
 
@@ -168,7 +177,11 @@ impl Membership {
             has_clients,
             loads,
         };
+        let number = self.server.term.begin_heartbeat();
         let reply: HeartbeatReply = self.post(HEARTBEAT_PATH, &heartbeat, HEARTBEAT_LIMIT).await?;
+        if reply.registered {
+            self.server.term.note_accepted(number);
+        }
         store.ask(reply.try_store);
         Ok(reply.registered)
     }

@@ -242,6 +242,7 @@ fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, 
         visits: Visits::default(),
         registered,
         attempt: 0.into(),
+        term: Arc::default(),
     }))
 }
 

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::caller::Admission;
 use crate::config::Config;
+use crate::term::Term;
 use crate::threads::Threads;
 use crate::vitals::Visits;
 
@@ -40,6 +41,7 @@ pub struct Server {
     pub registered: SetOnce<()>,
     /// Its latest attempt to register. It is locked while an attach that names it is begun.
     pub attempt: Mutex<u64>,
+    pub term: Arc<Term>,
 }
 
 impl Server {

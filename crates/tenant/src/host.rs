@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use foldhash::fast::FixedState;
+use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
@@ -145,6 +146,17 @@ impl Host {
         generation: Generation,
         expect: Expect,
     ) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<> {
+        self.attach_with_leave(name, generation, expect, std::future::ready(()))
+    }
+
+    /// The same, but `leave` is awaited after the commit, and nothing is served before it resolves.
+    pub fn attach_with_leave<Leave: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        name: TenantName,
+        generation: Generation,
+        expect: Expect,
+        leave: Leave,
+    ) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<Leave> {
         let mut slots = self.slots.write();
         let slot = match slots.get(&name) {
             Some(slot) if slot.generation >= generation => slot.clone(),
@@ -153,7 +165,8 @@ impl Host {
                 let ended = self.stopped.child_token();
                 let slot = Arc::new(Slot { generation, outcome, wanted, ended });
                 slots.insert(name.clone(), slot.clone()).inspect(|older| older.ended.cancel());
-                self.context.background.spawn(self.clone().occupy(name, slot.clone(), expect));
+                let life = self.clone().occupy(name, slot.clone(), expect, Box::pin(leave));
+                self.context.background.spawn(life);
                 slot
             }
         };
@@ -166,6 +179,13 @@ impl Host {
                 outcome => outcome.clone(),
             }
         }
+    }
+
+    /// Ends every attach that is under way. Its commit may still land, but it will never serve.
+    pub fn call_off_attaches(&self) {
+        let mut slots = self.slots.write();
+        let under_way = slots.extract_if(|_, slot| !slot.outcome.initialized());
+        under_way.for_each(|(_, slot)| slot.ended.cancel());
     }
 
     /// Ends the tenant's attachment unless it is above `generation`, and drops its local copies.
@@ -232,7 +252,7 @@ impl Host {
         slots.values().filter_map(|slot| slot.outcome.get()?.as_ref().ok().cloned()).collect()
     }
 
-    /// Whether no attach is waiting for the store.
+    /// Whether no attach is under way.
     pub fn is_settled(&self) -> bool {
         self.slots.read().values().all(|slot| slot.outcome.initialized())
     }
@@ -349,8 +369,14 @@ impl Host {
     }
 
     /// The life of a slot: attach, wait for the end, and report it if nobody asked for it.
-    async fn occupy(self: Arc<Self>, name: TenantName, slot: Arc<Slot>, expect: Expect) {
-        let attach = Box::pin(self.attach_in_turn(&name, &slot, expect));
+    async fn occupy(
+        self: Arc<Self>,
+        name: TenantName,
+        slot: Arc<Slot>,
+        expect: Expect,
+        leave: BoxFuture<'static, ()>,
+    ) {
+        let attach = Box::pin(self.attach_in_turn(&name, &slot, expect, leave));
         let called_off = || Err(AttachFailure::Failed(Error::moved("the attach was called off")));
         let outcome = slot.ended.run_until_cancelled(attach).await.unwrap_or_else(called_off);
         let _ = slot.outcome.set(outcome.clone());
@@ -385,18 +411,21 @@ impl Host {
         name: &TenantName,
         slot: &Slot,
         expect: Expect,
+        leave: BoxFuture<'static, ()>,
     ) -> Result<Tenant, AttachFailure> {
         let hurried = async {
             slot.wanted.notified().await;
             self.hurried_turns.acquire().await
         };
-        let _turn = tokio::select! {
+        let turn = tokio::select! {
             biased;
             turn = self.attach_turns.acquire() => turn,
             turn = hurried => turn,
         };
         match attach(&self.context.store, name, slot.generation, expect).await {
             Ok(committer) => {
+                drop(turn);
+                leave.await;
                 let (context, ended) = (self.context.clone(), slot.ended.clone());
                 Ok(Tenant::start(Attachment::new(context, committer, ended)))
             }

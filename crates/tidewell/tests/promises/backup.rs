@@ -3,12 +3,15 @@
 use std::path::Path;
 use std::process::Command;
 
-use tidewell_emulator::{Hold, Method};
+use reqwest::redirect::Policy;
+use tidewell_client::WriterOptions;
+use tidewell_emulator::{Hold, HoldId, Method};
 use tidewell_local::Node;
-use tidewell_protocol::http::{Migrate, RouteAnswer, TenantState};
-use tidewell_types::{PageNo, ServerId};
+use tidewell_protocol::http::{Migrate, Route, RouteAnswer, TenantState};
+use tidewell_types::{PageNo, ServerId, TenantName};
+use tokio::time::timeout;
 
-use crate::rig::{A_MOMENT, Rig, durable, eventually, outage, refusal};
+use crate::rig::{A_MOMENT, PATIENCE, Rig, Subject, durable, eventually, outage, refusal};
 
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-rT").args([from, to]).status().unwrap().success());
@@ -160,19 +163,51 @@ async fn a_route_to_an_earlier_tenant_of_its_name_does_not_end_a_handle() {
     }
 }
 
-#[tokio::test]
-async fn a_restored_controller_learns_of_an_attach_that_was_still_under_way() {
-    let rig = Rig::start(2).await;
-    let shop = rig.create("shop", 0).await;
-    let (name, target) = (shop.tenant.name(), ServerId(1));
-    back_up(&rig).await;
-    let fence = rig.store().hold(Hold::before(Method::Put, "indexes/shop")).await.unwrap();
+/// Forces the tenant towards server 1 after a backup, and holds that attach's commit in the store.
+async fn begin_forgotten_move(rig: &Rig, name: &TenantName) -> HoldId {
+    back_up(rig).await;
+    let commit = rig.store().hold(Hold::before(Method::Put, "indexes/shop")).await.unwrap();
     let (hasty, away) =
-        (rig.client.with_deadline(A_MOMENT), Migrate { server: target, force: true });
+        (rig.client.with_deadline(A_MOMENT), Migrate { server: ServerId(1), force: true });
     tokio::select! {
         () = async { loop { _ = hasty.migrate(name, &away).await } } => {}
-        held = async { rig.store().wait_until_held(fence, 1).await } => drop(held.unwrap()),
+        held = async { rig.store().wait_until_held(commit, 1).await } => drop(held.unwrap()),
     }
+    commit
+}
+
+/// The first owner has by then found its own generation in the index, and will not look again.
+async fn confirmed_route(rig: &Rig) -> Route {
+    let route = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
+    let route = async || reqwest::get(&route).await.unwrap().json::<RouteAnswer>().await.unwrap();
+    eventually("the route is confirmed", async || !route().await.unconfirmed).await;
+    route().await.route
+}
+
+/// Server 1 may answer for the tenant only in a generation that the controller has vouched for.
+async fn assert_nobody_is_ahead_of(vouched: &Route, rig: &Rig) {
+    let url = format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Server(1)));
+    let direct = reqwest::Client::builder().redirect(Policy::none()).build().unwrap();
+    if let Ok(state) = direct.get(url).send().await.unwrap().json::<TenantState>().await {
+        assert!(state.generation <= vouched.generation, "{state:?} is ahead of {vouched:?}");
+    }
+}
+
+/// The late commit fences the owner on record. Only the index's generation can make log durable.
+async fn assert_route_follows_the_index(shop: &mut Subject, rig: &Rig) {
+    let writer = shop.tenant.open_writer(WriterOptions::default()).await.unwrap();
+    writer.append_all(&shop.compose(50)).await.unwrap();
+    timeout(PATIENCE, writer.flush()).await.unwrap().unwrap();
+    let (route, state) = (confirmed_route(rig).await, shop.state().await);
+    assert_eq!((route.generation, durable(&state)), (state.generation, shop.tip));
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn an_attach_that_a_restored_controller_forgot_never_serves_behind_its_back() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let commit = begin_forgotten_move(&rig, shop.tenant.name()).await;
 
     restore(&rig).await;
     let metrics = format!("{}/metrics", rig.cluster.url_of(Node::Controller));
@@ -184,12 +219,29 @@ async fn a_restored_controller_learns_of_an_attach_that_was_still_under_way() {
         count.unwrap().parse::<u32>().unwrap() >= 2
     })
     .await;
-    // The first owner has by then found its own generation in the index, and will not look again.
-    let route = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
-    let route = async || reqwest::get(&route).await.unwrap().json::<RouteAnswer>().await.unwrap();
-    eventually("the old route is confirmed", async || !route().await.unconfirmed).await;
-    rig.store().release(fence).await.unwrap();
-    eventually("the route follows the index", async || route().await.route.server == target).await;
+    let vouched = confirmed_route(&rig).await;
+    rig.store().release(commit).await.unwrap();
+    assert_nobody_is_ahead_of(&vouched, &rig).await;
+    assert_route_follows_the_index(&mut shop, &rig).await;
+}
+
+#[tokio::test]
+async fn an_attach_serves_nothing_while_its_leader_may_have_been_replaced() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let commit = begin_forgotten_move(&rig, shop.tenant.name()).await;
+
+    rig.cluster.pause(Node::Server(1)).await.unwrap();
+    restore(&rig).await;
+    let vouched = confirmed_route(&rig).await;
+    rig.cluster.pause(Node::Controller).await.unwrap();
+    rig.store().release(commit).await.unwrap();
+    rig.cluster.resume(Node::Server(1)).unwrap();
+    assert_nobody_is_ahead_of(&vouched, &rig).await;
+
+    rig.cluster.resume(Node::Controller).unwrap();
+    assert_nobody_is_ahead_of(&vouched, &rig).await;
+    assert_route_follows_the_index(&mut shop, &rig).await;
 }
 
 #[tokio::test]
