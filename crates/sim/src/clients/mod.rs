@@ -4,6 +4,7 @@ mod author;
 mod observer;
 mod operator;
 mod readers;
+mod routes;
 mod writers;
 
 use std::cell::Cell;
@@ -66,6 +67,8 @@ pub fn start(cluster: &mut Cluster) {
     for tenant in plan.tenants.iter().cloned().map(Arc::new) {
         model::name(&tenant.name, |name| name.set_retention(tenant.settings.retention));
         employ(&|user| Box::pin(operator::create_and_delete(user, tenant.clone())));
+        employ(&|user| Box::pin(routes::ask(user, tenant.clone())));
+        employ(&|user| Box::pin(routes::knock(user, tenant.clone())));
         let writers: &[Work] = match tenant.has_rivals {
             true => &[
                 |job| Box::pin(writers::rival(job, false)),

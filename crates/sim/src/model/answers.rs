@@ -7,7 +7,7 @@ use tidewell_protocol::wire::{Marks, Pages};
 use tidewell_types::{Error, ErrorCode, Generation, Lsn, Mark, PageNo};
 
 use super::history::Point;
-use super::{Id, Tenant, tenant};
+use super::{Id, Tenant, name, tenant};
 use crate::tally::{add, count, demand, fail, trace, witness};
 
 impl Id {
@@ -35,6 +35,7 @@ impl Id {
     pub fn acknowledged(&self, generation: Generation, ingested: Mark, durable: Mark) {
         trace!("{self} in generation {generation} has {ingested}, durable {durable}");
         count("done: marks checked");
+        self.answered_in(generation);
         tenant(self, |tenant| {
             let sent = |mark| {
                 let unsent =
@@ -58,6 +59,10 @@ impl Id {
                 count("reached: a replaced owner reported its marks");
             }
         });
+    }
+
+    fn answered_in(&self, generation: Generation) {
+        name(&self.0, |name| name.answered = name.answered.max(generation));
     }
 
     pub fn flushed(&self, through: Mark) {
@@ -143,6 +148,7 @@ impl Question {
             "Fencing",
             "generation {generation} of {id} answered for {named}"
         );
+        id.answered_in(generation);
         let pages: Vec<_> = answer.iter().map(|(bytes, _)| bytes).collect();
         tenant(id, |tenant| {
             if tenant.owners.keys().next_back() > Some(&generation) {

@@ -12,7 +12,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use tidewell_protocol::http::Route;
+use tidewell_protocol::http::{Route, RouteAnswer};
 use tidewell_types::{Entry, Generation, Incarnation, Lsn, Mark, Retention, TenantName};
 
 pub use self::answers::Question;
@@ -49,6 +49,10 @@ pub struct Name {
     attached: BTreeMap<Host, Generation>,
     /// The generation in which each server was last its owner on record at a move by force.
     displaced: BTreeMap<Host, Generation>,
+    /// The highest generation that has answered a client.
+    answered: Generation,
+    /// The latest route of the highest generation that a controller has given.
+    announced: Option<Route>,
     tenants: BTreeMap<Incarnation, Tenant>,
 }
 
@@ -104,6 +108,33 @@ impl Name {
         let missing = || fail("Names", format!("{name} was created, but has no index"));
         living.unwrap_or_else(missing).may_be_deleted = false;
         self.confirmed = self.living;
+    }
+
+    pub fn answered(&self) -> Generation {
+        self.answered
+    }
+
+    /// Judges a route that was asked for once generation `answered` had answered.
+    pub fn routed(
+        &mut self,
+        RouteAnswer { route, unconfirmed }: RouteAnswer,
+        answered: Generation,
+    ) {
+        count("done: routes checked");
+        if route.generation < answered {
+            demand!(unconfirmed, "Routes", "{route:?} was confirmed after {answered} had answered");
+            count("reached: an unconfirmed route named a replaced owner");
+        } else if route.generation < self.generation && !unconfirmed {
+            count("reached: a confirmed route was behind the index");
+        }
+        if self.announced.as_ref().is_none_or(|it| it.generation <= route.generation) {
+            self.announced = Some(route);
+        }
+    }
+
+    /// An owner that has been announced, and has yet to answer.
+    pub fn awaited(&self) -> Option<Route> {
+        self.announced.clone().filter(|route| route.generation > self.answered)
     }
 
     pub fn moved_by_force(&mut self, from: Host, generation: Generation) {
