@@ -4,7 +4,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
+use tidewell_protocol::http::Migrate;
+use tidewell_types::ServerId;
+
+use crate::clients::{User, move_tenant};
 use crate::cluster::Cluster;
 use crate::dice::{self, chance, number, one_of, scale};
 use crate::disk::{self, Health};
@@ -40,6 +45,7 @@ const FAULTS: &[(&str, Fault)] = &[
     ("etcd: paused", |it, cluster| it.pause(Host::Etcd, cluster, true)),
     ("etcd: restored from a backup", |it, cluster| restore_etcd(cluster, one_of(&it.backups))),
     ("etcd: wiped", |_, cluster| restore_etcd(cluster, etcd::Data::default())),
+    ("etcd: its records lost in the middle of a move", Nemesis::forget_a_move),
     ("cluster: every power cut at once", |_, cluster| {
         cluster.plan.nodes().into_iter().for_each(|host| cluster.crash(host, scale(4000), true));
     }),
@@ -71,8 +77,7 @@ const FAULTS: &[(&str, Fault)] = &[
         it.part(&[cluster.plan.any_server()], &everyone(cluster), true)
     }),
     ("network: a server cut off from the controllers", |it, cluster| {
-        let controllers: Vec<_> = (0..cluster.plan.controllers).map(Host::Controller).collect();
-        it.part(&[cluster.plan.any_server()], &controllers, true);
+        it.part(&[cluster.plan.any_server()], &controllers(cluster), true)
     }),
     ("network: a server cut off from the store", |it, cluster| {
         it.part(&[cluster.plan.any_server()], &[Host::Store], true)
@@ -179,7 +184,10 @@ impl Nemesis {
     }
 
     fn undo_later(&mut self, undo: impl FnOnce(&mut Cluster) + 'static) {
-        let duration = a_while();
+        self.undo_after(a_while(), undo);
+    }
+
+    fn undo_after(&mut self, duration: u64, undo: impl FnOnce(&mut Cluster) + 'static) {
         trace!("for {duration} ms");
         self.set += 1;
         self.undoings.insert((world::now() + duration, self.set), Box::new(undo));
@@ -233,6 +241,34 @@ impl Nemesis {
         self.undo_later(move |_| _ = store::with(|store| store.traps.remove(&host)));
     }
 
+    /// The attach's commit is held until about when the next leader has had the old owner checked.
+    /// Faults that are drawn one by one hardly ever fall together like this.
+    fn forget_a_move(&mut self, cluster: &mut Cluster) {
+        let (plan, backup) = (cluster.plan.clone(), etcd::backup());
+        let (id, client) = (number(0..plan.servers.into()) as u8, plan.any_client());
+        let (target, trap) =
+            (Host::Server(id), Trap { kind: Kind::WriteIndex, spring: Spring::HoldRequests });
+        store::with(|store| store.traps.insert(target, trap));
+        let held = RESTORATION + number(2000..10_000);
+        self.undo_after(held, move |_| _ = store::with(|store| store.traps.remove(&target)));
+
+        let life = cluster.machines.life(client).expect("clients never die");
+        let user = User::new(life, &plan, Duration::from_secs(1));
+        let (name, to) = (
+            one_of(&plan.tenants).name,
+            Migrate { server: ServerId(id.into()), force: chance(0.7) },
+        );
+        cluster
+            .machines
+            .spawn(client, async move { _ = move_tenant(&user.client, &name, to).await });
+        self.run_for(cluster, number(100..1500));
+
+        restore_etcd(cluster, if chance(0.5) { backup } else { etcd::Data::default() });
+        if chance(0.5) {
+            self.part(&[target], &controllers(cluster), true);
+        }
+    }
+
     fn jump_a_clock(&mut self, cluster: &mut Cluster) {
         let skew = dice::scale(1 << 28) as i64 * one_of(&[-1, 1]);
         trace!("by {skew} s; the store's: {}", self.store_clock_is_wrong);
@@ -254,6 +290,10 @@ fn a_while() -> u64 {
 fn everyone(cluster: &Cluster) -> Vec<Host> {
     let clients = (0..cluster.plan.clients).map(Host::Client);
     cluster.plan.nodes().into_iter().chain(clients).chain([Host::Store]).collect()
+}
+
+fn controllers(cluster: &Cluster) -> Vec<Host> {
+    (0..cluster.plan.controllers).map(Host::Controller).collect()
 }
 
 fn restore_etcd(cluster: &mut Cluster, data: etcd::Data) {

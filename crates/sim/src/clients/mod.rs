@@ -17,7 +17,7 @@ use tidewell_net::Network;
 use tidewell_types::{ErrorCode, TenantName};
 use tokio::time::sleep;
 
-pub use self::operator::judge_state;
+pub use self::operator::{judge_state, move_tenant};
 use crate::cluster::{Cluster, controller_urls};
 use crate::dice;
 use crate::model::{self, Id};

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_client::Client;
 use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{ErrorCode, Lsn, Mark, ServerId, TenantSettings};
+use tidewell_types::{Error, ErrorCode, Lsn, Mark, ServerId, TenantName, TenantSettings};
 use tokio::time::sleep;
 
 use super::{Job, User, rest};
@@ -108,10 +109,8 @@ pub async fn move_tenants(User { client, .. }: User, plan: Plan) {
             1..3 => ("fills", client.fill(server).await.map(drop)),
             _ => {
                 let (name, force) = (one_of(&plan.tenants).name, chance(0.5));
-                trace!("{name} is to move to server {server}; by force: {force}");
-                model::name(&name, |name| name.force_was_asked |= force);
-                let moved = client.migrate(&name, &Migrate { server, force }).await;
-                (if force { "moves by force" } else { "moves" }, moved.map(drop))
+                let moved = move_tenant(&client, &name, Migrate { server, force }).await;
+                (if force { "moves by force" } else { "moves" }, moved)
             }
         };
         match outcome {
@@ -119,4 +118,10 @@ pub async fn move_tenants(User { client, .. }: User, plan: Plan) {
             Err(error) => demand!(error.code != ErrorCode::Corrupt, "RetryableRefusals", "{error}"),
         }
     }
+}
+
+pub async fn move_tenant(client: &Client, name: &TenantName, to: Migrate) -> Result<(), Error> {
+    trace!("{name} is to move to server {}; by force: {}", to.server, to.force);
+    model::name(name, |name| name.force_was_asked |= to.force);
+    client.migrate(name, &to).await.map(drop)
 }

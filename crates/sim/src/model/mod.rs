@@ -124,8 +124,6 @@ impl Name {
         if route.generation < answered {
             demand!(unconfirmed, "Routes", "{route:?} was confirmed after {answered} had answered");
             count("reached: an unconfirmed route named a replaced owner");
-        } else if route.generation < self.generation && !unconfirmed {
-            count("reached: a confirmed route was behind the index");
         }
         if self.announced.as_ref().is_none_or(|it| it.generation <= route.generation) {
             self.announced = Some(route);
