@@ -36,6 +36,11 @@ pub trait FileSystem: Debug + Send + Sync {
         ALIGNMENT
     }
 
+    /// One part in this many of a disk is for evicted files that wait to be written over.
+    fn spare_share(&self) -> u64 {
+        128
+    }
+
     /// Makes an empty file for writing, and its directory if somebody has erased that.
     fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
 

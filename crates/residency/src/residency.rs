@@ -100,7 +100,7 @@ pub struct Residency {
 impl Residency {
     /// Lists the directory, which blocks. Downloads and writes will run on `background`.
     pub fn open(config: &Config, store: Store, background: Handle) -> io::Result<Arc<Residency>> {
-        let spares = Spares::for_disk(config.disk_bytes);
+        let spares = Spares::within(config.disk_bytes / config.files.spare_share());
         let disk_bytes = config.disk_bytes - spares.room_bytes();
         let (disk, files) =
             Disk::open(config.files.clone(), &config.directory, config.open_files, spares)?;

@@ -28,8 +28,8 @@ pub struct Spare {
 }
 
 impl Spares {
-    pub fn for_disk(disk_bytes: u64) -> Spares {
-        let share = (disk_bytes / 128).min(32 * footprint(EXTENT_BYTES));
+    pub fn within(most_bytes: u64) -> Spares {
+        let share = most_bytes.min(32 * footprint(EXTENT_BYTES));
         let room_bytes = if share > SMALL_BYTES { share } else { 0 };
         Spares { room_bytes, held: Meter::default(), files: Mutex::default() }
     }

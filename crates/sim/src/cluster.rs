@@ -18,7 +18,7 @@ use crate::dice::{self, chance, one_of, scale};
 use crate::disk::{Disk, Health};
 use crate::machines::Machines;
 use crate::network::{self, network_of};
-use crate::plan::Plan;
+use crate::plan::{Build, Plan};
 use crate::tally::{count, fail, trace};
 use crate::world::{self, Host, Life};
 use crate::{etcd, store};
@@ -62,7 +62,10 @@ impl Cluster {
         while world::now() < end {
             for host in self.plan.nodes() {
                 match self.machines.life(host) {
-                    Some(life) if life.is_over() => self.crash(host, scale(8000), chance(0.5)),
+                    Some(life) if life.is_over() => {
+                        let loses_power = self.nodes[&host].disk.dies_at_a_reuse() || chance(0.5);
+                        self.crash(host, scale(8000), loses_power);
+                    }
                     None if self.nodes[&host].down_until <= world::now() => self.start(host),
                     _ => {}
                 }
@@ -121,7 +124,10 @@ fn server_config(id: u8, plan: &Plan) -> tidewell_server::Config {
     let controllers = controller_urls(plan).join(",");
     tidewell_server::Config {
         memory_mb: one_of(&[1, 4, 64, 1000]),
-        disk_mb: one_of(&[0, 1, 1, 2, 1000, 1000]),
+        disk_mb: match plan.tenants[0].build {
+            Build::Churning => one_of(&[6, 8, 12]),
+            _ => one_of(&[0, 1, 1, 2, 1000, 1000]),
+        },
         max_undurable_seconds: one_of(&[1, 3, 8, 20]),
         download_parts: one_of(&[1, 3, 12]),
         ..settings(&format!(

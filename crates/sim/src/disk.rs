@@ -19,6 +19,8 @@ use crate::tally::{count, demand, witness};
 use crate::world::{self, Life};
 
 const BLOCK_BYTES: usize = 4096;
+/// Unlike a real disk, one of a few megabytes has room for spares.
+const SPARE_SHARE: u64 = 3;
 /// Whatever is older than this has reached the device by itself.
 const WRITEBACK: u64 = 10_000;
 
@@ -30,6 +32,8 @@ struct Contents {
     written_at: u64,
     /// Where it was last written, and whether that has been synced.
     last_write: (usize, bool),
+    /// What it held before it was last written over as a spare.
+    former: Option<Vec<u8>>,
 }
 
 /// How a disk behaves for now.
@@ -43,6 +47,8 @@ pub struct Health {
     pub extra_delay: u64,
     /// The power fails after this many more changes.
     pub changes_left: Option<u64>,
+    /// The power fails while the next spare is being written over, or just after, and the disk lies.
+    pub dies_at_a_reuse: bool,
 }
 
 /// The files as they were at some time.
@@ -80,12 +86,24 @@ impl Disk {
         self.0.lock().health.errors > 0.0
     }
 
+    pub fn dies_at_a_reuse(&self) -> bool {
+        self.0.lock().health.dies_at_a_reuse
+    }
+
     pub fn cut_power(&self, lies: bool) {
         let state = &mut *self.0.lock();
+        let lies = lies || state.health.dies_at_a_reuse;
         let is_recent = |at: u64| at + WRITEBACK > world::now();
         for (at, path, before) in std::mem::take(&mut state.changes).into_iter().rev() {
             if is_recent(at) && dice::chance(0.3) {
                 count("fault: disk: a change of a name undone");
+                let is_reused = |node: &Node| {
+                    let file = node.lock();
+                    file.former.is_some() && file.written_at > at
+                };
+                if !is_temporary(&path) && before.as_ref().is_some_and(is_reused) {
+                    count("reached: a reused file got its old name back");
+                }
                 match before {
                     Some(node) => state.files.insert(path, node),
                     None => state.files.remove(&path),
@@ -96,7 +114,10 @@ impl Disk {
             let (start, is_synced) = file.last_write;
             if is_recent(file.written_at) && (!is_synced || lies && dice::chance(0.5)) {
                 count("fault: disk: a file torn");
-                tear(&mut file.bytes, if is_synced { 0 } else { start });
+                match file.former.take() {
+                    Some(former) => mingle(&mut file.bytes, &former),
+                    None => tear(&mut file.bytes, if is_synced { 0 } else { start }),
+                }
             }
         }
     }
@@ -153,6 +174,21 @@ fn tear(bytes: &mut Vec<u8>, start: usize) {
             _ => {}
         }
     }
+}
+
+/// Some blocks of a file that was written over never arrived, or none did.
+fn mingle(bytes: &mut [u8], former: &[u8]) {
+    count("reached: a reused file kept blocks of its former layer");
+    let lost = dice::one_of(&[0.1, 0.5, 1.0]);
+    for (block, old) in bytes.chunks_mut(BLOCK_BYTES).zip(former.chunks(BLOCK_BYTES)) {
+        if dice::chance(lost) {
+            block.iter_mut().zip(old).for_each(|(byte, old)| *byte = *old);
+        }
+    }
+}
+
+fn is_temporary(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "tmp")
 }
 
 impl State {
@@ -252,6 +288,10 @@ impl FileSystem for Mount {
         self.sector_bytes
     }
 
+    fn spare_share(&self) -> u64 {
+        SPARE_SHARE
+    }
+
     fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
         self.open(path)
     }
@@ -308,6 +348,14 @@ impl OpenFile for Opened {
                 return Err(Errno::NOSPC.into());
             }
             let (mut file, end) = (self.node.lock(), offset as usize + bytes.len());
+            // A bundle is written again too, but never at its start.
+            if offset == 0 && !file.bytes.is_empty() {
+                count("reached: an evicted file was written over");
+                file.former = Some(file.bytes.clone());
+                if state.health.dies_at_a_reuse {
+                    state.health.changes_left = Some(dice::number(0..16));
+                }
+            }
             let length = file.bytes.len().max(end);
             file.bytes.resize(length, 0);
             file.bytes[offset as usize..end].copy_from_slice(bytes);

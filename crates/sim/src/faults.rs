@@ -13,10 +13,11 @@ use crate::clients::{User, move_tenant};
 use crate::cluster::Cluster;
 use crate::dice::{self, chance, number, one_of, scale};
 use crate::disk::{self, Health};
+use crate::plan::Build;
 use crate::store::{self, Kind, Spring, Trap, Weather};
 use crate::tally::{count, trace};
 use crate::world::{self, Host};
-use crate::{etcd, network};
+use crate::{etcd, model, network};
 
 /// Longer than a controller's lease, as any real restoration is.
 const RESTORATION: u64 = 4000;
@@ -73,6 +74,7 @@ const FAULTS: &[(&str, Fault)] = &[
     ("disk: set to die in the middle of a change", |it, cluster| {
         it.ail(cluster, Health { changes_left: Some(scale(12)), ..Health::default() })
     }),
+    REUSE_CUT_SHORT,
     ("network: a server cut off", |it, cluster| {
         it.part(&[cluster.plan.any_server()], &everyone(cluster), true)
     }),
@@ -127,6 +129,10 @@ const FAULTS: &[(&str, Fault)] = &[
     ("store: unfinished uploads lost", |_, _| store::with(|store| store.contents.uploads.clear())),
 ];
 
+const REUSE_CUT_SHORT: (&str, Fault) = ("disk: set to die as it reuses a file", |it, cluster| {
+    it.ail(cluster, Health { dies_at_a_reuse: true, ..Health::default() })
+});
+
 pub struct Nemesis {
     /// By when they are due, and then by their order.
     undoings: BTreeMap<(u64, usize), Undo>,
@@ -155,7 +161,10 @@ impl Nemesis {
             cluster.run_for(2000);
             store::with(|store| store.ignores_conditions = false);
         }
-        let kinds: Vec<_> = (0..2 + scale(24)).map(|_| one_of(FAULTS)).collect();
+        let mut kinds: Vec<_> = (0..2 + scale(24)).map(|_| one_of(FAULTS)).collect();
+        if cluster.plan.tenants[0].build == Build::Churning {
+            kinds.extend(vec![REUSE_CUT_SHORT; kinds.len()]);
+        }
         let (longest_gap, end) =
             (one_of(&[1000, 3000, 3000, 8000]), world::now() + cluster.plan.duration);
         nemesis.run_for(cluster, 1000);
@@ -207,12 +216,18 @@ impl Nemesis {
     }
 
     fn part(&mut self, these: &[Host], those: &[Host], both_ways: bool) {
+        self.part_for(a_while(), these, those, both_ways);
+    }
+
+    fn part_for(&mut self, duration: u64, these: &[Host], those: &[Host], both_ways: bool) {
         trace!("{these:?} cannot reach {those:?}");
         let pairs = these.iter().flat_map(|&from| those.iter().map(move |&to| (from, to)));
         let back = pairs.clone().map(|(from, to)| (to, from)).filter(|_| both_ways);
         let cuts: Vec<_> = pairs.chain(back).collect();
         cuts.iter().for_each(|&(from, to)| network::cut(from, to));
-        self.undo_later(|_| cuts.into_iter().for_each(|(from, to)| network::mend(from, to)));
+        self.undo_after(duration, |_| {
+            cuts.into_iter().for_each(|(from, to)| network::mend(from, to))
+        });
     }
 
     fn split(&mut self, cluster: &Cluster, both_ways: bool) {
@@ -245,27 +260,26 @@ impl Nemesis {
     /// Faults that are drawn one by one hardly ever fall together like this.
     fn forget_a_move(&mut self, cluster: &mut Cluster) {
         let (plan, backup) = (cluster.plan.clone(), etcd::backup());
-        let (id, client) = (number(0..plan.servers.into()) as u8, plan.any_client());
-        let (target, trap) =
-            (Host::Server(id), Trap { kind: Kind::WriteIndex, spring: Spring::HoldRequests });
+        let name = one_of(&plan.tenants).name;
+        let owner = model::name(&name, |name| name.announced_server());
+        let others = (0..plan.servers).filter(|&id| Some(ServerId(id.into())) != owner);
+        let Some(id) = dice::any(Vec::from_iter(others)) else { return };
+
+        let (target, held) = (Host::Server(id), RESTORATION + number(3000..9000));
+        let trap = Trap { kind: Kind::WriteIndex, spring: Spring::HoldRequests };
         store::with(|store| store.traps.insert(target, trap));
-        let held = RESTORATION + number(2000..10_000);
         self.undo_after(held, move |_| _ = store::with(|store| store.traps.remove(&target)));
 
-        let life = cluster.machines.life(client).expect("clients never die");
+        let life = cluster.machines.life(plan.any_client()).expect("clients never die");
         let user = User::new(life, &plan, Duration::from_secs(1));
-        let (name, to) = (
-            one_of(&plan.tenants).name,
-            Migrate { server: ServerId(id.into()), force: chance(0.7) },
-        );
-        cluster
-            .machines
-            .spawn(client, async move { _ = move_tenant(&user.client, &name, to).await });
-        self.run_for(cluster, number(100..1500));
+        let to = Migrate { server: ServerId(id.into()), force: chance(0.8) };
+        let moving = async move { _ = move_tenant(&user.client, &name, to).await };
+        cluster.machines.spawn(life.host, moving);
+        self.run_for(cluster, number(300..1500));
 
         restore_etcd(cluster, if chance(0.5) { backup } else { etcd::Data::default() });
         if chance(0.5) {
-            self.part(&[target], &controllers(cluster), true);
+            self.part_for(held + scale(4000), &[target], &controllers(cluster), true);
         }
     }
 

@@ -2,12 +2,14 @@
 //!
 //! Nearly everything varies, and budgets are tiny, so that a few megabytes of log meet every limit.
 
-use tidewell_types::{PageNo, Retention, TenantName, TenantSettings};
+use tidewell_types::{Lsn, PageNo, Retention, TenantName, TenantSettings};
 
 use crate::dice::{chance, index, number, one_of, scale};
 use crate::network::Quality;
 use crate::store::Weather;
 use crate::world::Host;
+
+const POSITIONS_A_PAGE: u64 = 100;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -44,6 +46,10 @@ pub enum Build {
     Fragmented,
     /// Layers of this many pages, which are downloaded for a crowd or even have several extents.
     Bulky(usize),
+    /// It keeps beginning new pages, and a reader follows. So a snapshot lacks some that are kept.
+    Growing,
+    /// It is rewritten again and again, on disks that hold a few copies. So evicted files are reused.
+    Churning,
 }
 
 impl Plan {
@@ -54,10 +60,12 @@ impl Plan {
             0..6 => tenants[0] = TenantPlan::draw(0, Build::Fragmented),
             6..16 => tenants[0] = TenantPlan::draw(0, Build::Bulky(index(100..300))),
             16 => tenants[0] = TenantPlan::draw(0, Build::Bulky(index(1100..2200))),
+            17..37 => tenants[0] = TenantPlan::draw(0, Build::Growing),
+            37..45 => tenants[0] = TenantPlan::draw(0, Build::Churning),
             _ => {}
         }
         let often = |chances: &[f64]| one_of(&[&[0.0; 3], chances].concat());
-        let is_small = tenants[0].build == Build::Small;
+        let is_small = matches!(tenants[0].build, Build::Small | Build::Growing);
         Plan {
             servers: one_of(&[1, 2, 2, 3, 3, 3, 4]),
             controllers: one_of(&[1, 1, 2, 2, 3]),
@@ -107,6 +115,11 @@ impl Plan {
 }
 
 impl TenantPlan {
+    /// The pages that a growing tenant has begun by `lsn`.
+    pub fn begun_by(&self, lsn: Lsn) -> &[PageNo] {
+        &self.pages[..self.pages.len().min(1 + (lsn.0 / POSITIONS_A_PAGE) as usize)]
+    }
+
     fn draw(ordinal: u64, build: Build) -> TenantPlan {
         let (count, layer_bytes) = match build {
             Build::Small => {
@@ -114,6 +127,8 @@ impl TenantPlan {
             }
             Build::Fragmented => (number(100..200), Some(1)),
             Build::Bulky(pages) => (pages as u64, None),
+            Build::Growing => (number(40..120), Some(one_of(&[1, 2000, 10_000]))),
+            Build::Churning => (number(135..150), None),
         };
         let gap = one_of(&[1, 1, 700, u64::MAX / count]);
         let first = one_of(&[0, u64::MAX - gap * (count - 1)]);
@@ -129,7 +144,11 @@ impl TenantPlan {
             build,
             has_rivals: chance(0.5),
             is_mortal: build == Build::Small && chance(0.2),
-            pace: if build == Build::Small { one_of(&[300, 1000, 1000, 4000]) } else { 4000 },
+            pace: match build {
+                Build::Small => one_of(&[300, 1000, 1000, 4000]),
+                Build::Growing => one_of(&[100, 300]),
+                _ => 4000,
+            },
         }
     }
 }

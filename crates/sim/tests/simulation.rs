@@ -26,6 +26,8 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "retention moved a horizon",
         "images were made from kept pages",
         "a flush put a block in the cache",
+        "an evicted file was written over",
+        "an unconfirmed route named a replaced owner",
     ] {
         assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
     }

@@ -20,8 +20,11 @@ fn changes(plan: &TenantPlan, last: Lsn) -> Vec<(PageNo, Change)> {
     let every_page =
         |change: &dyn Fn() -> Change| plan.pages.iter().map(|&page| (page, change())).collect();
     match plan.build {
-        Build::Bulky(_) if last.0 == 0 => {
-            every_page(&|| Change::Image { data: data(PAGE_BYTES, PAGE_BYTES) })
+        Build::Bulky(_) if last.0 == 0 => every_page(&noise),
+        Build::Churning if last.0 == 0 || chance(0.15) => every_page(&noise),
+        Build::Growing => {
+            let begun = plan.begun_by(last);
+            vec![(one_of(begun), any_change()), (begun[begun.len() - 1], small_change())]
         }
         Build::Fragmented if last.0 == 0 || chance(0.04) => every_page(&small_change),
         // Enough for the server to cut the page's chain.
@@ -37,6 +40,10 @@ fn any_change() -> Change {
         true => Change::Image { data: data(PAGE_BYTES, one_of(&[0, 100, PAGE_BYTES, PAGE_BYTES])) },
         false => small_change(),
     }
+}
+
+fn noise() -> Change {
+    Change::Image { data: data(PAGE_BYTES, PAGE_BYTES) }
 }
 
 fn small_change() -> Change {

@@ -22,7 +22,7 @@ use crate::cluster::{Cluster, controller_urls};
 use crate::dice;
 use crate::model::{self, Id};
 use crate::network::network_of;
-use crate::plan::{Plan, TenantPlan};
+use crate::plan::{Build, Plan, TenantPlan};
 use crate::tally::demand;
 use crate::world::{Host, Life};
 
@@ -81,7 +81,9 @@ pub fn start(cluster: &mut Cluster) {
             |job| Box::pin(readers::at_any_old_address(job)),
             |job| Box::pin(operator::tend(job)),
         ];
-        for &work in writers.iter().chain(&others) {
+        let follower: Work = |job| Box::pin(readers::behind_the_writer(job));
+        let follower = (tenant.build == Build::Growing).then_some(&follower);
+        for &work in writers.iter().chain(&others).chain(follower) {
             employ(&|user| Box::pin(keep_working(user, tenant.clone(), work)));
         }
     }

@@ -35,20 +35,37 @@ async fn with_the_library(job: &Job, bare: f64) -> bool {
     if chance(bare) {
         position = position.lsn.into();
     }
-    let question = Question::new(&job.id, position.generation, position.lsn, &pages);
+    read(job, position, &pages).await
+}
+
+/// Returns whether the tenant may still be there.
+async fn read(job: &Job, position: Position, pages: &[PageNo]) -> bool {
+    let question = Question::new(&job.id, position.generation, position.lsn, pages);
     // A reader that gives up early cancels whatever it had begun.
     let tenant = if chance(0.1) {
         &job.tenant.with_deadline(Duration::from_millis(scale(200)))
     } else {
         &job.tenant
     };
-    match tenant.read(position, &pages).await {
+    match tenant.read(position, pages).await {
         Ok(batch) => {
             question.answered(&batch.pages.into_iter().map(|it| it.bytes).collect::<Vec<_>>())
         }
         Err(failed) => return question.refused(&failed.error),
     }
     true
+}
+
+/// Reads the newest pages of a growing tenant at the tip, or all, so that they are kept.
+pub async fn behind_the_writer(job: Job) {
+    while rest(job.plan.pace).await {
+        let (generation, lsn) = model::tenant(&job.id, |tenant| tenant.reach(0));
+        let begun = job.plan.begun_by(lsn);
+        let pages = if chance(0.05) { begun } else { &begun[begun.len().saturating_sub(2)..] };
+        if !read(&job, Position { lsn, generation }, pages).await {
+            return;
+        }
+    }
 }
 
 async fn over_http(job @ Job { user, plan, id, .. }: &Job, http: &Http) -> Option<bool> {

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use tidewell_protocol::http::{Route, RouteAnswer};
-use tidewell_types::{Entry, Generation, Incarnation, Lsn, Mark, Retention, TenantName};
+use tidewell_types::{Entry, Generation, Incarnation, Lsn, Mark, Retention, ServerId, TenantName};
 
 pub use self::answers::Question;
 use self::history::{History, Point};
@@ -128,6 +128,10 @@ impl Name {
         if self.announced.as_ref().is_none_or(|it| it.generation <= route.generation) {
             self.announced = Some(route);
         }
+    }
+
+    pub fn announced_server(&self) -> Option<ServerId> {
+        self.announced.as_ref().map(|route| route.server)
     }
 
     /// An owner that has been announced, and has yet to answer.
