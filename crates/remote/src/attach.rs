@@ -44,7 +44,7 @@ pub enum AttachError {
 
 /// Becomes the tenant's owner in `generation`, however long that takes.
 ///
-/// If the future is dropped the fence may still land, so the generation must not be used again.
+/// If the future is dropped the fence may still land, and then supersedes another try at its generation.
 pub async fn attach(
     store: &Store,
     tenant: &TenantName,

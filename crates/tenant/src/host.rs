@@ -377,7 +377,6 @@ impl Host {
         leave: BoxFuture<'static, ()>,
     ) {
         let attach = Box::pin(self.attach_in_turn(&name, &slot, expect, leave));
-        let called_off = || Err(AttachFailure::Failed(Error::moved("the attach was called off")));
         let outcome = slot.ended.run_until_cancelled(attach).await.unwrap_or_else(called_off);
         let _ = slot.outcome.set(outcome.clone());
         let stored = match outcome {
@@ -426,6 +425,10 @@ impl Host {
             Ok(committer) => {
                 drop(turn);
                 leave.await;
+                // If this task had no turn for a while, the leave may be from the next leader.
+                if slot.ended.is_cancelled() {
+                    return called_off();
+                }
                 let (context, ended) = (self.context.clone(), slot.ended.clone());
                 Ok(Tenant::start(Attachment::new(context, committer, ended)))
             }
@@ -485,4 +488,8 @@ impl Host {
             total -= bytes;
         }
     }
+}
+
+fn called_off() -> Result<Tenant, AttachFailure> {
+    Err(AttachFailure::Failed(Error::moved("the attach was called off")))
 }

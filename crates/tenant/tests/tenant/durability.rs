@@ -192,6 +192,25 @@ fn a_tenant_is_not_served_before_its_index_is_stored_nor_after_a_deletion_overta
 }
 
 #[test]
+fn an_attach_that_was_called_off_is_not_served_on_a_leave_that_came_afterwards() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let (name, create) = ("a".parse().unwrap(), Expect::Create(TenantSettings::default()));
+        let (give_leave, leave) = tokio::sync::oneshot::channel();
+        let leave = async { leave.await.unwrap() };
+        drop(server.host.attach_with_leave("a".parse().unwrap(), Generation(1), create, leave));
+        // The attach gets no turn between the two, as on a busy machine.
+        let change_leaders = async {
+            settle().await;
+            server.host.call_off_attaches();
+            give_leave.send(()).unwrap();
+        };
+        let (found, ()) = tokio::join!(server.host.find(&name, None, None, HOUR), change_leaders);
+        assert_eq!(refusal(found), ErrorCode::Moved);
+    });
+}
+
+#[test]
 fn deletes_that_are_held_across_a_restart_and_more_compactions_harm_nothing() {
     simulate(async {
         let mut server = Server::new(Setup::manual().layers_of(12 << 10));

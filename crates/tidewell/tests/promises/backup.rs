@@ -194,12 +194,13 @@ async fn assert_nobody_is_ahead_of(vouched: &Route, rig: &Rig) {
 }
 
 /// The late commit fences the owner on record. Only the index's generation can make log durable.
-async fn assert_route_follows_the_index(shop: &mut Subject, rig: &Rig) {
+async fn assert_route_follows_the_index(shop: &mut Subject, fenced: &Route, rig: &Rig) {
     let writer = shop.tenant.open_writer(WriterOptions::default()).await.unwrap();
     writer.append_all(&shop.compose(50)).await.unwrap();
     timeout(PATIENCE, writer.flush()).await.unwrap().unwrap();
     let (route, state) = (confirmed_route(rig).await, shop.state().await);
     assert_eq!((route.generation, durable(&state)), (state.generation, shop.tip));
+    assert!(route.generation.0 > fenced.generation.0 + 1, "the late commit never landed");
     shop.assert_exact().await;
 }
 
@@ -222,7 +223,7 @@ async fn an_attach_that_a_restored_controller_forgot_never_serves_behind_its_bac
     let vouched = confirmed_route(&rig).await;
     rig.store().release(commit).await.unwrap();
     assert_nobody_is_ahead_of(&vouched, &rig).await;
-    assert_route_follows_the_index(&mut shop, &rig).await;
+    assert_route_follows_the_index(&mut shop, &vouched, &rig).await;
 }
 
 #[tokio::test]
@@ -241,7 +242,7 @@ async fn an_attach_serves_nothing_while_its_leader_may_have_been_replaced() {
 
     rig.cluster.resume(Node::Controller).unwrap();
     assert_nobody_is_ahead_of(&vouched, &rig).await;
-    assert_route_follows_the_index(&mut shop, &rig).await;
+    assert_route_follows_the_index(&mut shop, &vouched, &rig).await;
 }
 
 #[tokio::test]
