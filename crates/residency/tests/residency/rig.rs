@@ -196,7 +196,7 @@ fn contents(layer: u8, page: u64) -> Bytes {
 }
 
 /// Each page is a block of its own.
-fn build(number: u8, pages: u64) -> Finished {
+pub fn build(number: u8, pages: u64) -> Finished {
     let namespace = Namespace { tenant: "shop".parse().unwrap(), incarnation: Incarnation(1) };
     let (namespace, counter) = (Arc::new(namespace), number.into());
     let object = ObjectName { namespace, generation: Generation(1), counter };

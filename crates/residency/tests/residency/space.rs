@@ -1,16 +1,19 @@
 //! The disk's budget is never passed, and nothing waits for room that may never come.
 
+use std::collections::HashMap;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_layer::checksum;
+use tidewell_layer::{Layer, checksum};
 use tidewell_residency::Staged;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::rig::{LARGE, LATENCY, Rig, SMALL, TINY, settle};
+use crate::rig::{LARGE, LATENCY, Rig, SMALL, TINY, build, settle};
 
 async fn assert_uploadable(staged: &Staged) {
     let pieces = join_all((0..staged.pieces()).map(|number| staged.piece(number))).await;
@@ -207,7 +210,7 @@ async fn a_full_disk_writes_over_what_it_evicts_and_leaves_no_spare_behind() {
                 .extend(rig.files().iter().map(|it| (it.clone(), fs::File::open(it).unwrap())));
         }
     }
-    let is_renamed = |(path, file): &&(std::path::PathBuf, fs::File)| {
+    let is_renamed = |(path, file): &&(PathBuf, fs::File)| {
         !path.exists() && file.metadata().unwrap().nlink() == 1
     };
     assert!(first_files.iter().filter(is_renamed).count() > 5);
@@ -219,4 +222,47 @@ async fn a_full_disk_writes_over_what_it_evicts_and_leaves_no_spare_behind() {
         rig.read(layer, 129).await.unwrap();
     }
     rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_that_undoes_half_of_a_files_reuse_changes_no_page() {
+    const PAGES: u64 = 130;
+    let mut rig = Rig::with(|config| config.disk_bytes = 170 << 20);
+    let (mut layers, mut first_files) = (Vec::new(), Vec::new());
+    for number in 0..190 {
+        layers.push(rig.local(number, PAGES).await);
+        if number == 150 {
+            let open = |path: PathBuf| (fs::File::open(&path).unwrap(), path);
+            first_files.extend(rig.files().into_iter().map(open));
+        }
+    }
+    settle().await;
+    let inode = |file: std::io::Result<fs::Metadata>| file.unwrap().ino();
+    let names = HashMap::<_, _>::from_iter(
+        rig.files().into_iter().map(|path| (inode(path.metadata()), path)),
+    );
+    let reused = first_files.iter().filter(|(_, old)| !old.exists());
+    let reused = reused.filter_map(|(file, old)| Some((old, names.get(&inode(file.metadata()))?)));
+    let reused = Vec::from_iter(reused);
+    assert!(reused.len() > 5);
+
+    // The layers are of one size, so only their checksums tell them apart.
+    for (turn, &(old, new)) in reused.iter().enumerate() {
+        if turn % 2 == 0 {
+            fs::rename(new, old).unwrap();
+        } else {
+            let has_old_name = |layer: &&Arc<Layer>| {
+                old.to_str().unwrap().contains(&format!("{:02x}", layer.id.0[0]).repeat(16))
+            };
+            let number = layers.iter().find(has_old_name).unwrap().id.0[0];
+            let former = build(number, PAGES).rest;
+            let file = fs::OpenOptions::new().write(true).open(new).unwrap();
+            file.write_all_at(&former[..former.len() / 2], 0).unwrap();
+        }
+    }
+    rig.restart().await;
+    for layer in &layers {
+        rig.read(layer, 0).await.unwrap();
+    }
+    assert_eq!(rig.counter("damaged_files"), reused.len() as u64);
 }
