@@ -138,6 +138,8 @@ A review of the fix by someone else found nothing to change.
 Two gaps remain, both known from reading. An unconfirmed deletion can still reach its own tenant through such a server.
 And a saved record of a deletion that has seen no incarnation yet dooms any below its generation, since it must outlive a restart.
 To hit a later tenant, a backup of that very moment would have to be restored after the records had been lost once already.
+A new leader could spare whatever such a record finds, but then an ordinary restart would drop the deletion, which `late_calls_and_restarts…` forbids.
+Telling the two apart needs a mark of the creation in the index. So both gaps are [stated as limits](../docs/protocol.md#routes).
 
 ## From a review of the work on floods
 
@@ -177,3 +179,9 @@ dies in that moment waits for the next.
 
 `a_restored_controller_learns…` demanded that the forgotten move take effect, which nothing promises. Two tests in `promises/backup.rs` replace it. They demand that
 its generation never answers ahead of a confirmed route, and that the route follows the index. Both fail without the mend.
+
+A review by someone else found one hole. An attach that had been called off, and got no turn until the next leader had accepted a heartbeat, took that for its leave. A request
+that was waiting for it was then handed the ended attachment. It now looks again after its leave, and `an_attach_that_was_called_off…` fails without that.
+The two new tests would also have passed if the late commit had never landed, and now demand that it did. They ask less than the old one in one way, since the system now does less:
+the route follows the index when the fenced owner next commits, and not by itself. Until then no higher generation has answered, so that owner's answers are right.
+[The simulation](simulation.md#routes) now finds this bug too.
