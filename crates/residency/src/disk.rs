@@ -92,8 +92,8 @@ impl Disk {
         let (mut span, mut filled) = (Span::around(range, self.files.sector_bytes()), 0);
         let target = &mut span.buffer[span.target.clone()];
         self.bulk.in_pieces(target.len(), |piece| {
-            let read = descriptor.read(&mut target[piece], span.offset + filled as u64);
-            read.map(|bytes| filled += bytes)
+            let offset = span.offset + piece.start as u64;
+            descriptor.read(&mut target[piece], offset).map(|bytes| filled += bytes)
         })?;
         span.into_wanted(filled)
     }
@@ -116,12 +116,12 @@ impl Disk {
 
     /// Writes a whole file, or leaves nothing.
     ///
-    /// The directory is not synced. A rename that a power cut undoes costs a download, and a
+    /// Its new name is not synced. A rename that a power cut undoes costs a download, and a
     /// restart drops everything that was not uploaded anyway.
     pub fn write(&self, file: &ExtentFile, data: &[u8]) -> io::Result<()> {
         let path = self.path(file);
         let spare = self.spares.take_covered_by(file.bytes).map(|spare| spare.path);
-        let reused = spare.as_ref().and_then(|spare| self.files.open_to_write(spare).ok());
+        let reused = spare.as_ref().and_then(|spare| self.reopen(spare).ok());
         let temporary = spare.unwrap_or_else(|| path.with_added_extension("tmp"));
         // A bundle is written in full now, so that its blocks lie together on the device.
         let bytes = file.slot.map_or(padded(file.bytes), |slot| slot.bundle_bytes) as usize;
@@ -178,6 +178,12 @@ impl Disk {
             return false;
         }
         true
+    }
+
+    /// A file's name says what room it takes, so a power cut must not give the old one back once it has grown.
+    fn reopen(&self, spare: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.files.sync_directory(spare.parent().unwrap_or(&self.root))?;
+        self.files.open_to_write(spare)
     }
 
     fn unlink(&self, path: &Path) -> io::Result<()> {

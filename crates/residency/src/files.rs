@@ -55,6 +55,9 @@ pub trait FileSystem: Debug + Send + Sync {
 
     /// Removes a file. A power cut may undo it.
     fn remove(&self, path: &Path) -> io::Result<()>;
+
+    /// Makes the changes of names in a directory survive a power cut.
+    fn sync_directory(&self, directory: &Path) -> io::Result<()>;
 }
 
 /// An open file. Buffers, offsets and lengths are aligned for direct I/O.
@@ -175,6 +178,10 @@ impl FileSystem for LocalFiles {
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
         fs::rename(from, to)
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        File::open(directory)?.sync_all()
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {

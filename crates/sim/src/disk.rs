@@ -1,6 +1,6 @@
 //! A server's file system, which can lose, tear, rot and refuse.
 //!
-//! The server never syncs a directory, so a power cut may undo any recent change of a name, in any
+//! A power cut may undo any recent change of a name whose directory has not been synced, in any
 //! combination. It tears every file that was not synced, and on a disk that lies, recent ones that were.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,7 +15,7 @@ use tidewell_residency::{FileSystem, OpenFile};
 use tokio::runtime::Handle;
 
 use crate::dice;
-use crate::tally::{count, demand, witness};
+use crate::tally::{count, demand, fail, witness};
 use crate::world::{self, Life};
 
 const BLOCK_BYTES: usize = 4096;
@@ -32,7 +32,8 @@ struct Contents {
     written_at: u64,
     /// Where it was last written, and whether that has been synced.
     last_write: (usize, bool),
-    /// What it held before it was last written over as a spare.
+    /// When it was last written over as a spare, and what it held before.
+    reused_at: u64,
     former: Option<Vec<u8>>,
 }
 
@@ -97,12 +98,9 @@ impl Disk {
         for (at, path, before) in std::mem::take(&mut state.changes).into_iter().rev() {
             if is_recent(at) && dice::chance(0.3) {
                 count("fault: disk: a change of a name undone");
-                let is_reused = |node: &Node| {
-                    let file = node.lock();
-                    file.former.is_some() && file.written_at > at
-                };
+                let is_reused = |node: &Node| node.lock().reused_at > at;
                 if !is_temporary(&path) && before.as_ref().is_some_and(is_reused) {
-                    count("reached: a reused file got its old name back");
+                    fail("Budgets", format!("{path:?} is back, and has been written over since"));
                 }
                 match before {
                     Some(node) => state.files.insert(path, node),
@@ -314,6 +312,13 @@ impl FileSystem for Mount {
         })
     }
 
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        self.call(true, |state| {
+            state.changes.retain(|(_, path, _)| path.parent() != Some(directory));
+            Ok(())
+        })
+    }
+
     fn remove(&self, path: &Path) -> io::Result<()> {
         self.call(true, |state| Ok(state.name(path, None).map(drop).ok_or(Errno::NOENT)?))
     }
@@ -351,7 +356,7 @@ impl OpenFile for Opened {
             // A bundle is written again too, but never at its start.
             if offset == 0 && !file.bytes.is_empty() {
                 count("reached: an evicted file was written over");
-                file.former = Some(file.bytes.clone());
+                (file.reused_at, file.former) = (world::now(), Some(file.bytes.clone()));
                 if state.health.dies_at_a_reuse {
                     state.health.changes_left = Some(dice::number(0..16));
                 }
