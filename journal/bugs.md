@@ -185,3 +185,15 @@ that was waiting for it was then handed the ended attachment. It now looks again
 The two new tests would also have passed if the late commit had never landed, and now demand that it did. They ask less than the old one in one way, since the system now does less:
 the route follows the index when the fenced owner next commits, and not by itself. Until then no higher generation has answered, so that owner's answers are right.
 [The simulation](simulation.md#routes) now finds this bug too.
+
+## From power cuts while files are reused
+
+The simulation found both as soon as it [wrote over evicted files](simulation.md#files-that-are-written-over). Neither changes an answer.
+
+| Bug | Now | Seeds of 100,000 |
+|---|---|--:|
+| A spare grew, and a power cut gave it its old name back. A restart takes sizes from names, so the disk passed its budget. | The spare's directory is synced before it is written over. | 3 |
+| A large read of a file that ended early went on from where it had ended, which direct I/O refuses. A shortened spare under its old name is such a file. | Each piece is read at its own offset. | 21 |
+
+The first costs one more sync for each file that is reused. We could have reused only files that need not grow, but that would bring discards back.
+We could have looked at every file's length, but that would slow a restart.

@@ -25,7 +25,7 @@ The copy is an open layer of bases, so it needed no new structure and counts as 
 
 Neither design can change an answer. A page is taken from memory only if its last change is at or below the position, and any other is read
 from its layers. A planted bug that drops that test is caught by a test and by the history check. The simulation caught it under the long hold, and
-[no longer does](simulation.md).
+again once it had [tenants that grow](simulation.md#repeated-at-a3e1fb2).
 
 ## Also
 

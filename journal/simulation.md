@@ -168,8 +168,6 @@ a flush put in the cache in 20,884. A fifteenth planted bug makes an image from 
 *ExactReads* catches it in 5 of the first 1,000 seeds, first in 211. We tried adding a tenant whose pages are all read at the tip all the
 time. That made it 8, so we left it out.
 
-No seed writes over an evicted file, which takes a full disk of over 128 MB. Only `residency`'s tests aim at that, and none cuts the power.
-
 ## Repeated at `a3e1fb2`
 
 Seeds 500,000 to 599,999 pass. They simulated 42 days, with 1.3 million attaches, 13 million commits and 2.3 million compactions, and
@@ -179,5 +177,59 @@ Images were made from kept pages 259,655 times, in 43,819 seeds.
 With nothing planted, all three checks passed. The simulation caught 14 of the 15 planted bugs, each within 5 s. It **missed** the image
 from a later page: seeds 0 to 2,999 passed with the same fingerprint as without the bug. One test and the history check caught that one.
 The tests missed the stale route, and hung on the deletion before the commit. The history check missed the retention by one clock,
-the missing layer and the unchecked upload, and took 547 s over the horizon's fall. So `scripts/plant-bugs` fails
-until the simulation reaches a page that a snapshot lacks and that is kept later.
+the missing layer and the unchecked upload, and took 547 s over the horizon's fall.
+
+A snapshot lacks the pages that were first written after its list was made, and our tenants wrote to the same few pages from the start.
+Now one seed in ten has a tenant that keeps beginning new pages, with a reader close behind. That caught the bug, unchanged, in 19 of the first 2,000 seeds.
+
+## Routes
+
+The history check found [an attach that outlived its leader](bugs.md#an-attach-that-outlived-its-leader), which hundreds of thousands of seeds had not.
+The model had no rule on routes. Its clients used the library, which hides whether a route is confirmed, and it lets any generation answer
+a bare position above the durable one. It also takes an attach whose commit waits for seconds, records that are lost just then, and a client that
+goes on asking the announced owner.
+
+| The code before the mend, with | Seeds that fail *Routes* |
+|---|--:|
+| the rule, a client that asks for routes, and one that waits for each announced owner | 2 of 20,000 |
+| and a fault that holds a move's commit and loses the records | 3 of 2,000 |
+| and that move never going to the owner, with any cut from the controllers outlasting the hold | 10 of 2,000 |
+
+With the mend none fails. Each half of it is a planted bug. Serving without waiting for a heartbeat fails 4 of 2,000 seeds.
+Not calling attaches off fails 29, of which 5 break *Routes* and the rest *Recovery*.
+
+## Files that are written over
+
+A real disk has spares only above 128 MB, so no seed had any. A simulated one now sets aside a third of its room, and one seed in 25
+rewrites a tenant on disks that hold a few copies of it. There the power fails during a reuse, and blocks of the former layer stay.
+
+No byte was wrong, but 24 of the first 100,000 seeds failed, on [two bugs](bugs.md#from-power-cuts-while-files-are-reused). Three of them passed their budget, so
+the disk now fails any run in which a file that was written over gets its old name back. That catches the planted form of the bug at seed 33.
+
+We also planted a checksum that leaves out the layer, expecting these seeds to catch it. The two of 2,000 that did were ordinary ones.
+Probably the layers here differ too much in size to pass for each other. So a test of `residency` stages that power cut with layers of one size, and it does fail.
+
+## Repeated at `aa9adf3`
+
+Seeds 600,000 to 799,999 pass. The first half are those of which 24 had failed. They simulated 84 days, with 2.5 million attaches, 27 million commits and
+4.8 million compactions, and checked 278 million pages, 65 million reports of marks and 25 million routes. There were 4,776,041 faults of 44 kinds, at least 92,735 of each.
+
+| Branch | Times | In seeds |
+|---|--:|--:|
+| images were made from kept pages | 529,224 | 90,435 |
+| an unconfirmed route named a replaced owner | 17,376 | 3,409 |
+| an evicted file was written over | 27,694 | 6,308 |
+| a reused file kept blocks of its former layer | 3,471 | 2,433 |
+
+With nothing planted, all three checks passed. The simulation caught all 19 planted bugs, each within 24 s on 8 cores and by seed 527. These five are new, or had been missed:
+
+| Bug | First seed | Rule | Tests | History check |
+|---|--:|---|---|---|
+| Make an image from a later page | 12 | *ExactReads* | caught | in one run of two |
+| Serve an attach without a heartbeat | 280 | *Routes* | caught | missed |
+| Go on with a former leader's attaches | 49 | *Routes* | only those of `promises/backup.rs` | missed |
+| Reuse a file before its rename is synced | 33 | *Budgets* | missed | missed |
+| Leave the layer out of a checksum | 230 | *ExactReads* | caught | missed |
+
+Of the others, the tests missed the stale route and hung on the deletion before the commit. The history check missed the retention by one clock,
+the missing layer, the equal generation and the sweep.
