@@ -4,6 +4,7 @@
 //! other, an item can grow where it is, and the cache can hand whole chunks back by moving a few cells.
 //! Items are copied in and out under their shard's lock, and nothing else ever points to them.
 
+mod slots;
 #[cfg(test)]
 mod tests;
 
@@ -11,12 +12,14 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use foldhash::fast::FixedState;
-use indexmap::IndexMap;
+use foldhash::quality::FixedState;
 use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 use tidewell_types::Lsn;
 
+use self::slots::{Hashed, Outline, Slots};
 use crate::chunks::{CHUNK_BYTES, Chunk, Chunks};
+use crate::hint::will_need;
 use crate::worth::{Epoch, Family, Hits};
 
 pub const CELL_BYTES: usize = 512;
@@ -44,6 +47,9 @@ pub struct Label {
 
 struct Entry {
     family: Arc<Family>,
+    /// Its own number in the family.
+    number: u64,
+    hash: u32,
     hits: Hits,
     lsn: Lsn,
     first_bytes: u16,
@@ -61,20 +67,27 @@ impl Entry {
     }
 }
 
-/// A family's serial number, and the item's own number in it.
-type Key = (u64, u64);
+impl Hashed for Entry {
+    fn hash(&self) -> u32 {
+        self.hash
+    }
+}
 
-#[repr(align(128))]
 struct Shard {
-    entries: IndexMap<Key, Entry, FixedState>,
+    entries: Slots<Entry>,
     chunks: Vec<Chunk>,
     free: Vec<u16>,
     uses: u32,
     random: fastrand::Rng,
 }
 
+#[repr(align(128))]
+struct Guarded(Mutex<Shard>);
+
 pub struct Cells {
-    shards: Box<[Mutex<Shard>]>,
+    shards: Box<[Guarded]>,
+    outlines: Box<[Outline]>,
+    taken_chunks: AtomicUsize,
     pool: Chunks,
     limit_chunks: AtomicUsize,
     /// An epoch is about half as many uses as there is room for pages.
@@ -92,17 +105,17 @@ impl Cells {
     /// It suits limits of up to `most_bytes`, and starts with that one.
     pub fn new(pool: Chunks, most_bytes: u64) -> Cells {
         let shard = |number| Shard {
-            entries: IndexMap::default(),
+            entries: Slots::new(),
             chunks: Vec::new(),
             free: Vec::new(),
             uses: 0,
             random: fastrand::Rng::with_seed(number),
         };
+        let numbers = 0..most_bytes.div_ceil(SHARD_BYTES).max(1);
         let cells = Cells {
-            shards: (0..most_bytes.div_ceil(SHARD_BYTES).max(1))
-                .map(shard)
-                .map(Mutex::new)
-                .collect(),
+            shards: numbers.clone().map(|number| Guarded(Mutex::new(shard(number)))).collect(),
+            outlines: numbers.map(|_| Outline::default()).collect(),
+            taken_chunks: AtomicUsize::new(0),
             pool,
             limit_chunks: AtomicUsize::new(0),
             uses_an_epoch: (most_bytes >> 13).max(64),
@@ -115,36 +128,53 @@ impl Cells {
     /// Evicts what no longer fits, and gives its chunks back to the pool.
     pub fn set_limit(&self, bytes: u64) {
         let chunks = (bytes / (CHUNK_BYTES + ENTRY_BYTES_A_CHUNK) as u64) as usize;
-        if self.limit_chunks.swap(chunks, Relaxed) > chunks {
-            for (number, shard) in self.shards.iter().enumerate() {
-                // A chunk at a time, so that readers get their turn.
-                while shard.lock().shed_above(self.quota(number), self.now()) {}
+        let before = self.limit_chunks.swap(chunks, Relaxed);
+        for (number, Guarded(shard)) in self.shards.iter().enumerate() {
+            // A chunk at a time, so that readers get their turn.
+            while self.share(chunks, number) < self.share(before, number)
+                && shard.lock().shed_above(self.quota(number), self.now())
+            {
+                self.taken_chunks.fetch_sub(1, Relaxed);
             }
         }
     }
 
-    /// The memory that holds items, and all that it has taken.
-    pub fn used_and_taken_bytes(&self) -> (u64, u64) {
-        self.shards.iter().map(Mutex::lock).fold((0, 0), |(used, taken), shard| {
-            let cells = shard.chunks.len() * CELLS_A_CHUNK - shard.free.len();
-            let chunks = shard.chunks.len() * (CHUNK_BYTES + ENTRY_BYTES_A_CHUNK);
-            (used + (cells * CELL_BYTES) as u64, taken + chunks as u64)
-        })
+    /// The memory that holds items.
+    pub fn used_bytes(&self) -> u64 {
+        let used = |Guarded(shard): &Guarded| {
+            let shard = shard.lock();
+            ((shard.chunks.len() * CELLS_A_CHUNK - shard.free.len()) * CELL_BYTES) as u64
+        };
+        self.shards.iter().map(used).sum()
+    }
+
+    /// All the memory that it has taken.
+    pub fn taken_bytes(&self) -> u64 {
+        (self.taken_chunks.load(Relaxed) * (CHUNK_BYTES + ENTRY_BYTES_A_CHUNK)) as u64
     }
 
     /// Takes the item's place, whether or not there is one. Other threads wait until it is dropped.
     pub fn place<'a>(&'a self, family: &'a Arc<Family>, number: u64) -> Place<'a> {
-        let key = (family.serial, number);
-        let hash = FixedState::with_seed(1).hash_one(key) >> 32;
-        let shard_number = ((hash * self.shards.len() as u64) >> 32) as usize;
-        let shard = self.shards[shard_number].lock();
-        Place {
-            index: shard.entries.get_index_of(&key),
-            cache: self,
-            shard,
-            shard_number,
-            family,
-            key,
+        let (shard_number, hash) = self.address(family, number);
+        let shard = self.shards[shard_number].0.lock();
+        let index = shard.find(family, number, hash);
+        Place { cache: self, shard, shard_number, family, number, hash, index }
+    }
+
+    /// Hints that the item's place will be taken soon.
+    pub fn expect_place(&self, family: &Family, number: u64) {
+        let (shard_number, hash) = self.address(family, number);
+        will_need(&self.shards[shard_number]);
+        self.outlines[shard_number].expect::<Entry>(hash);
+    }
+
+    /// Hints that the item will be copied soon, a while after [`Cells::expect_place`].
+    pub fn expect_item(&self, family: &Arc<Family>, number: u64) {
+        let (shard_number, hash) = self.address(family, number);
+        if let Some(shard) = self.shards[shard_number].0.try_lock()
+            && let Some(index) = shard.find(family, number, hash)
+        {
+            shard.expect_cells(&shard.entries[index]);
         }
     }
 
@@ -154,8 +184,17 @@ impl Cells {
     }
 
     fn quota(&self, shard_number: usize) -> usize {
-        let share = (self.limit_chunks.load(Relaxed) + shard_number) / self.shards.len();
-        share.min(MAX_SHARD_CHUNKS)
+        self.share(self.limit_chunks.load(Relaxed), shard_number)
+    }
+
+    fn share(&self, chunks: usize, shard_number: usize) -> usize {
+        ((chunks + shard_number) / self.shards.len()).min(MAX_SHARD_CHUNKS)
+    }
+
+    /// The item's shard, and its hash there.
+    fn address(&self, family: &Family, number: u64) -> (usize, u32) {
+        let hash = FixedState::with_seed(1).hash_one((family.serial, number));
+        ((((hash >> 32) * self.shards.len() as u64) >> 32) as usize, hash as u32)
     }
 
     fn now(&self) -> Epoch {
@@ -169,7 +208,8 @@ pub struct Place<'a> {
     shard: MutexGuard<'a, Shard>,
     shard_number: usize,
     family: &'a Arc<Family>,
-    key: Key,
+    number: u64,
+    hash: u32,
     index: Option<usize>,
 }
 
@@ -184,8 +224,7 @@ impl Place<'_> {
     pub fn copy_to<'out>(&self, out: &'out mut [u8; MAX_ITEM_BYTES]) -> &'out [u8] {
         let entry = &self.shard.entries[self.index.expect("the item is there")];
         let cells = entry.cells[..entry.cell_count()].iter().map(|&cell| self.shard.cell(cell));
-        // Touching every cell first lets their cache misses overlap.
-        std::hint::black_box(cells.clone().fold(0, |all, cell| all | cell[0] | cell[256]));
+        self.shard.expect_cells(entry);
         out.as_chunks_mut().0.iter_mut().zip(cells).for_each(|(out, cell)| *out = *cell);
         &out[..entry.bytes.into()]
     }
@@ -205,8 +244,10 @@ impl Place<'_> {
         if bytes.len() <= MAX_ITEM_BYTES && self.make_room(bytes.len().div_ceil(CELL_BYTES)) {
             self.family.note_arrival();
             let (family, first_bytes) = (self.family.clone(), bytes.len() as u16);
-            let entry = Entry { family, hits, lsn, first_bytes, bytes: 0, cells: [0; MAX_CELLS] };
-            let (index, _) = self.shard.entries.insert_full(self.key, entry);
+            let (number, hash, cells) = (self.number, self.hash, [0; MAX_CELLS]);
+            let entry = Entry { family, number, hash, hits, lsn, first_bytes, bytes: 0, cells };
+            let index = self.shard.entries.insert(entry);
+            self.shard.entries.show(&self.cache.outlines[self.shard_number]);
             self.shard.extend(index, bytes);
         }
     }
@@ -217,7 +258,7 @@ impl Place<'_> {
         let cells = (bytes + more.len()).div_ceil(CELL_BYTES);
         let fits = cells <= MAX_CELLS && self.make_room(cells - bytes.div_ceil(CELL_BYTES));
         // Making room may have moved it, or evicted it.
-        let Some(index) = self.shard.entries.get_index_of(&self.key) else { return };
+        let Some(index) = self.shard.find(self.family, self.number, self.hash) else { return };
         if fits {
             self.shard.extend(index, more);
             self.shard.entries[index].lsn = lsn;
@@ -234,6 +275,7 @@ impl Place<'_> {
         while self.shard.free.len() < cells {
             if self.shard.chunks.len() < self.cache.quota(self.shard_number) {
                 self.shard.add_chunk(self.cache.pool.take());
+                self.cache.taken_chunks.fetch_add(1, Relaxed);
             } else if !self.shard.evict_one(self.cache.now()) {
                 return false;
             }
@@ -251,6 +293,18 @@ impl Place<'_> {
 }
 
 impl Shard {
+    fn find(&self, family: &Arc<Family>, number: u64, hash: u32) -> Option<usize> {
+        self.entries.find(hash, |it| it.number == number && Arc::ptr_eq(&it.family, family))
+    }
+
+    /// The processor fetches the rest of a cell by itself.
+    fn expect_cells(&self, entry: &Entry) {
+        for &cell in &entry.cells[..entry.cell_count()] {
+            will_need(&self.cell(cell)[0]);
+            will_need(&self.cell(cell)[CELL_BYTES / 2]);
+        }
+    }
+
     fn cell(&self, cell: u16) -> &[u8; CELL_BYTES] {
         let cell = usize::from(cell);
         &self.chunks[cell / CELLS_A_CHUNK].as_chunks().0[cell % CELLS_A_CHUNK]
@@ -279,7 +333,7 @@ impl Shard {
     }
 
     fn remove(&mut self, index: usize) -> Hits {
-        let (_, entry) = self.entries.swap_remove_index(index).expect("it has that index");
+        let entry = self.entries.remove(index);
         // Reversed, so that cells that lay in a row are used in a row again.
         self.free.extend(entry.cells[..entry.cell_count()].iter().rev());
         entry.family.note_departure();
@@ -288,18 +342,14 @@ impl Shard {
 
     /// False if there is nothing left to evict.
     fn evict_one(&mut self, now: Epoch) -> bool {
-        if self.entries.is_empty() {
-            return false;
-        }
-        let sample: [_; SAMPLE] = std::array::from_fn(|_| self.random.usize(..self.entries.len()));
-        let sample =
-            sample.map(|index| (index, &self.entries[index], &*self.entries[index].family));
-        let worths = sample.map(|(index, entry, family)| {
-            (family.worth(entry.hits, now) / (entry.cell_count() as f32 + 0.2), index)
+        let sample = self.entries.draw(self.random.u32(..)).take(SAMPLE);
+        let sample: SmallVec<[_; SAMPLE]> =
+            sample.inspect(|(_, it)| will_need(&*it.family)).collect();
+        let worths = sample.into_iter().map(|(index, entry)| {
+            (entry.family.worth(entry.hits, now) / (entry.cell_count() as f32 + 0.2), index)
         });
-        let (_, index) = worths.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).expect("a sample");
-        self.remove(index);
-        true
+        let least = worths.min_by(|a, b| a.0.total_cmp(&b.0));
+        least.map(|(_, index)| self.remove(index)).is_some()
     }
 
     /// Gives up its last chunk if it has more than `quota`, and says whether it did.
@@ -311,7 +361,7 @@ impl Shard {
         let last = self.chunks.pop().expect("it has more than none");
         let end = self.chunks.len() * CELLS_A_CHUNK;
         self.free.retain(|&cell| usize::from(cell) < end);
-        for entry in self.entries.values_mut() {
+        for entry in self.entries.iter_mut() {
             let count = entry.cell_count();
             for cell in entry.cells[..count].iter_mut().filter(|cell| usize::from(**cell) >= end) {
                 let moved = last.as_chunks().0[usize::from(*cell) - end];

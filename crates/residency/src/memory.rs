@@ -90,10 +90,14 @@ impl MemoryCache {
         self.items.set_limit(bytes.saturating_sub(self.tables.weight()));
     }
 
-    /// The memory that holds something, and all that it has taken.
-    pub fn used_and_taken_bytes(&self) -> (u64, u64) {
-        let (tables, (used, taken)) = (self.tables.weight(), self.items.used_and_taken_bytes());
-        (tables + used, tables + taken)
+    /// The memory that holds something.
+    pub fn used_bytes(&self) -> u64 {
+        self.tables.weight() + self.items.used_bytes()
+    }
+
+    /// All the memory that it has taken.
+    pub fn taken_bytes(&self) -> u64 {
+        self.tables.weight() + self.items.taken_bytes()
     }
 
     pub fn table(&self, layer: LayerId) -> Option<Arc<OpenTable>> {
@@ -137,5 +141,13 @@ impl MemoryCache {
 
     pub fn place<'a>(&'a self, owner: &'a Owner, number: u64) -> Place<'a> {
         self.items.place(&owner.0, number)
+    }
+
+    pub fn expect_place(&self, owner: &Owner, number: u64) {
+        self.items.expect_place(&owner.0, number);
+    }
+
+    pub fn expect_item(&self, owner: &Owner, number: u64) {
+        self.items.expect_item(&owner.0, number);
     }
 }

@@ -57,6 +57,16 @@ impl PageSet {
         self.owner.items().into()
     }
 
+    /// Hints that a page will be looked for soon.
+    pub fn expect(&self, page: PageNo) {
+        self.memory.expect_place(&self.owner, page.0);
+    }
+
+    /// Hints that it will be read soon, a while after [`PageSet::expect`].
+    pub fn expect_contents(&self, page: PageNo) {
+        self.memory.expect_item(&self.owner, page.0);
+    }
+
     /// The position of the last change that a page reflects, if it is kept.
     pub fn changed_at(&self, page: PageNo) -> Option<Lsn> {
         self.place(page).item().map(|(label, _)| label.lsn)

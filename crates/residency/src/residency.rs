@@ -337,12 +337,12 @@ impl Residency {
 
     /// Memory that holds tables and blocks.
     pub fn cache_bytes(&self) -> u64 {
-        self.memory.used_and_taken_bytes().0
+        self.memory.used_bytes()
     }
 
     /// The same, with the room that is free among them.
     pub fn cache_taken_bytes(&self) -> u64 {
-        self.memory.used_and_taken_bytes().1
+        self.memory.taken_bytes()
     }
 
     /// The pool from which the cache takes its memory, and the log should too.

@@ -28,7 +28,6 @@ const CONDENSE_LIMIT: Duration = Duration::from_secs(1);
 const UPLOAD_BUFFER_BYTES: u64 = 5 * EXTENT_BYTES;
 /// How many versions are copied before the output is drained.
 const VERSIONS_A_STEP: usize = 64;
-const PAGES_A_TOUCH: usize = 32;
 /// Flushes that are asked for wait while this many are unfinished, and then go together.
 const MAX_UNSAVED: usize = 8;
 
@@ -121,17 +120,16 @@ async fn write(attachment: &Attachment, layer: &OpenLayer, end: Lsn) -> Written 
     let mut output = Output::new(attachment, Destination::Disk, layer.memory_bytes());
     output.expect_misses(attachment.traffic.take_misses());
     output.reach(PageNo(0)).await;
-    for pages in layer.pages().chunks(PAGES_A_TOUCH) {
-        layer.touch(pages);
-        for &(page, history) in pages {
-            output.reach(page).await;
-            for step in layer.versions(history).chunks(VERSIONS_A_STEP) {
-                let Ok(()) = layer.visit::<Infallible>(page, step, |version| {
-                    output.add(version);
-                    Ok(())
-                });
-                output.drain().await;
-            }
+    let pages = layer.pages();
+    for (at, &(page, history)) in pages.iter().enumerate() {
+        layer.expect_after(&pages[at..]);
+        output.reach(page).await;
+        for step in layer.versions(history).chunks(VERSIONS_A_STEP) {
+            let Ok(()) = layer.visit::<Infallible>(page, step, |version| {
+                output.add(version);
+                Ok(())
+            });
+            output.drain().await;
         }
     }
     output.finish(layer.start(), end).await

@@ -15,7 +15,6 @@ mod records;
 mod tests;
 
 use std::collections::VecDeque;
-use std::hint::black_box;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
@@ -28,7 +27,8 @@ use tidewell_types::{Lsn, Page, PageNo, Redo};
 
 use self::arena::{Arena, Fill};
 use self::directory::Directory;
-use self::history::{History, Slot};
+pub use self::history::History;
+use self::history::Slot;
 pub use self::records::Parcels;
 use self::records::{Parcel, Place};
 
@@ -36,8 +36,9 @@ use self::records::{Parcel, Place};
 pub const LONG_CHAIN: u8 = 112;
 /// Shorter chains are forgotten at a flush, because most pages have one.
 const REMEMBERED_CHAIN: u8 = 4;
-/// Waiting for memory is most of the work, so it is done for this many records at once.
-const RECORDS_A_TOUCH: usize = 32;
+/// Waiting for memory would be most of the work, so it is asked for this far ahead.
+const RECORDS_AHEAD: usize = 8;
+const PAGES_AHEAD: usize = 2;
 const END: Lsn = Lsn(u64::MAX);
 
 /// What an open layer leaves to the next.
@@ -74,6 +75,14 @@ pub type Versions = SmallVec<[Slot; 8]>;
 pub struct OpenChain {
     pub versions: Versions,
     pub has_base: bool,
+}
+
+/// The steps of [`OpenLayer::expect`], in order.
+#[derive(Clone, Copy)]
+pub enum Hint {
+    Entry,
+    Versions,
+    Records,
 }
 
 impl OpenLayer {
@@ -116,18 +125,17 @@ impl OpenLayer {
     /// Adds records, and returns where chains have grown long, each page's in order.
     pub fn insert(&self, parcels: &Parcels) -> Vec<(PageNo, Lsn)> {
         let (writer, mut cuts) = (&mut *self.writer.lock(), Vec::new());
-        let (mut parcels, filled_bytes) = (parcels.iter(), writer.fill.memory_bytes);
-        loop {
-            let some: SmallVec<[_; RECORDS_A_TOUCH]> =
-                parcels.by_ref().take(RECORDS_A_TOUCH).collect();
-            if some.is_empty() {
-                break;
+        let (filled_bytes, mut unadded) = (writer.fill.memory_bytes, parcels.iter());
+        let mut directory = self.directory.load_full();
+        for step in 0..parcels.len() + 2 * RECORDS_AHEAD {
+            parcels.page(step).inspect(|&page| directory.expect(page));
+            if let Some(page) = step.checked_sub(RECORDS_AHEAD).and_then(|at| parcels.page(at)) {
+                History::from_word(directory.find(page).1).expect_push(&self.arena);
             }
-            let directory = self.directory_for(writer, some.len());
-            directory.touch(some.iter().map(|parcel| parcel.page));
-            let histories = some.iter().map(|it| History::from_word(directory.find(it.page).1));
-            black_box(histories.fold(0, |all, history| all | history.touch(&self.arena)));
-            cuts.extend(some.into_iter().filter_map(|it| self.add(writer, &directory, it)));
+            if step >= 2 * RECORDS_AHEAD {
+                self.make_room(writer, &mut directory);
+                cuts.extend(unadded.next().and_then(|it| self.add(writer, &directory, it)));
+            }
         }
         writer.memory.add((writer.fill.memory_bytes - filled_bytes) as u64);
         cuts.dedup();
@@ -137,8 +145,14 @@ impl OpenLayer {
     /// What this layer has of `page` above `after` and up to `lsn`, from its last base on.
     #[inline]
     pub fn chain(&self, page: PageNo, after: Lsn, lsn: Lsn) -> Option<OpenChain> {
+        self.chain_in(self.history(page), after, lsn)
+    }
+
+    /// The same for one of its [pages](OpenLayer::pages).
+    #[inline]
+    pub fn chain_in(&self, history: History, after: Lsn, lsn: Lsn) -> Option<OpenChain> {
         let mut chain = OpenChain { versions: Versions::new(), has_base: false };
-        let mut slots = self.history(page).down_from(&self.arena, lsn);
+        let mut slots = history.down_from(&self.arena, lsn);
         while !chain.has_base
             && let Some(slot) = slots.next().filter(|slot| slot.lsn > after)
         {
@@ -163,8 +177,10 @@ impl OpenLayer {
         versions: &[Slot],
         mut visit: impl FnMut(Version) -> Result<(), E>,
     ) -> Result<(), E> {
-        black_box(versions.iter().fold(0, |all, slot| all | slot.place.touch(&self.arena)));
+        let mut ahead = versions.iter().map(|slot| slot.place.expect(&self.arena));
+        ahead.by_ref().take(RECORDS_AHEAD).for_each(drop);
         versions.iter().try_for_each(|&Slot { lsn, place }| {
+            ahead.next();
             place.with(&self.arena, |record| visit(Version { page, lsn, record }))
         })
     }
@@ -185,13 +201,24 @@ impl OpenLayer {
         versions
     }
 
-    /// Brings the last records of a few pages into the processor's cache. Most pages have one or two,
-    /// so visiting them in turn would wait for memory at every step.
-    pub fn touch(&self, pages: &[(PageNo, History)]) {
-        black_box(pages.iter().fold(0, |all, (_, history)| all | history.touch(&self.arena)));
-        let last = |(_, it): &(_, History)| it.down_from(&self.arena, END).take(8);
-        let places: SmallVec<[_; 128]> = pages.iter().flat_map(last).map(|it| it.place).collect();
-        black_box(places.iter().fold(0, |all, place| all | place.touch(&self.arena)));
+    /// Hints at the records of the [pages](OpenLayer::pages) that follow the one that is about to be
+    /// visited, which is the first of these. Each gets a step nearer at each call.
+    pub fn expect_after(&self, pages: &[(PageNo, History)]) {
+        let (arena, ahead) = (&self.arena, |steps: usize| pages.get(steps * PAGES_AHEAD));
+        ahead(4).inspect(|(_, history)| history.expect(arena));
+        for steps in 1..4 {
+            let Some(&(_, history)) = ahead(4 - steps) else { continue };
+            (1..steps).fold(history, |it, _| it.older(arena)).expect_records(arena);
+        }
+    }
+
+    /// Hints that `page` will be read soon. Each step needs what the one before has asked for.
+    pub fn expect(&self, page: PageNo, step: Hint) {
+        match step {
+            Hint::Entry => self.directory.load().expect(page),
+            Hint::Versions => self.history(page).expect(&self.arena),
+            Hint::Records => self.history(page).expect_records(&self.arena),
+        }
     }
 
     pub fn legacy(&self) -> Legacy {
@@ -226,16 +253,14 @@ impl OpenLayer {
         History::from_word(self.directory.load().find(page).1)
     }
 
-    /// The directory, with room for `more` pages.
-    fn directory_for(&self, writer: &mut Writer, more: usize) -> Arc<Directory> {
-        let (directory, pages) = (self.directory.load_full(), writer.pages + more);
-        if directory.has_room_for(pages) {
-            return directory;
+    /// Makes sure that the directory has room for another page.
+    fn make_room(&self, writer: &mut Writer, directory: &mut Arc<Directory>) {
+        if !directory.has_room_for(writer.pages + 1) {
+            let larger = Arc::new(directory.copy_with_room_for(writer.pages / 2 * 3 + 8));
+            writer.memory.add((larger.memory_bytes() - directory.memory_bytes()) as u64);
+            self.directory.store(larger.clone());
+            *directory = larger;
         }
-        let larger = Arc::new(directory.copy_with_room_for(pages + pages / 2));
-        writer.memory.add((larger.memory_bytes() - directory.memory_bytes()) as u64);
-        self.directory.store(larger.clone());
-        larger
     }
 
     /// Says where to cut, if this record makes its chain long.

@@ -24,7 +24,7 @@ use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
 
 pub use self::trace::{Contribution, Trace, trace_page};
 use crate::context::Context;
-use crate::open::{OpenChain, OpenLayer};
+use crate::open::{Hint, OpenChain, OpenLayer};
 use crate::view::{Source, View};
 
 /// How many tables one read loads at once.
@@ -78,6 +78,21 @@ pub async fn read_page(
     match read_kept(context, view, page, lsn, out) {
         Some(effort) => Ok(effort),
         None => Box::pin(read_from_layers(context, view, page, lsn, out)).await,
+    }
+}
+
+/// Asks for the memory that [`read_kept`] will need for a few pages, so that their waits overlap.
+pub fn expect_reads(view: &View, pages: impl Iterator<Item = PageNo> + Clone) {
+    let Some(kept) = &view.kept else { return };
+    for step in [Hint::Entry, Hint::Versions, Hint::Records] {
+        for page in pages.clone() {
+            view.recent.iter().for_each(|layer| layer.expect(page, step));
+            match step {
+                Hint::Entry => kept.expect(page),
+                Hint::Versions => kept.expect_contents(page),
+                Hint::Records => {}
+            }
+        }
     }
 }
 

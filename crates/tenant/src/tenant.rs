@@ -12,12 +12,15 @@ use tidewell_types::{Digest, Error, Generation, Lsn, Mark, Page, PageNo, TenantS
 use tokio::time::Instant;
 
 use crate::attachment::{Attachment, Progress};
-use crate::read::{Trace, read_from_layers, read_kept, trace_page};
+use crate::read::{Trace, expect_reads, read_from_layers, read_kept, trace_page};
 use crate::report::{self, LayerReport};
 use crate::tally::with_wait;
 use crate::traffic::Traffic;
 use crate::view::View;
 use crate::{compact, condense, flush, heat, ingest, retention, sweep};
+
+/// The processor cannot have the memory of more pages on its way.
+const PAGES_AT_ONCE: usize = 4;
 
 /// An attached tenant. Once the attachment has ended, every request fails with `moved`.
 ///
@@ -103,10 +106,13 @@ impl Tenant {
         attachment.traffic.note_reads(pages.len());
         heat::note_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
         let (context, mut missing) = (&attachment.context, Vec::new());
-        for page in pages {
-            match read_kept(context, &view, page.0, lsn, page.1) {
-                Some(effort) => context.metrics.reads.note_read(&effort, None),
-                None => missing.push(Box::pin(self.read_missing(&view, lsn, page))),
+        for few in pages.chunks_mut(PAGES_AT_ONCE) {
+            expect_reads(&view, few.iter().map(|page| page.0));
+            for page in few {
+                match read_kept(context, &view, page.0, lsn, page.1) {
+                    Some(effort) => context.metrics.reads.note_read(&effort, None),
+                    None => missing.push(Box::pin(self.read_missing(&view, lsn, page))),
+                }
             }
         }
         let read = match &mut missing[..] {

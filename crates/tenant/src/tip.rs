@@ -17,7 +17,7 @@ use tidewell_residency::{PageSet, Pending};
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo, Redo};
 
 use crate::attachment::Attachment;
-use crate::open::OpenLayer;
+use crate::open::{History, OpenLayer};
 
 /// Computes read a little behind the tip, where a page that has been brought forward is no use.
 const LINGER: Duration = Duration::from_millis(300);
@@ -27,7 +27,8 @@ const MAX_LINGERING: usize = 4;
 const READ_TIME: Duration = Duration::from_millis(50);
 const LARGE_BYTES: u64 = 4 << 20;
 const PAGES_A_TURN: usize = 128;
-const PAGES_A_TOUCH: usize = 32;
+/// How many pages ahead a kept one is asked for.
+const PAGES_AHEAD: usize = 4;
 
 /// A job for each layer that is frozen. It retires the oldest, which is that one or is frozen too.
 pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -43,12 +44,14 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
     // If an eviction begins a new set after this, all its pages will be from above the floor.
     let pages = pages();
     let (redo, mut scratch) = (&*attachment.context.redo, Box::new([0; PAGE_BYTES]));
-    for some in layer.pages().chunks(PAGES_A_TURN) {
-        for few in some.chunks(PAGES_A_TOUCH) {
-            layer.touch(few);
-            few.iter().for_each(|&(page, _)| advance(redo, &layer, &pages, page, &mut scratch));
+    let changed = layer.pages();
+    for at in 0..changed.len() {
+        changed.get(at + PAGES_AHEAD).inspect(|&&(page, _)| pages.expect(page));
+        layer.expect_after(&changed[at..]);
+        advance(redo, &layer, &pages, changed[at], &mut scratch);
+        if (at + 1) % PAGES_A_TURN == 0 {
+            attachment.context.give_way().await;
         }
-        attachment.context.give_way().await;
     }
     attachment.view.rcu(|view| view.without_oldest_recent());
     drop(alone);
@@ -60,10 +63,16 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
 }
 
 /// Gives `page`, if it is kept, the changes that `layer` has for it.
-fn advance(redo: &dyn Redo, layer: &OpenLayer, pages: &PageSet, page: PageNo, scratch: &mut Page) {
+fn advance(
+    redo: &dyn Redo,
+    layer: &OpenLayer,
+    pages: &PageSet,
+    (page, history): (PageNo, History),
+    scratch: &mut Page,
+) {
     const END: Lsn = Lsn(u64::MAX);
     let Some(changed_at) = pages.changed_at(page) else { return };
-    let Some(chain) = layer.chain(page, changed_at, END) else { return };
+    let Some(chain) = layer.chain_in(history, changed_at, END) else { return };
     if chain.has_base {
         return pages.replace(page, layer.apply(redo, page, &chain, scratch), scratch);
     }
@@ -74,7 +83,7 @@ fn advance(redo: &dyn Redo, layer: &OpenLayer, pages: &PageSet, page: PageNo, sc
         return;
     }
     if let Some(changed_at) = pages.peek(redo, page, scratch)
-        && let Some(chain) = layer.chain(page, changed_at, END)
+        && let Some(chain) = layer.chain_in(history, changed_at, END)
     {
         pages.replace(page, layer.apply(redo, page, &chain, scratch), scratch);
     }

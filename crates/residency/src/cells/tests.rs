@@ -56,11 +56,11 @@ fn an_item_is_what_was_last_written_or_missing_while_the_limit_moves() {
                 cache.set_limit(limit);
             }
         }
-        assert!(cache.used_and_taken_bytes().1 <= limit);
+        assert!(cache.taken_bytes() <= limit);
     }
     assert!(hits > 5000, "{hits}");
     cache.set_limit(0);
-    assert_eq!((cache.used_and_taken_bytes(), family.items()), ((0, 0), 0));
+    assert_eq!((cache.used_bytes(), cache.taken_bytes(), family.items()), (0, 0, 0));
 }
 
 #[test]

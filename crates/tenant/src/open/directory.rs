@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use foldhash::fast::RandomState;
+use tidewell_residency::will_need;
 use tidewell_types::PageNo;
 
 pub struct Directory {
@@ -56,10 +57,9 @@ impl Directory {
         }
     }
 
-    /// Brings the entries of these pages into the processor's cache, all at once.
-    pub fn touch(&self, pages: impl Iterator<Item = PageNo>) {
-        let values = pages.map(|page| self.entries[self.home(page)].value.load(Relaxed));
-        std::hint::black_box(values.fold(0, |all, value| all | value));
+    /// Hints that the page will be looked for soon.
+    pub fn expect(&self, page: PageNo) {
+        will_need(&self.entries[self.home(page)]);
     }
 
     /// In no order.

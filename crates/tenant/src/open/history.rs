@@ -9,6 +9,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
+use tidewell_residency::will_need;
 use tidewell_types::Lsn;
 
 use super::arena::{Address, Arena, Fill};
@@ -16,6 +17,8 @@ use super::records::Place;
 
 /// The longest run has room for two to the power of this.
 const LAST_SIZE: u8 = 8;
+/// How many versions of a run are hinted at.
+const NEWEST: usize = 4;
 
 /// One version.
 #[derive(Clone, Copy)]
@@ -78,13 +81,37 @@ impl History {
         own.store(place.to_word(), Release);
     }
 
-    /// A word from beside the newest version, for the sake of the processor's cache.
-    pub fn touch(self, arena: &Arena) -> u64 {
-        if self.is_empty() {
-            0
-        } else {
-            self.run(arena).1.last().map_or(0, |it| it[0].load(Relaxed))
+    /// Hints that its newest versions will be looked at soon.
+    pub fn expect(self, arena: &Arena) {
+        if !self.is_empty() {
+            let (older, slots) = self.run(arena);
+            will_need(older);
+            will_need(&slots[slots.len().saturating_sub(NEWEST)..]);
         }
+    }
+
+    /// Hints that a version will be added soon.
+    pub fn expect_push(self, arena: &Arena) {
+        if !self.is_empty() && self.used < 1 << self.size {
+            will_need(
+                &History { used: self.used + 1, ..self }.run(arena).1[usize::from(self.used)],
+            );
+        }
+    }
+
+    /// Hints at the newest records and the run before, a while after [`History::expect`].
+    pub fn expect_records(self, arena: &Arena) {
+        if !self.is_empty() {
+            for [_, place] in self.run(arena).1.iter().rev().take(NEWEST) {
+                Place::from_word(place.load(Acquire)).expect(arena);
+            }
+            self.older(arena).expect(arena);
+        }
+    }
+
+    /// Without its newest run.
+    pub fn older(self, arena: &Arena) -> History {
+        if self.is_empty() { self } else { History::from_word(self.run(arena).0.load(Relaxed)) }
     }
 
     fn words_down_from(self, arena: &Arena, lsn: Lsn) -> impl Iterator<Item = &[AtomicU64; 2]> {

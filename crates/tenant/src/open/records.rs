@@ -7,7 +7,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use tidewell_residency::{MAX_GROWTH_BYTES, pack, unpack};
+use tidewell_residency::{MAX_GROWTH_BYTES, pack, unpack, will_need};
 use tidewell_types::{Lsn, PageNo};
 
 use super::arena::{Address, Arena, Fill, WORD_BYTES};
@@ -15,7 +15,7 @@ use super::arena::{Address, Arena, Fill, WORD_BYTES};
 /// A shorter record gains too little from being compressed by itself.
 const PACKED_BYTES: Range<usize> = 1 << 10..u16::MAX as usize - MAX_GROWTH_BYTES;
 /// The processor fetches the rest of a long record by itself.
-const TOUCHED_LINES: usize = 4;
+const HINTED_WORDS: usize = 32;
 const IS_BASE: u8 = 1;
 const IS_PACKED: u8 = 2;
 
@@ -53,8 +53,16 @@ impl Parcels {
         self.labels.push((page, lsn, (self.bytes.len() - start) as u16, flags));
     }
 
+    pub fn len(&self) -> usize {
+        self.labels.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.labels.is_empty()
+    }
+
+    pub fn page(&self, number: usize) -> Option<PageNo> {
+        self.labels.get(number).map(|label| label.0)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Parcel<'_>> {
@@ -96,11 +104,10 @@ impl Place {
         self.flags & IS_BASE != 0
     }
 
-    /// A page's records lie all over memory. Touching them first lets their cache misses overlap.
-    pub fn touch(self, arena: &Arena) -> u64 {
+    /// Hints that it will be looked at soon.
+    pub fn expect(self, arena: &Arena) {
         let words = self.words(arena);
-        let lines = words.iter().step_by(8).take(TOUCHED_LINES).chain(words.last());
-        lines.fold(0, |all, word| all | word.load(Relaxed))
+        will_need(&words[..words.len().min(HINTED_WORDS)]);
     }
 
     /// Shows `look` the record as it was in the log.
