@@ -36,6 +36,9 @@ const MAX_SHARD_CHUNKS: usize = (1 << 16) / CELLS_A_CHUNK;
 const SAMPLE: usize = 12;
 /// A shard tells the clock of this many uses at a time.
 const USES_A_REPORT: u32 = 16;
+/// Items that are worth this many times what is being evicted would outlast a loss of half the memory.
+const SAFE_WORTH: f32 = 5.0;
+const SHARDS_ASKED: usize = 16;
 
 /// What an item's owner says about it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,6 +81,8 @@ struct Shard {
     chunks: Vec<Chunk>,
     free: Vec<u16>,
     uses: u32,
+    /// The mean of its last victims.
+    evicted_worth: f32,
     random: fastrand::Rng,
 }
 
@@ -109,6 +114,7 @@ impl Cells {
             chunks: Vec::new(),
             free: Vec::new(),
             uses: 0,
+            evicted_worth: 0.0,
             random: fastrand::Rng::with_seed(number),
         };
         let numbers = 0..most_bytes.div_ceil(SHARD_BYTES).max(1);
@@ -176,6 +182,13 @@ impl Cells {
         {
             shard.expect_cells(&shard.entries[index]);
         }
+    }
+
+    /// Whether the family's items are in far more use than those that are being evicted.
+    pub fn is_safe(&self, family: &Family) -> bool {
+        let some = &self.shards[..self.shards.len().min(SHARDS_ASKED)];
+        let evicted: f32 = some.iter().map(|Guarded(shard)| shard.lock().evicted_worth).sum();
+        family.usual_worth(self.now()) >= SAFE_WORTH * evicted / some.len() as f32
     }
 
     /// Counts a hit for a family that has not had it yet.
@@ -346,10 +359,15 @@ impl Shard {
         let sample: SmallVec<[_; SAMPLE]> =
             sample.inspect(|(_, it)| will_need(&*it.family)).collect();
         let worths = sample.into_iter().map(|(index, entry)| {
-            (entry.family.worth(entry.hits, now) / (entry.cell_count() as f32 + 0.2), index)
+            let worth = entry.family.worth(entry.hits, now);
+            (worth / (entry.cell_count() as f32 + 0.2), worth, index)
         });
-        let least = worths.min_by(|a, b| a.0.total_cmp(&b.0));
-        least.map(|(_, index)| self.remove(index)).is_some()
+        let Some((_, worth, index)) = worths.min_by(|a, b| a.0.total_cmp(&b.0)) else {
+            return false;
+        };
+        self.evicted_worth += (worth - self.evicted_worth) / 16.0;
+        self.remove(index);
+        true
     }
 
     /// Gives up its last chunk if it has more than `quota`, and says whether it did.

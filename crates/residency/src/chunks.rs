@@ -3,8 +3,11 @@
 //! An allocator cannot do that. What a cache evicts is scattered over many sizes and threads, and
 //! frees nothing that the log could use. A chunk that has been used also stays mapped, so taking one
 //! costs no page fault.
+//!
+//! Giving a chunk back to the system breaks up its huge page. So the lowest free chunk is used first and
+//! the highest is given back first, which keeps the holes together.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering::Relaxed};
@@ -23,12 +26,16 @@ const CHANGES_A_CALL: usize = 128;
 /// for which ever more chunks would be given back. So with each, this many earlier ones go again.
 const REPEATS_A_CHUNK: usize = 8;
 
+type ByAddress = BTreeMap<usize, BytesMut>;
+
 #[derive(Default)]
 struct Free {
     /// These take memory.
-    warm: Vec<BytesMut>,
+    warm: ByAddress,
     /// These are only addresses.
-    cold: VecDeque<BytesMut>,
+    cold: ByAddress,
+    /// The last of those to have been given back again.
+    repeated: usize,
     made: usize,
 }
 
@@ -54,7 +61,7 @@ impl Chunks {
     /// A chunk of [`CHUNK_BYTES`].
     pub fn take(&self) -> Chunk {
         let mut free = self.0.lock();
-        let bytes = free.warm.pop().unwrap_or_else(|| free.take_cold());
+        let bytes = free.warm.pop_first().map_or_else(|| free.take_cold(), |(_, chunk)| chunk);
         Chunk { bytes, pool: self.clone() }
     }
 
@@ -69,18 +76,18 @@ impl Chunks {
             let mut free = self.0.lock();
             let spare = (free.warm.len() * CHUNK_BYTES) as u64;
             if spare > most_bytes
-                && let Some(chunk) = free.warm.pop()
+                && let Some((_, chunk)) = free.warm.pop_last()
             {
-                let repeats = REPEATS_A_CHUNK.min(free.cold.len());
-                let mut chunks = Vec::from_iter(free.cold.drain(..repeats).chain([chunk]));
+                let repeats = (0..REPEATS_A_CHUNK).map_while(|_| free.take_next_repeat());
+                let mut chunks = Vec::from_iter(repeats.chain([chunk]));
                 drop(free);
                 chunks.iter_mut().for_each(|chunk| advise(chunk, Advice::LinuxDontNeed));
-                self.0.lock().cold.extend(chunks);
+                self.0.lock().cold.extend(chunks.into_iter().map(with_address));
             } else if spare + CHUNK_BYTES as u64 <= least_bytes.min(most_bytes) {
                 let mut chunk = free.take_cold();
                 drop(free);
                 chunk.fill(1);
-                self.0.lock().warm.push(chunk);
+                self.0.lock().warm.extend([with_address(chunk)]);
             } else {
                 break;
             }
@@ -95,11 +102,20 @@ impl Free {
             let mut slab = BytesMut::zeroed((count + 1) * CHUNK_BYTES);
             slab.advance(slab.as_ptr().addr().wrapping_neg() % CHUNK_BYTES);
             advise(&mut slab[..count * CHUNK_BYTES], Advice::LinuxHugepage);
-            self.cold.extend((0..count).map(|_| slab.split_to(CHUNK_BYTES)));
+            self.cold.extend((0..count).map(|_| with_address(slab.split_to(CHUNK_BYTES))));
             self.made += count;
         }
-        self.cold.pop_back().expect("it has just grown")
+        self.cold.pop_first().expect("it has just grown").1
     }
+
+    fn take_next_repeat(&mut self) -> Option<BytesMut> {
+        self.repeated = *self.cold.range(self.repeated + 1..).chain(&self.cold).next()?.0;
+        self.cold.remove(&self.repeated)
+    }
+}
+
+fn with_address(chunk: BytesMut) -> (usize, BytesMut) {
+    (chunk.as_ptr().addr(), chunk)
 }
 
 #[expect(unsafe_code, reason = "only the system can take back or remap part of an allocation")]
@@ -110,7 +126,7 @@ fn advise(chunks: &mut [u8], advice: Advice) {
 
 impl Drop for Chunk {
     fn drop(&mut self) {
-        self.pool.0.lock().warm.push(std::mem::take(&mut self.bytes));
+        self.pool.0.lock().warm.extend([with_address(std::mem::take(&mut self.bytes))]);
     }
 }
 
@@ -188,8 +204,8 @@ mod tests {
         let pool = Chunks::default();
         drop(Vec::from_iter((0..32).map(|_| pool.take())));
         pool.keep_spare(0, 8 * CHUNK_BYTES as u64);
-        pool.0.lock().cold.iter_mut().for_each(|chunk| chunk.fill(1));
+        pool.0.lock().cold.values_mut().for_each(|chunk| chunk.fill(1));
         pool.keep_spare(0, 4 * CHUNK_BYTES as u64);
-        assert!(pool.0.lock().cold.iter().all(|chunk| chunk[0] == 0));
+        assert!(pool.0.lock().cold.values().all(|chunk| chunk[0] == 0));
     }
 }

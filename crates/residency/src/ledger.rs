@@ -178,6 +178,11 @@ impl<A: Clone> Ledger<A> {
         }
     }
 
+    /// Makes an extent that was left off the disk slow to come there.
+    pub fn shun(&mut self, key: ExtentKey) {
+        self.ghost(key).rent = Rent::waived();
+    }
+
     /// Whether ranged reads of an extent have cost as much as a download would, and it would stay.
     pub fn deserves_download(&mut self, extent: &Extent) -> bool {
         let (key, bytes, now) = (extent.key, extent.bytes(), self.now);

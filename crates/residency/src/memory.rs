@@ -143,6 +143,10 @@ impl MemoryCache {
         self.items.place(&owner.0, number)
     }
 
+    pub fn is_safe(&self, owner: &Owner) -> bool {
+        self.items.is_safe(&owner.0)
+    }
+
     pub fn expect_place(&self, owner: &Owner, number: u64) {
         self.items.expect_place(&owner.0, number);
     }

@@ -57,6 +57,11 @@ impl PageSet {
         self.owner.items().into()
     }
 
+    /// Whether its pages are read so often that they will not be evicted.
+    pub fn is_safe(&self) -> bool {
+        self.memory.is_safe(&self.owner)
+    }
+
     /// Hints that a page will be looked for soon.
     pub fn expect(&self, page: PageNo) {
         self.memory.expect_place(&self.owner, page.0);

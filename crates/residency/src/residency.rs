@@ -284,6 +284,11 @@ impl Residency {
         Extent::all(layer).for_each(|extent| self.shelf.ledger().cool(extent.key));
     }
 
+    /// Notes that a layer was left off the disk because its pages are kept.
+    pub fn shun(&self, layer: &Layer) {
+        Extent::all(layer).for_each(|extent| self.shelf.ledger().shun(extent.key));
+    }
+
     /// Removes the files that an earlier run left for `tenant`, except those of `layers`.
     /// The files of a tenant for which this is never called are the first to be evicted.
     pub fn reconcile<'a>(&self, tenant: &TenantName, layers: impl Iterator<Item = &'a Layer>) {

@@ -56,6 +56,7 @@ pub struct Staging {
     next: ExtentKey,
     offset: u64,
     pinned: bool,
+    is_unwanted: bool,
     pins: Pins,
     /// The write of the last extent, which goes on while the next is made.
     writing: Option<BoxFuture<'static, bool>>,
@@ -76,9 +77,15 @@ impl Staging {
             next: ExtentKey { layer, number: 0 },
             offset: 0,
             pinned,
+            is_unwanted: false,
             pins,
             writing: None,
         }
+    }
+
+    /// Says that nobody will read the layer. It goes to the disk only if it is pinned and uploads lag.
+    pub fn spare_the_disk(&mut self) {
+        self.is_unwanted = true;
     }
 
     /// Takes the layer's next [`EXTENT_BYTES`](crate::EXTENT_BYTES) of blocks.
@@ -87,12 +94,17 @@ impl Staging {
         let (stage, key, bytes) = (&self.stage, self.next, data.len() as u64);
         self.next.number += 1;
         self.offset += bytes;
+        if self.is_unwanted && !self.pinned {
+            return;
+        }
         stage.shelf.ledger().hold_new(key, data.clone(), self.pinned);
         if self.pinned {
             let copy = Some((data.clone(), stage.held.charge(bytes)));
             self.pins.extents.push(Pinned { key, bytes, checksum: checksum(&data), copy });
         }
-        self.writing = Some(Box::pin(stage.shelf.keep(self.tenant.clone(), key, data)));
+        if !self.is_unwanted || stage.held.bytes() > stage.spare_copy_bytes / 2 {
+            self.writing = Some(Box::pin(stage.shelf.keep(self.tenant.clone(), key, data)));
+        }
     }
 
     async fn finish_writing(&mut self) {
@@ -129,19 +141,12 @@ impl Staged {
 
     /// In how many pieces a pinned layer can be read back.
     pub fn pieces(&self) -> usize {
-        self.pins.extents.len().saturating_sub(1).max(1)
+        self.pins.extents.len()
     }
 
-    /// One piece, checked. Each is an extent of blocks, and the last has the table too.
+    /// One piece, checked.
     pub async fn piece(&self, number: usize) -> Result<Bytes, OnlyCopyLost> {
-        let data = self.read_back(&self.pins.extents[number]).await?;
-        match &self.pins.extents[number + 1..] {
-            [table] => Ok([data, self.read_back(table).await?].concat().into()),
-            _ => Ok(data),
-        }
-    }
-
-    async fn read_back(&self, extent: &Pinned) -> Result<Bytes, OnlyCopyLost> {
+        let extent = &self.pins.extents[number];
         if let Some((data, _)) = &extent.copy {
             return Ok(data.clone());
         }

@@ -81,10 +81,14 @@ impl Family {
         if self.is_abandoned.load(Relaxed) {
             return 0.0;
         }
-        let usual = (self.hits().at(now) + 1.0) / (self.items() as f32 + IMAGINED_ITEMS);
-        let own = own.at(now);
+        let (usual, own) = (self.usual_worth(now), own.at(now));
         // The mean of a gamma prior after these hits. A scan must not drag a hot item down with it.
         ((own + FAMILY_WEIGHT) / (1.0 + FAMILY_WEIGHT / usual)).max(own - FAMILY_WEIGHT / 2.0)
+    }
+
+    /// The same for an item of which nothing is known.
+    pub fn usual_worth(&self, now: Epoch) -> f32 {
+        (self.hits().at(now) + 1.0) / (self.items() as f32 + IMAGINED_ITEMS)
     }
 
     fn hits(&self) -> Hits {

@@ -1,7 +1,6 @@
 //! Turns one request of the binary protocol into its response.
 
 use std::pin::pin;
-use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -13,11 +12,11 @@ use tidewell_tenant::{Progress, Tenant};
 use tidewell_types::{Error, ErrorCode, Lsn, PageNo};
 
 use crate::buffer::Buffer;
-use crate::server::Server;
+use crate::server::Grip;
 
 /// Unless it `may_wait`, a read that would have to is refused before it has started any fetch.
 pub async fn answer(
-    server: Arc<Server>,
+    server: Grip,
     Target { tenant, incarnation, generation }: Target,
     wait: Duration,
     may_wait: bool,

@@ -33,9 +33,9 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::answer::{answer, refusal, too_many_waiting};
 use crate::caller::Caller;
 use crate::inbox::{Arrival, Inbox};
-use crate::load::{Advice, Rate};
+use crate::load::{Advice, Rate, WORK_A_MISS};
 use crate::outbox::Outbox;
-use crate::server::Server;
+use crate::server::{Grip, Server};
 use crate::threads::Reader;
 use crate::{backlog, triage};
 
@@ -71,13 +71,14 @@ async fn serve(server: Arc<Server>, stream: Stream, caller: Caller) -> io::Resul
     let mut greeting = [0; GREETING.len()];
     timeout(GREETING_LIMIT, stream.read_exact(&mut greeting)).await??;
     let mut connection = Connection {
-        server,
+        server: Grip::on(server),
         stream,
         inbox: Inbox::default(),
         outbox: Outbox::default(),
         tasks: JoinSet::new(),
         caller,
         reader: None,
+        is_on_trial: false,
         advice: Advice::Stay,
         shared_reads: 0,
         rate: Rate::zero(Instant::now()),
@@ -97,7 +98,7 @@ async fn serve(server: Arc<Server>, stream: Stream, caller: Caller) -> io::Resul
 struct Stay(AbortOnDropHandle<io::Result<Option<Stay>>>);
 
 struct Connection {
-    server: Arc<Server>,
+    server: Grip,
     stream: Stream,
     inbox: Inbox,
     outbox: Outbox,
@@ -106,6 +107,8 @@ struct Connection {
     caller: Caller,
     /// The thread that it has moved to.
     reader: Option<Reader>,
+    /// Whether it was dealt to the reserve, in case it was one of a pool.
+    is_on_trial: bool,
     advice: Advice,
     shared_reads: usize,
     rate: Rate,
@@ -118,6 +121,7 @@ impl Connection {
     }
 
     fn move_to(self, reader: Reader, read: Frame) -> io::Result<Stay> {
+        let is_on_trial = self.reader.is_none() && reader.is_reserve;
         let Connection { server, stream, inbox, outbox, tasks, caller, rate, .. } = self;
         let (stream, counted) = (stream.detach()?, reader.connections.charge(1));
         Ok(Stay(AbortOnDropHandle::new(reader.runtime.clone().spawn(async move {
@@ -130,6 +134,7 @@ impl Connection {
                 tasks,
                 caller,
                 reader,
+                is_on_trial,
                 advice: Advice::Stay,
                 shared_reads: 0,
                 rate,
@@ -143,6 +148,9 @@ impl Connection {
     fn elsewhere(&self) -> Option<Reader> {
         match (&self.reader, self.advice) {
             (None, _) => Some(self.server.threads.idlest_reader().clone()),
+            _ if self.is_on_trial && self.server.threads.is_crowded() => {
+                Some(self.server.threads.idlest_reader().clone())
+            }
             (_, Advice::MoveTo(number)) => Some(self.server.threads.reader(number).clone()),
             _ => None,
         }
@@ -262,9 +270,8 @@ impl Connection {
             let error = Error::overloaded("this tenant is asking for more than its share");
             return self.outbox.push(id, refusal(error));
         }
-        if let (Operation::Read { pages, .. }, Some(own)) = (&operation, &self.reader) {
-            let news = self.server.threads.note_read(own, &mut self.rate, pages.len());
-            self.advice = news.unwrap_or(self.advice);
+        if let Operation::Read { pages, .. } = &operation {
+            self.note_work(1 + pages.len());
         }
         // A caller may hold as much as is still free, so floods always leave room for others.
         let Server { config, waiting_reads, waiting_log, .. } = &*self.server;
@@ -285,7 +292,7 @@ impl Connection {
             && own_reader.is_some()
             && may_wait;
         self.shared_reads = self.shared_reads.wrapping_add(is_shared.into());
-        let sharer = is_shared.then(|| self.server.threads.reader(self.shared_reads));
+        let sharer = is_shared.then(|| self.server.threads.sharer(self.shared_reads));
         let relief = sharer.or_else(|| self.server.threads.relief_for(own_reader?));
         // A read that is more than a copy must neither pass a backlog nor begin work for another thread.
         let is_put_off = is_heavy
@@ -313,6 +320,16 @@ impl Connection {
             None if is_heavy => self.tasks.spawn_on(task, &self.server.threads.ingest),
             None => self.tasks.spawn(task),
         };
+        if frame.is_read() && !is_shared {
+            self.note_work(WORK_A_MISS);
+        }
+    }
+
+    fn note_work(&mut self, work: usize) {
+        if let Some(own) = &self.reader {
+            let news = self.server.threads.note_read(own, &mut self.rate, work);
+            self.advice = news.unwrap_or(self.advice);
+        }
     }
 
     /// Says why the connection is closing.

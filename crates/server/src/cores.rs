@@ -2,14 +2,19 @@
 //!
 //! Left to itself, the kernel wakes a reader on a core that another is using, or stops an append while it
 //! holds a lock that readers need. So each reader has a core, and the log has the rest. Background
-//! work runs anywhere, in the time that they leave.
+//! work has the time that they leave.
+//!
+//! A reader that is busy cannot count on taking its core back from such work before the kernel's next tick. So
+//! while there are many reads, the background keeps to the log's cores and those of a few *reserve* readers,
+//! unless the log piles up.
 
 use std::io;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::process::getpriority_process;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
 /// Log comes first, since every read of a tenant whose log is late must wait, and costs more too.
 const READER_NICENESS: i32 = 3;
@@ -34,6 +39,48 @@ pub struct Seating {
     pub background: Vec<Seat>,
     /// For a thread that makes blocking calls.
     pub disk: Seat,
+    /// So many of the last readers are the reserve.
+    pub reserve: usize,
+    pub quarters: Quarters,
+}
+
+/// Where the background's threads may run.
+#[derive(Default)]
+pub struct Quarters {
+    narrow: Vec<usize>,
+    wide: Vec<usize>,
+    /// The threads, and whether they have the narrow ones.
+    threads: Mutex<(Vec<Pid>, bool)>,
+}
+
+impl Quarters {
+    /// For the calling thread, which has taken its seat.
+    pub fn move_in(&self) {
+        let (threads, is_narrow) = &mut *self.threads.lock();
+        threads.push(gettid());
+        self.confine(gettid(), *is_narrow);
+    }
+
+    pub fn move_out(&self) {
+        self.threads.lock().0.retain(|&thread| thread != gettid());
+    }
+
+    pub fn set_narrow(&self, narrow: bool) {
+        let (threads, is_narrow) = &mut *self.threads.lock();
+        if std::mem::replace(is_narrow, narrow) != narrow {
+            threads.iter().for_each(|&thread| self.confine(thread, narrow));
+        }
+    }
+
+    fn confine(&self, thread: Pid, is_narrow: bool) {
+        tie(Some(thread), if is_narrow { &self.narrow } else { &self.wide });
+    }
+}
+
+fn tie(thread: Option<Pid>, cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    let _ = sched_setaffinity(thread, &set);
 }
 
 impl Seating {
@@ -57,7 +104,11 @@ impl Seating {
         let for_log = usable.div_ceil(4);
         let readers = if is_tied { usable - for_log } else { (3 * usable).div_ceil(4) };
         let (own, rest) = cores.split_at(readers.min(cores.len()));
+        let reserve = if is_tied { readers / 6 } else { 0 };
+        let narrow = if reserve > 0 { &cores[readers - reserve..] } else { cores }.to_vec();
         Seating {
+            reserve,
+            quarters: Quarters { narrow, wide: cores.to_vec(), threads: Mutex::default() },
             readers: own.chunks(1).map(|own| seat(own, READER_NICENESS, READER_TURN)).collect(),
             ingest: vec![seat(rest, 0, Duration::ZERO); for_log],
             background: vec![
@@ -73,9 +124,7 @@ impl Seat {
     /// Puts the calling thread here, as far as the system allows. Turns have a length since Linux 6.12.
     #[expect(unsafe_code, reason = "no library wraps this call")]
     pub fn take(&self) {
-        let mut cores = CpuSet::new();
-        self.cores.iter().for_each(|&core| cores.set(core));
-        let _ = sched_setaffinity(None, &cores);
+        tie(None, &self.cores);
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_OTHER as u32,

@@ -16,6 +16,9 @@ const LEAST_GAIN: f32 = 0.1;
 /// A thread compares itself with the others no more often than this.
 const LOOK_PERIOD: Duration = Duration::from_micros(500);
 
+/// What a read costs on top if it needs a file.
+pub const WORK_A_MISS: usize = 6;
+
 /// Work a second, lately. A request counts as one, and so does each of its pages.
 #[derive(Clone, Copy)]
 pub struct Rate {

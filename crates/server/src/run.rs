@@ -187,6 +187,7 @@ pub async fn serve(
         server.config.memory_bytes(),
         *resident_bytes,
     ));
+    background.spawn(server.threads.clone().keep_seating(server.host.clone()));
     on_ready(&identity.url);
 
     let http = network.http(&HttpOptions::default()).map_err(StartError::Http)?;

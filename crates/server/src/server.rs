@@ -20,8 +20,27 @@ use crate::term::Term;
 use crate::threads::Threads;
 use crate::vitals::Visits;
 
-// Every request writes the counts of its `Arc`, so they get a cache line of their own.
-#[repr(align(128))]
+/// One connection's hold on the server. Each request counts itself on this, since all the cores
+/// would queue for the server's own count.
+#[derive(Clone)]
+pub struct Grip(Arc<Holder>);
+
+struct Holder(Arc<Server>);
+
+impl Grip {
+    pub fn on(server: Arc<Server>) -> Grip {
+        Grip(Arc::new(Holder(server)))
+    }
+}
+
+impl std::ops::Deref for Grip {
+    type Target = Server;
+
+    fn deref(&self) -> &Server {
+        &self.0.0
+    }
+}
+
 pub struct Server {
     pub config: Config,
     /// Tells this run of the server from every other.

@@ -7,17 +7,21 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tidewell_residency::{Meter, serve_disk_reads};
+use tidewell_tenant::Host;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::cores::{Seat, Seating};
+use crate::cores::{Quarters, Seat, Seating};
 use crate::load::{Advice, Load, Rate};
 use crate::{backlog, triage};
 
 /// Waking another thread costs more than it gains, until it has this many fewer reads waiting.
 const UNEVEN_READS: u64 = 64;
-/// Fewer on a thread are taken for clients' pools, which spread their own load more cheaply.
+/// On one thread.
 const MANY_CONNECTIONS: u64 = 16;
+/// With this many reads a second for each reader, background work leaves their cores.
+const MANY_READS: f64 = 5000.0;
+const SEATING_PERIOD: Duration = Duration::from_millis(100);
 
 /// Where to run things.
 #[derive(Clone)]
@@ -25,6 +29,9 @@ pub struct Threads {
     /// Each is one thread with its own sockets and its own queue to the disk, so a read is served
     /// from start to finish without waking another.
     readers: Vec<Reader>,
+    /// Those after so many are the reserve, which shares its cores and takes only what pools overflow with.
+    regulars: usize,
+    quarters: Arc<Quarters>,
     /// Connections that have not asked for a page, and large appends.
     pub ingest: Handle,
     /// Flushes, compaction, the store and HTTP, at a lower priority.
@@ -37,14 +44,21 @@ pub(crate) struct Reader {
     pub runtime: Handle,
     pub connections: Meter,
     load: Arc<Load>,
+    pub is_reserve: bool,
     /// Counts its reads that wait.
     pub waiting: Meter,
 }
 
 impl Reader {
-    fn on(runtime: Handle) -> Reader {
+    fn on(runtime: Handle, is_reserve: bool) -> Reader {
         let load = Arc::new(Load::new(Instant::now()));
-        Reader { runtime, connections: Meter::default(), load, waiting: Meter::default() }
+        Reader {
+            runtime,
+            connections: Meter::default(),
+            load,
+            is_reserve,
+            waiting: Meter::default(),
+        }
     }
 }
 
@@ -57,17 +71,23 @@ pub struct Running {
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let Seating { readers, ingest, background, disk } = Seating::here(shares_cores)?;
+        let Seating { readers, ingest, background, disk, reserve, quarters } =
+            Seating::here(shares_cores)?;
+        let (regulars, quarters) = (readers.len() - reserve, Arc::new(quarters));
         let stop = CancellationToken::new();
         let running = Running {
             _readers: stop.clone().drop_guard(),
-            ingest: pool("ingest", ingest, disk.clone())?,
-            background: pool("background", background, disk.clone())?,
+            ingest: pool("ingest", ingest, disk.clone(), None)?,
+            background: pool("background", background, disk.clone(), Some(quarters.clone()))?,
         };
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
-        let readers = readers.map(|seat| reader(seat, disk.clone(), &stop).map(Reader::on));
+        let readers = readers.enumerate().map(|(number, seat)| {
+            Ok(Reader::on(reader(seat, disk.clone(), &stop)?, number >= regulars))
+        });
         let threads = Threads {
+            regulars: regulars.min(readers.len()),
+            quarters,
             readers: readers.collect::<io::Result<_>>()?,
             ingest: running.ingest.handle().clone(),
             background: running.background.handle().clone(),
@@ -77,26 +97,49 @@ impl Threads {
 
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
-        let readers = vec![Reader::on(runtime.clone())];
-        Threads { readers, ingest: runtime.clone(), background: runtime }
+        let (readers, quarters) = (vec![Reader::on(runtime.clone(), false)], Arc::default());
+        Threads { readers, regulars: 1, quarters, ingest: runtime.clone(), background: runtime }
     }
 
-    /// The reader with the fewest connections.
+    /// Keeps background work off the readers' cores whenever that can be afforded. Runs for ever.
+    pub(crate) async fn keep_seating(self, host: Arc<Host>) {
+        let (mut before, many) = (0, MANY_READS * self.readers.len() as f64);
+        loop {
+            tokio::time::sleep(SEATING_PERIOD).await;
+            let reads = host.reads();
+            let rate = (reads - std::mem::replace(&mut before, reads)) as f64
+                / SEATING_PERIOD.as_secs_f64();
+            self.quarters.set_narrow(rate > many && !host.flushes_are_behind());
+        }
+    }
+
+    /// The reader with the fewest connections. The reserve is dealt one each, for clients' pools.
     pub(crate) fn idlest_reader(&self) -> &Reader {
-        let idlest = self.readers.iter().min_by_key(|reader| reader.connections.bytes());
+        let (regulars, reserve) = self.readers.split_at(self.regulars);
+        let unused = reserve.iter().filter(|it| it.connections.bytes() == 0 && !self.is_crowded());
+        let idlest = regulars.iter().chain(unused).min_by_key(|reader| reader.connections.bytes());
         idlest.expect("there is at least one")
     }
 
-    /// Counts a read of so many pages by a connection on `own`, and may have new advice for it.
-    pub(crate) fn note_read(&self, own: &Reader, rate: &mut Rate, pages: usize) -> Option<Advice> {
-        let all = self.readers.iter().map(|reader| &*reader.load);
-        let is_busy = own.connections.bytes() >= MANY_CONNECTIONS && triage::is_busy();
-        own.load.note_work(rate, 1 + pages, is_busy, Instant::now(), all)
+    /// Whether connections are too many to be the pools of a few clients, which spread their own load.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.readers.iter().any(|reader| reader.connections.bytes() >= MANY_CONNECTIONS)
     }
 
-    /// Numbers wrap around.
+    /// Counts `work` for a read by a connection on `own`, and may have new advice for it.
+    pub(crate) fn note_read(&self, own: &Reader, rate: &mut Rate, work: usize) -> Option<Advice> {
+        let all = self.readers[..self.regulars].iter().map(|reader| &*reader.load);
+        let is_busy = triage::is_busy() && self.is_crowded();
+        own.load.note_work(rate, work, is_busy, Instant::now(), all)
+    }
+
     pub(crate) fn reader(&self, number: usize) -> &Reader {
-        &self.readers[number % self.readers.len()]
+        &self.readers[number]
+    }
+
+    /// The reader whose turn it is to help with a connection that is too much for one.
+    pub(crate) fn sharer(&self, turn: usize) -> &Reader {
+        &self.readers[turn % self.regulars]
     }
 
     /// A reader with far fewer reads waiting than `own` has, which should take its next.
@@ -142,11 +185,20 @@ fn reader(seat: Seat, disk: Seat, stop: &CancellationToken) -> io::Result<Handle
 
 /// The runtime starts its workers first. Later threads make blocking calls, and get the seat `disk`: a
 /// flush waits for each of its thousands of small writes, and they take next to no time on a core.
-fn pool(name: &str, seats: Vec<Seat>, disk: Seat) -> io::Result<Runtime> {
+fn pool(
+    name: &str,
+    seats: Vec<Seat>,
+    disk: Seat,
+    quarters: Option<Arc<Quarters>>,
+) -> io::Result<Runtime> {
     let (mut builder, started) = (Builder::new_multi_thread(), AtomicUsize::new(0));
     builder.worker_threads(seats.len()).thread_name(name);
-    builder
-        .on_thread_start(move || seats.get(started.fetch_add(1, Relaxed)).unwrap_or(&disk).take());
+    let left = quarters.clone();
+    builder.on_thread_stop(move || left.iter().for_each(|quarters| quarters.move_out()));
+    builder.on_thread_start(move || {
+        seats.get(started.fetch_add(1, Relaxed)).unwrap_or(&disk).take();
+        quarters.iter().for_each(|quarters| quarters.move_in());
+    });
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()
 }
@@ -157,7 +209,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_read_goes_to_another_thread_only_if_that_has_far_fewer_waiting() {
-        let readers = Vec::from_iter([(); 3].map(|()| Reader::on(Handle::current())));
+        let readers = Vec::from_iter([(); 3].map(|()| Reader::on(Handle::current(), false)));
         let threads = Threads { readers: readers.clone(), ..Threads::only(Handle::current()) };
         let relief = || threads.relief_for(&readers[0]).map(|other| other.waiting.bytes());
         let _even = [0, 1, 2].map(|at| readers[at].waiting.charge(1000 + at as u64));

@@ -28,7 +28,7 @@ const COUNTERS_A_ROW: usize = 1024;
 const ROWS: usize = 4;
 /// A thread that looks for events and is back sooner than this had some waiting.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
-const BUSY_SHARE: f32 = 0.85;
+const BUSY_SHARE: f32 = 0.7;
 
 thread_local!(static TRIAGE: RefCell<Option<Triage>> = const { RefCell::new(None) });
 

@@ -14,7 +14,7 @@ use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
 
 use crate::attachment::Attachment;
 use crate::open::OpenLayer;
-use crate::read::read_page;
+use crate::read::{peek_kept, read_from_layers};
 use crate::view::View;
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
@@ -74,7 +74,9 @@ async fn cut(attachment: &Attachment, layer: &OpenLayer, page: PageNo, lsn: Lsn)
     let mut contents = Box::new([0; PAGE_BYTES]);
     // A view that has moved on from the layer may no longer reach back to `lsn`.
     if view.open_layers().any(|open| std::ptr::eq(&**open, layer))
-        && read_page(context, &view, page, lsn, &mut contents).await.is_ok()
+        // A kept page must stay as it is. Readers are a little behind, and could not use it.
+        && (peek_kept(context, &view, page, lsn, &mut contents)
+            || Box::pin(read_from_layers(context, &view, page, lsn, &mut contents)).await.is_ok())
     {
         layer.cut(page, lsn, &context.redo.base_of(&contents));
         context.metrics.condensed_chains.inc();

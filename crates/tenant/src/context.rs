@@ -38,6 +38,9 @@ pub struct Context {
     /// Appends that wait for room queue here, so that only the first has to watch for it.
     pub room_queue: tokio::sync::Mutex<()>,
 
+    /// Snapshots take memory from the cache, so they take turns while readers need the disk.
+    pub snapshot_turn: Semaphore,
+
     // No job holds one of these while it waits for another, so none can deadlock.
     pub flush_turns: Semaphore,
     pub upload_memory: Pool,
@@ -77,6 +80,7 @@ impl Context {
             flush_turns: Semaphore::new(config.concurrent_flushes),
             upload_memory: Pool::new(config.upload_memory_bytes),
             compaction_memory: Pool::new(config.compaction_memory_bytes),
+            snapshot_turn: Semaphore::new(1),
             compaction_pace: Pacer::new(config.compaction_rate),
             urgent_compaction_pace: Pacer::new(config.compaction_rate / 4),
             disk_pressure: DiskPressure::default(),

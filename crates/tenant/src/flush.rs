@@ -117,10 +117,11 @@ async fn flush(attachment: Arc<Attachment>, stretch: Stretch, end: Lsn) -> Resul
 
 async fn write(attachment: &Attachment, layer: &OpenLayer, end: Lsn) -> Written {
     let _turn = attachment.context.flush_turns.acquire().await;
+    let pages = layer.pages();
     let mut output = Output::new(attachment, Destination::Disk, layer.memory_bytes());
+    output.spare_the_disk_of(pages.iter().map(|&(page, _)| page));
     output.expect_misses(attachment.traffic.take_misses());
     output.reach(PageNo(0)).await;
-    let pages = layer.pages();
     for (at, &(page, history)) in pages.iter().enumerate() {
         layer.expect_after(&pages[at..]);
         output.reach(page).await;

@@ -4,14 +4,15 @@
 //! slot before it; a lower one is refused.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
+use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
 use foldhash::fast::FixedState;
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewell_layer::Namespace;
 use tidewell_remote::{AttachError, Expect, Store, attach};
@@ -95,11 +96,14 @@ struct Slot {
     ended: CancellationToken,
 }
 
+/// With a fixed hash, the order of tenants is the same in every run of a simulation.
+type Slots = HashMap<TenantName, Arc<Slot>, FixedState>;
+
 /// See the module's description.
 pub struct Host {
     context: Arc<Context>,
-    /// With a fixed hash, the order of tenants is the same in every run of a simulation.
-    slots: RwLock<HashMap<TenantName, Arc<Slot>, FixedState>>,
+    /// Every request reads this, and with one lock the cores would queue for its cache line.
+    slots: ShardedLock<Slots>,
     attach_turns: Semaphore,
     /// For attaches that a request waits for. If all of those began at once, each one's write would
     /// queue behind every read, and none would be done until nearly all were.
@@ -123,7 +127,7 @@ impl Host {
             attach_turns: Semaphore::new(config.concurrent_attaches),
             hurried_turns: Semaphore::new(config.concurrent_attaches),
             context: Arc::new(Context::new(config, store, residency, redo, background.clone())),
-            slots: RwLock::default(),
+            slots: ShardedLock::default(),
             losses: Mutex::default(),
             stopped: CancellationToken::new(),
         });
@@ -157,7 +161,7 @@ impl Host {
         expect: Expect,
         leave: Leave,
     ) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<Leave> {
-        let mut slots = self.slots.write();
+        let mut slots = self.slots_mut();
         let slot = match slots.get(&name) {
             Some(slot) if slot.generation >= generation => slot.clone(),
             _ => {
@@ -183,20 +187,20 @@ impl Host {
 
     /// Ends every attach that is under way. Its commit may still land, but it will never serve.
     pub fn call_off_attaches(&self) {
-        let mut slots = self.slots.write();
+        let mut slots = self.slots_mut();
         let under_way = slots.extract_if(|_, slot| !slot.outcome.initialized());
         under_way.for_each(|(_, slot)| slot.ended.cancel());
     }
 
     /// Ends the tenant's attachment unless it is above `generation`, and drops its local copies.
     pub async fn detach(&self, name: &TenantName, generation: Generation) {
-        let slot = self.slots.read().get(name).filter(|it| it.generation <= generation).cloned();
+        let slot = self.slots().get(name).filter(|it| it.generation <= generation).cloned();
         if let Some(slot) = slot {
             slot.ended.cancel();
             if let Ok(tenant) = slot.outcome.wait().await {
                 tenant.drop_copies().await;
             }
-        } else if !self.slots.read().contains_key(name) {
+        } else if !self.slots().contains_key(name) {
             // An earlier run of this server may have left files.
             self.context.residency.reconcile(name, std::iter::empty());
         }
@@ -231,7 +235,7 @@ impl Host {
 
     async fn wait_for_attach(&self, name: &TenantName, wait: Duration) -> Result<Tenant, Error> {
         let not_here = || Error::moved(format!("this server does not have {name}"));
-        let slot = self.slots.read().get(name).cloned().ok_or_else(not_here)?;
+        let slot = self.slots().get(name).cloned().ok_or_else(not_here)?;
         slot.wanted.notify_one();
         let attaching = |_| Error::unavailable(format!("{name} is still being attached"));
         match timeout(wait, slot.outcome.wait()).await.map_err(attaching)? {
@@ -243,18 +247,18 @@ impl Host {
 
     /// The tenant of that name, if it is attached already.
     pub fn attached(&self, name: &TenantName) -> Option<Tenant> {
-        self.slots.read().get(name)?.outcome.get()?.as_ref().ok().cloned()
+        self.slots().get(name)?.outcome.get()?.as_ref().ok().cloned()
     }
 
     /// Every tenant that is attached, in no order.
     pub fn tenants(&self) -> Vec<Tenant> {
-        let slots = self.slots.read();
+        let slots = self.slots();
         slots.values().filter_map(|slot| slot.outcome.get()?.as_ref().ok().cloned()).collect()
     }
 
     /// Whether no attach is under way.
     pub fn is_settled(&self) -> bool {
-        self.slots.read().values().all(|slot| slot.outcome.initialized())
+        self.slots().values().all(|slot| slot.outcome.initialized())
     }
 
     /// Keeps a loss until it is taken. Of two for one tenant, the higher generations count.
@@ -286,7 +290,7 @@ impl Host {
             let (host, name, slot) = (self.clone(), name.clone(), slot.clone());
             let is_attaching = !slot.outcome.initialized();
             async move {
-                while host.slots.read().get(&name).is_some_and(|it| Arc::ptr_eq(it, &slot)) {
+                while host.slots().get(&name).is_some_and(|it| Arc::ptr_eq(it, &slot)) {
                     match slot.outcome.wait().await {
                         Ok(_) if is_attaching => return,
                         Ok(tenant) => match tenant.0.check_owner().await {
@@ -300,7 +304,7 @@ impl Host {
                 }
             }
         };
-        let checks: Vec<_> = self.slots.read().iter().map(confirm).collect();
+        let checks: Vec<_> = self.slots().iter().map(confirm).collect();
         stream::iter(checks).buffer_unordered(CONCURRENT_OWNER_CHECKS).collect()
     }
 
@@ -343,6 +347,16 @@ impl Host {
         }
     }
 
+    /// Whether the log takes memory faster than flushes free it.
+    pub fn flushes_are_behind(&self) -> bool {
+        self.context.flushes_are_behind()
+    }
+
+    /// How many pages have been read in all.
+    pub fn reads(&self) -> u64 {
+        self.context.metrics.reads.by_source().iter().sum()
+    }
+
     /// Stops or resumes starting compactions that nobody asked for.
     pub fn pause_compaction(&self, paused: bool) {
         self.context.compaction_paused.send_replace(paused);
@@ -366,6 +380,14 @@ impl Host {
     /// Adds its counters to `registry`.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.context.metrics.register(registry);
+    }
+
+    fn slots(&self) -> ShardedLockReadGuard<'_, Slots> {
+        self.slots.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn slots_mut(&self) -> ShardedLockWriteGuard<'_, Slots> {
+        self.slots.write().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The life of a slot: attach, wait for the end, and report it if nobody asked for it.
@@ -396,7 +418,7 @@ impl Host {
                 waited.map(|()| slot.generation)
             }
         };
-        let mut slots = self.slots.write();
+        let mut slots = self.slots_mut();
         if slots.get(&name).is_some_and(|current| Arc::ptr_eq(current, &slot)) {
             slots.remove(&name);
             if let Some(stored) = stored {

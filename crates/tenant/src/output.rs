@@ -11,6 +11,7 @@ use tidewell_types::{Lsn, PageNo};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::attachment::Attachment;
+use crate::tip::will_stay_kept;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
 const MAX_RUNS: usize = 1 << 17;
@@ -47,6 +48,7 @@ struct Current {
 pub struct Output<'a> {
     attachment: &'a Attachment,
     destination: Destination,
+    is_spared: bool,
     layer_bytes: u64,
     expected_bytes: u64,
     expected_misses: usize,
@@ -64,6 +66,7 @@ impl<'a> Output<'a> {
         Output {
             attachment,
             destination,
+            is_spared: false,
             layer_bytes: attachment.layer_bytes(),
             expected_bytes,
             expected_misses: 0,
@@ -82,6 +85,14 @@ impl<'a> Output<'a> {
         self.expected_misses = misses;
     }
 
+    /// Leaves the new layers off the disk, if it is busy and reads of `pages` will not need them.
+    pub fn spare_the_disk_of(&mut self, pages: impl ExactSizeIterator<Item = PageNo>) {
+        self.is_spared = self.expected_bytes >= EXTENT_BYTES
+            && self.attachment.context.disk_pressure.is_high()
+            && will_stay_kept(self.attachment, pages);
+        self.attachment.context.metrics.spared_strata.inc_by(self.is_spared.into());
+    }
+
     /// Makes sure that a new layer covers `page`, which must be above all that were added.
     /// This comes before the first version of each page, and before anything else for page 0.
     pub async fn reach(&mut self, page: PageNo) {
@@ -94,7 +105,14 @@ impl<'a> Output<'a> {
         self.current.get_or_insert_with(|| {
             let Attachment { context, names, namespace, .. } = self.attachment;
             let (object, pinned) = (names.next(), self.destination == Destination::Disk);
-            let stage = || context.residency.stage(namespace.tenant.clone(), object.id(), pinned);
+            let stage = || {
+                let mut staging =
+                    context.residency.stage(namespace.tenant.clone(), object.id(), pinned);
+                if self.is_spared {
+                    staging.spare_the_disk();
+                }
+                staging
+            };
             let mut writer = LayerWriter::new(object.name().clone(), object.id());
             writer.copy_shared_blocks(self.expected_misses / MISSES_A_SHARED_BLOCK);
             if self.expected_bytes.min(self.layer_bytes) >= EXTENT_BYTES / 2 {
@@ -144,6 +162,10 @@ impl<'a> Output<'a> {
         self.end_layer().await;
         self.finish_upload().await;
         let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
+        if self.is_spared {
+            let residency = &self.attachment.context.residency;
+            stratum.tiles().iter().for_each(|tile| residency.shun(&tile.layer));
+        }
         Written { stratum, uploaded: self.uploaded, waiting: self.waiting }
     }
 

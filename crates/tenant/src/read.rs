@@ -67,20 +67,6 @@ pub struct Effort {
     pub waited_on_store: bool,
 }
 
-/// Builds `page` as of `lsn`, which `view` must cover, in `out`.
-pub async fn read_page(
-    context: &Context,
-    view: &View,
-    page: PageNo,
-    lsn: Lsn,
-    out: &mut Page,
-) -> Result<Effort, Error> {
-    match read_kept(context, view, page, lsn, out) {
-        Some(effort) => Ok(effort),
-        None => Box::pin(read_from_layers(context, view, page, lsn, out)).await,
-    }
-}
-
 /// Asks for the memory that [`read_kept`] will need for a few pages, so that their waits overlap.
 pub fn expect_reads(view: &View, pages: impl Iterator<Item = PageNo> + Clone) {
     let Some(kept) = &view.kept else { return };
@@ -96,7 +82,7 @@ pub fn expect_reads(view: &View, pages: impl Iterator<Item = PageNo> + Clone) {
     }
 }
 
-/// As [`read_page`], if the page is kept and has no change above `lsn`.
+/// Builds `page` in `out` as of `lsn`, which `view` must cover, if it is kept and has no later change.
 pub fn read_kept(
     context: &Context,
     view: &View,
@@ -150,7 +136,7 @@ fn bring_forward(
     (effort, changed_at, is_stale)
 }
 
-/// As [`read_page`], without a kept page.
+/// As [`read_kept`], for any page.
 pub async fn read_from_layers(
     context: &Context,
     view: &View,

@@ -165,8 +165,8 @@ impl Tenant {
         let (effort, wait) =
             with_wait(pin!(read_from_layers(&self.0.context, view, *page, lsn, out))).await;
         let effort = effort?;
-        if wait.is_some() && view.kept.as_ref().is_some_and(|kept| kept.takes(lsn)) {
-            self.0.traffic.note_miss();
+        if wait.is_some() {
+            self.0.traffic.note_miss(view.kept.as_ref().is_some_and(|kept| kept.takes(lsn)));
         }
         self.0.context.metrics.reads.note_read(&effort, wait);
         *waited_on_store = effort.waited_on_store;

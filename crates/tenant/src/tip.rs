@@ -26,9 +26,23 @@ const MAX_LINGERING: usize = 4;
 /// Most reads that hold a view are over by then.
 const READ_TIME: Duration = Duration::from_millis(50);
 const LARGE_BYTES: u64 = 4 << 20;
+const SAMPLE: usize = 128;
 const PAGES_A_TURN: usize = 128;
 /// How many pages ahead a kept one is asked for.
 const PAGES_AHEAD: usize = 4;
+
+/// Whether these pages are kept and far from eviction, and the tenant's reads have needed no file lately.
+pub fn will_stay_kept(
+    attachment: &Attachment,
+    pages: impl ExactSizeIterator<Item = PageNo>,
+) -> bool {
+    let (view, step) = (attachment.view.load(), pages.len().div_ceil(SAMPLE).max(1));
+    attachment.traffic.reads_only_memory()
+        && view.kept.as_ref().is_some_and(|kept| {
+            let missing = pages.step_by(step).filter(|&page| kept.changed_at(page).is_none());
+            kept.is_safe() && missing.count() <= SAMPLE / 64
+        })
+}
 
 /// A job for each layer that is frozen. It retires the oldest, which is that one or is frozen too.
 pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {

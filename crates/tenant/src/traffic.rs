@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// A prime, so that tenants which are read in rotation seldom fall in step with it.
 const READS_IN_A_BATCH: u64 = 61;
+/// The store could answer this many between two flushes.
+const FEW_FILE_READS: usize = 128;
 
 /// What a tenant has been asked to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +25,8 @@ pub struct TrafficCounter {
     reads: AtomicU64,
     ingested_bytes: AtomicU64,
     misses: AtomicUsize,
+    /// The same at any position.
+    file_reads: AtomicUsize,
 }
 
 impl TrafficCounter {
@@ -39,14 +43,21 @@ impl TrafficCounter {
         self.ingested_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
-    /// Notes a read near the tip that no kept page answered.
-    pub fn note_miss(&self) {
-        self.misses.fetch_add(1, Relaxed);
+    /// Notes a read that had to wait for a file.
+    pub fn note_miss(&self, is_near_tip: bool) {
+        self.misses.fetch_add(is_near_tip.into(), Relaxed);
+        self.file_reads.fetch_add(1, Relaxed);
+    }
+
+    /// Whether next to none of its reads have waited for a file lately.
+    pub fn reads_only_memory(&self) -> bool {
+        self.file_reads.load(Relaxed) <= FEW_FILE_READS
     }
 
     /// A guess at the misses until the next call. Earlier ones count too, so that a short interval says
     /// little.
     pub fn take_misses(&self) -> usize {
+        self.file_reads.store(self.file_reads.load(Relaxed) / 2, Relaxed);
         let misses = self.misses.load(Relaxed);
         self.misses.store(misses / 2, Relaxed);
         misses

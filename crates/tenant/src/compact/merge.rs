@@ -13,7 +13,7 @@ use crate::attachment::Attachment;
 use crate::context::Context;
 use crate::open::LONG_CHAIN;
 use crate::output::{Destination, Output, Written};
-use crate::read::{Read, apply_record, read_page};
+use crate::read::{Read, apply_record, read_from_layers};
 use crate::view::{Source, View};
 
 /// A little longer than ingest allows, so that a chain is not cut just before its next base.
@@ -98,7 +98,7 @@ impl Beneath<'_> {
             return Ok(None);
         }
         let mut contents = Box::new([0; PAGE_BYTES]);
-        let read = read_page(self.context, self.view, page, self.start, &mut contents).await;
+        let read = read_from_layers(self.context, self.view, page, self.start, &mut contents).await;
         Ok(self.unless_damaged(read)?.map(|_| contents))
     }
 

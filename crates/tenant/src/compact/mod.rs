@@ -12,6 +12,7 @@ mod scan;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_remote::Edit;
 use tidewell_residency::EXTENT_BYTES;
@@ -132,7 +133,10 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
         return Ok(false);
     };
 
-    let memory = attachment.context.compaction_memory.borrow(JOB_MEMORY_BYTES).await;
+    let context = &attachment.context;
+    let turn = context.disk_pressure.is_high().then(|| context.snapshot_turn.acquire());
+    let turn = OptionFuture::from(turn).await;
+    let memory = context.compaction_memory.borrow(JOB_MEMORY_BYTES).await;
     let recall = async {
         let snapshot = take_snapshot(attachment, &pages).await?;
         flush_through(attachment, snapshot.lsn, Instant::now() + LONGEST_FLUSH).await.ok()?;
@@ -144,7 +148,7 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
     // The snapshot must not be what holds ingest back, least of all while the store is down.
     let deadline = Instant::now() + LONGEST_SNAPSHOT;
     let overstayed = async {
-        while attachment.context.log_can_spare(0) && Instant::now() < deadline {
+        while context.log_can_spare(0) && Instant::now() < deadline {
             sleep(MEMORY_POLL).await;
         }
     };
@@ -153,10 +157,10 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
         () = overstayed => None,
         recalled = recall => recalled,
     };
-    drop(memory);
+    drop((memory, turn));
     attachment.wake.sweeper.notify_one();
     let Some((written, plan)) = recalled else { return Ok(false) };
-    attachment.context.metrics.recalled_images.inc();
+    context.metrics.recalled_images.inc();
     let committed = commit(attachment, &plan, Some(written), false).await;
     attachment.check_live().map(|()| committed.is_ok())
 }

@@ -98,6 +98,7 @@ pub async fn write_snapshot(
     let changed = pages_of(attachment, None, deltas, usize::MAX).await?;
     let expected_bytes = base.unwrap_or(&deltas[0]).bytes();
     let mut output = Output::new(attachment, Destination::DiskAndStore, expected_bytes);
+    output.spare_the_disk_of(changed.iter().copied());
     for (span, old_layer) in spans_of(base) {
         let changed = &changed[..changed.partition_point(|page| page <= span.end())];
         let changed = &changed[changed.partition_point(|page| page < span.start())..];

@@ -38,7 +38,7 @@ impl Arena {
         if fill.next + count.max(1) > fill.end {
             // Thousands of tenants trickle, so chunks start small and grow.
             let wanted = (fill.memory_bytes / WORD_BYTES / 2).max(count).max(SMALLEST_CHUNK_WORDS);
-            let chunk = if wanted < CHUNK_WORDS / 2 {
+            let chunk = if wanted < CHUNK_WORDS / 8 {
                 Words::small(wanted)
             } else {
                 self.pool.take().into()
