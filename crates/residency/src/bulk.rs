@@ -6,7 +6,7 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,9 +21,15 @@ const CAREFUL_PIECES: u32 = 4;
 pub struct Bulk {
     turn: Mutex<()>,
     careful_pieces: AtomicU32,
+    is_hurried: AtomicBool,
 }
 
 impl Bulk {
+    /// While flushes are behind, the log takes the cache's memory, and care for readers would harm them.
+    pub fn hurry(&self, is_hurried: bool) {
+        self.is_hurried.store(is_hurried, Relaxed);
+    }
+
     pub fn note_small_read(&self) {
         if self.careful_pieces.load(Relaxed) < CAREFUL_PIECES {
             self.careful_pieces.store(CAREFUL_PIECES, Relaxed);
@@ -42,8 +48,8 @@ impl Bulk {
         let mut start = 0;
         while start < bytes {
             let _turn = self.turn.try_lock_for(LONGEST_WAIT);
-            let is_small =
-                self.careful_pieces.try_update(Relaxed, Relaxed, |n| n.checked_sub(1)).is_ok();
+            let is_small = !self.is_hurried.load(Relaxed)
+                && self.careful_pieces.try_update(Relaxed, Relaxed, |n| n.checked_sub(1)).is_ok();
             let end =
                 bytes.min(start + if is_small { SMALL_PIECE_BYTES } else { LARGE_PIECE_BYTES });
             transfer(start..end)?;

@@ -20,7 +20,7 @@ use rustix::mm::{Advice, madvise};
 pub const CHUNK_BYTES: usize = 64 << 10;
 /// The pool grows by doubling, up to this many chunks at a time.
 const LARGEST_GROWTH: usize = 512;
-/// One call of [`Chunks::keep_spare`] changes at most this many, which takes a few milliseconds.
+/// One call of [`Chunks::keep_spare`] changes this many, in a few milliseconds, or half of a large excess.
 const CHANGES_A_CALL: usize = 128;
 /// Linux mends a huge page that has holes by mapping them again. That memory looks like another part's,
 /// for which ever more chunks would be given back. So with each, this many earlier ones go again.
@@ -72,13 +72,15 @@ impl Chunks {
 
     /// Moves the memory of free chunks towards the range from `least_bytes` to `most_bytes`.
     pub fn keep_spare(&self, least_bytes: u64, most_bytes: u64) {
-        for _ in 0..CHANGES_A_CALL {
+        let excess = self.spare_bytes().saturating_sub(most_bytes) as usize / CHUNK_BYTES;
+        for change in 0..CHANGES_A_CALL.max(excess / 2) {
             let mut free = self.0.lock();
             let spare = (free.warm.len() * CHUNK_BYTES) as u64;
             if spare > most_bytes
                 && let Some((_, chunk)) = free.warm.pop_last()
             {
-                let repeats = (0..REPEATS_A_CHUNK).map_while(|_| free.take_next_repeat());
+                let repeats = (0..if change < CHANGES_A_CALL { REPEATS_A_CHUNK } else { 0 })
+                    .map_while(|_| free.take_next_repeat());
                 let mut chunks = Vec::from_iter(repeats.chain([chunk]));
                 drop(free);
                 chunks.iter_mut().for_each(|chunk| advise(chunk, Advice::LinuxDontNeed));

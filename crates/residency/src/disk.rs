@@ -152,6 +152,10 @@ impl Disk {
         self.unlink(&self.path(file))
     }
 
+    pub fn bulk(&self) -> &Bulk {
+        &self.bulk
+    }
+
     pub fn spares(&self) -> &Spares {
         &self.spares
     }

@@ -360,6 +360,11 @@ impl Residency {
         self.stage.held.bytes()
     }
 
+    /// Says whether writes should go at full speed, whatever that does to reads.
+    pub fn hurry_writes(&self, are_hurried: bool) {
+        self.shelf.hurry_writes(are_hurried);
+    }
+
     /// Changes how much memory tables and blocks may take.
     pub fn set_cache_limit(&self, bytes: u64) {
         self.memory.set_limit(bytes);

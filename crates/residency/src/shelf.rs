@@ -70,6 +70,10 @@ impl Shelf {
         self.ledger.lock()
     }
 
+    pub fn hurry_writes(&self, are_hurried: bool) {
+        self.disk.bulk().hurry(are_hurried);
+    }
+
     /// False for a while after the disk has refused a write, or to make room for one.
     pub fn takes_writes(&self) -> bool {
         self.failed_at.lock().is_none_or(|at| at.elapsed() > REST_AFTER_FAILURE)

@@ -27,6 +27,7 @@ impl Balance {
         let (whole, log) = (config.shared_memory_bytes, context.log_memory_bytes());
         let limit = self.cache_limit(config, log, withheld_bytes, elapsed);
         residency.set_cache_limit(limit);
+        residency.hurry_writes(context.flushes_are_behind());
         let free = whole.saturating_sub(withheld_bytes + log + residency.cache_taken_bytes());
         let ready = if log == 0 { 0 } else { whole / READY_SHARE };
         let most = free + whole / LEEWAY_SHARE;
