@@ -24,7 +24,7 @@ use crate::span::{ALIGNMENT, Span, aligned_buffer};
 use crate::spares::Spares;
 
 /// Discarding this much holds up reads no longer than a few writes do.
-const SHORTENING_BYTES: u64 = 1 << 20;
+const SHORTENING_BYTES: u64 = 256 << 10;
 /// Files are spread over directories because each directory has one lock.
 const DIRECTORIES: u8 = 16;
 /// Fewer names than this are parsed too soon to be worth another thread.

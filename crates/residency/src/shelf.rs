@@ -29,7 +29,7 @@ const CONCURRENT_CHANGES: usize = 16;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
-const SHORTENING_PAUSE: Duration = Duration::from_millis(2);
+const SPARES_POLL: Duration = Duration::from_millis(10);
 const SPARE_LIFE: Duration = Duration::from_secs(5);
 /// Readers hold a file for one read, so they are gone within moments.
 const MOMENT: Duration = Duration::from_millis(1);
@@ -228,15 +228,17 @@ impl Shelf {
     /// Keeps room among the spares, and removes them all once no more are coming.
     async fn tend_spares(self: Arc<Self>) {
         loop {
-            sleep(SHORTENING_PAUSE).await;
             let is_over = |at: &mut Instant| at.elapsed() > SPARE_LIFE;
             let are_unwanted = self.spared_at.lock().as_mut().is_some_and(is_over);
             if (are_unwanted || self.disk.spares().are_crowded())
-                && !self.change(Disk::shorten_a_spare).await.unwrap_or(false)
-                && self.spared_at.lock().take_if(is_over).is_some()
+                && self.change(Disk::shorten_a_spare).await.unwrap_or(false)
             {
+                continue;
+            }
+            if are_unwanted && self.spared_at.lock().take_if(is_over).is_some() {
                 return;
             }
+            sleep(SPARES_POLL).await;
         }
     }
 
