@@ -197,3 +197,13 @@ The simulation found both as soon as it [wrote over evicted files](simulation.md
 
 The first costs one more sync for each file that is reused. We could have reused only files that need not grow, but that would bring discards back.
 We could have looked at every file's length, but that would slow a restart.
+
+## From a review of sparing the disk
+
+None changes an answer.
+
+| Bug | Now | Test |
+|---|---|---|
+| If the sync of a spare's directory failed, the spare was created anew where it lay. That only empties a file, so it could still grow and get its old name back. The simulated disk makes a new file there, and so could not show it. | It is unlinked first. | `an_evicted_file_is_not_written_over_while…` |
+| A sample of the reads of kept pages counts as use of their layers. It also used up the stray reads that a spared extent is allowed, so for a busy tenant the first real one downloaded the extent. | Reads that memory answers leave the allowance alone. | `a_spared_extent_is_downloaded_for_many_reads…` |
+| Spared images also made the old layers that they share slow to return to the disk. | Only new layers are marked. | none |

@@ -121,11 +121,11 @@ impl Disk {
     pub fn write(&self, file: &ExtentFile, data: &[u8]) -> io::Result<()> {
         let path = self.path(file);
         let spare = self.spares.take_covered_by(file.bytes).map(|spare| spare.path);
-        let reused = spare.as_ref().and_then(|spare| self.reopen(spare).ok());
+        let reused = spare.as_ref().map(|spare| self.reopen(spare));
         let temporary = spare.unwrap_or_else(|| path.with_added_extension("tmp"));
         // A bundle is written in full now, so that its blocks lie together on the device.
         let bytes = file.slot.map_or(padded(file.bytes), |slot| slot.bundle_bytes) as usize;
-        let written = (reused.map_or_else(|| self.files.create(&temporary), Ok))
+        let written = (reused.unwrap_or_else(|| self.files.create(&temporary)))
             .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes))
             .and_then(|()| self.files.rename(&temporary, &path));
         if written.is_err() {
@@ -186,8 +186,12 @@ impl Disk {
 
     /// A file's name says what room it takes, so a power cut must not give the old one back once it has grown.
     fn reopen(&self, spare: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        self.files.sync_directory(spare.parent().unwrap_or(&self.root))?;
-        self.files.open_to_write(spare)
+        let synced = self.files.sync_directory(spare.parent().unwrap_or(&self.root));
+        synced.and_then(|()| self.files.open_to_write(spare)).or_else(|_| {
+            // Creating it where it is would only empty it, and it would still be that file.
+            self.unlink(spare)?;
+            self.files.create(spare)
+        })
     }
 
     fn unlink(&self, path: &Path) -> io::Result<()> {

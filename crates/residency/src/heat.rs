@@ -150,6 +150,10 @@ impl Rent {
         Rent { waived: STRAY_READS, ..Rent::default() }
     }
 
+    pub fn is_waived(&self) -> bool {
+        self.waived > 0
+    }
+
     pub fn note_read(&mut self, now: Age, pattern: Pattern) {
         if let Some(left) = self.waived.checked_sub(1) {
             return self.waived = left;

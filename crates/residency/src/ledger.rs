@@ -171,6 +171,15 @@ impl<A: Clone> Ledger<A> {
         pattern
     }
 
+    /// Counts a read that memory answered. Those are why an extent is shunned, so they do not end that.
+    pub fn note_use(&mut self, extent: &Extent, offset: u64) {
+        let waived = self.ghosts.get(&extent.key).map(|ghost| ghost.rent).filter(Rent::is_waived);
+        self.note_read(extent, offset);
+        if let Some(rent) = waived {
+            self.ghost(extent.key).rent = rent;
+        }
+    }
+
     /// Makes an extent the first to be evicted, unless it is read again.
     pub fn cool(&mut self, key: ExtentKey) {
         if let Some(entry) = self.entries.get_mut(&key) {

@@ -208,7 +208,7 @@ impl Residency {
     /// Counts a read of a block that was spared by memory, so that its file outlasts unread ones.
     pub fn note_use(&self, layer: &Layer, table: &Table, number: u32) {
         let offset = table.span(number..number + 1).start;
-        self.shelf.ledger().note_read(&Extent::at(layer, offset), offset);
+        self.shelf.ledger().note_use(&Extent::at(layer, offset), offset);
     }
 
     /// An empty set of finished pages.

@@ -146,6 +146,45 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_narrow_quarters_are_the_cores_of_the_log_and_of_the_reserve() {
+        for count in 1..=64 {
+            let cores = Vec::from_iter(100..100 + count);
+            let Seating { readers, ingest, reserve, quarters, .. } =
+                Seating::on(&cores, count, true, 0);
+            assert!(reserve < readers.len() && (reserve > 0) == (count >= 8), "{count}");
+            let shared = readers[readers.len() - reserve..].iter().chain(&ingest[..1]);
+            let shared = Vec::from_iter(shared.flat_map(|seat| seat.cores.clone()));
+            assert_eq!(&quarters.narrow, if reserve > 0 { &shared } else { &cores });
+            assert_eq!(quarters.wide, cores);
+
+            let Seating { reserve, quarters, .. } = Seating::on(&cores, count, false, 0);
+            assert_eq!((reserve, quarters.narrow), (0, cores));
+        }
+    }
+
+    #[test]
+    fn a_thread_follows_its_quarters_from_moving_in_until_moving_out() {
+        let allowed = || {
+            let set = sched_getaffinity(None).unwrap();
+            Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)))
+        };
+        let follow = move || {
+            let (wide, narrow) = (allowed(), allowed()[..1].to_vec());
+            let quarters = Quarters { narrow, wide, threads: Mutex::default() };
+            quarters.set_narrow(true);
+            assert_eq!(allowed(), quarters.wide);
+            quarters.move_in();
+            assert_eq!(allowed(), quarters.narrow);
+            quarters.set_narrow(false);
+            assert_eq!(allowed(), quarters.wide);
+            quarters.move_out();
+            quarters.set_narrow(true);
+            assert_eq!(allowed(), quarters.wide);
+        };
+        std::thread::spawn(follow).join().unwrap();
+    }
+
+    #[test]
     fn readers_and_the_log_have_cores_of_their_own_only_where_the_server_has() {
         let of = |seats: &[Seat]| seats.iter().map(|seat| seat.cores.clone()).collect::<Vec<_>>();
         let tied = Seating::on(&[2, 3, 6, 7], 4, true, 0);

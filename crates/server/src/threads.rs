@@ -207,6 +207,40 @@ fn pool(
 mod tests {
     use super::*;
 
+    /// Two regular readers, and two in reserve.
+    fn with_a_reserve() -> Threads {
+        let readers = [false, false, true, true].map(|it| Reader::on(Handle::current(), it));
+        Threads { readers: readers.into(), regulars: 2, ..Threads::only(Handle::current()) }
+    }
+
+    fn connections(threads: &Threads) -> Vec<u64> {
+        threads.readers.iter().map(|reader| reader.connections.bytes()).collect()
+    }
+
+    #[tokio::test]
+    async fn the_reserve_is_dealt_one_connection_each_and_only_after_the_others() {
+        let threads = with_a_reserve();
+        let deal = |count| {
+            Vec::from_iter((0..count).map(|_| threads.idlest_reader().connections.charge(1)))
+        };
+        let _first = deal(2);
+        assert_eq!(connections(&threads), [1, 1, 0, 0]);
+        let _more = deal(10);
+        assert_eq!(connections(&threads), [5, 5, 1, 1]);
+        assert!((0..8).all(|turn| !threads.sharer(turn).is_reserve));
+    }
+
+    #[tokio::test]
+    async fn the_reserve_is_dealt_none_while_any_reader_is_crowded() {
+        let threads = with_a_reserve();
+        let _many = [0, 1].map(|at| threads.reader(at).connections.charge(MANY_CONNECTIONS - 1));
+        assert!(!threads.is_crowded() && threads.idlest_reader().is_reserve);
+        let one_more = threads.reader(0).connections.charge(1);
+        assert!(threads.is_crowded() && std::ptr::eq(threads.idlest_reader(), threads.reader(1)));
+        drop(one_more);
+        assert!(!threads.is_crowded() && threads.idlest_reader().is_reserve);
+    }
+
     #[tokio::test]
     async fn a_read_goes_to_another_thread_only_if_that_has_far_fewer_waiting() {
         let readers = Vec::from_iter([(); 3].map(|()| Reader::on(Handle::current(), false)));

@@ -94,7 +94,8 @@ impl Cluster {
             Host::Server(id) => {
                 let Node { disk, clock_skew, .. } = &self.nodes[&host];
                 let config = server_config(id, &self.plan);
-                let server = server(life, config, disk.clone(), clock_skew.clone(), shutdown);
+                let (disk, skew, is_busy) = (disk.clone(), clock_skew.clone(), self.plan.is_herd());
+                let server = server(life, config, disk, is_busy, skew, shutdown);
                 self.machines.spawn(host, server);
             }
             Host::Controller(_) => self.machines.spawn(host, controller(life, shutdown)),
@@ -123,7 +124,7 @@ fn server_config(id: u8, plan: &Plan) -> tidewell_server::Config {
     let address = SocketAddr::from((Host::Server(id).ip(), 0));
     let controllers = controller_urls(plan).join(",");
     tidewell_server::Config {
-        memory_mb: one_of(&[1, 4, 64, 1000]),
+        memory_mb: one_of(if plan.is_herd() { &[64, 1000] } else { &[1, 4, 64, 1000] }),
         disk_mb: match plan.tenants[0].build {
             Build::Churning => one_of(&[6, 8, 12]),
             _ => one_of(&[0, 1, 1, 2, 1000, 1000]),
@@ -140,6 +141,7 @@ async fn server(
     life: Life,
     config: tidewell_server::Config,
     disk: Disk,
+    disk_is_busy: bool,
     clock_skew: Arc<AtomicI64>,
     shutdown: CancellationToken,
 ) {
@@ -160,6 +162,11 @@ async fn server(
         concurrent_flushes: one_of(&[1, usual.concurrent_flushes]),
         concurrent_attaches: one_of(&[1, usual.concurrent_attaches]),
         compaction_delay: Duration::from_millis(scale(5000)),
+        busy_disk_reads: match disk_is_busy {
+            true => 0,
+            false => one_of(&[0, 3, usual.busy_disk_reads, usual.busy_disk_reads]),
+        },
+        least_spared_bytes: one_of(&[0, 0, 20_000]),
         ..usual
     };
     trace!("{config:?} {tenants:?}; {} connections to the store", options.connections);

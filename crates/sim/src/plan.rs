@@ -10,6 +10,8 @@ use crate::store::Weather;
 use crate::world::Host;
 
 const POSITIONS_A_PAGE: u64 = 100;
+/// More tenants than any other plan has.
+const HERD: u64 = 8;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -62,6 +64,7 @@ impl Plan {
             16 => tenants[0] = TenantPlan::draw(0, Build::Bulky(index(1100..2200))),
             17..37 => tenants[0] = TenantPlan::draw(0, Build::Growing),
             37..45 => tenants[0] = TenantPlan::draw(0, Build::Churning),
+            45..53 => tenants = (0..HERD).map(|it| TenantPlan::draw(it, Build::Growing)).collect(),
             _ => {}
         }
         let often = |chances: &[f64]| one_of(&[&[0.0; 3], chances].concat());
@@ -93,6 +96,11 @@ impl Plan {
                 is_full: false,
             },
         }
+    }
+
+    /// Whether it has many growing tenants on busy disks, so that their snapshots meet.
+    pub fn is_herd(&self) -> bool {
+        self.tenants.len() == HERD as usize
     }
 
     pub fn any_server(&self) -> Host {

@@ -26,6 +26,9 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "retention moved a horizon",
         "images were made from kept pages",
         "a flush put a block in the cache",
+        "a flush was left off a busy disk",
+        "images were left off a busy disk",
+        "a snapshot waited for its turn",
         "an evicted file was written over",
         "an unconfirmed route named a replaced owner",
     ] {

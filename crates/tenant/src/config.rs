@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidewell_residency::EXTENT_BYTES;
+
 /// Code, threads, connections to the store and the allocator's slack, as measured under load.
 const FIXED_MEMORY_BYTES: u64 = 300_000_000;
 /// Enough for thousands of slow tenants to be flushed by age alone. More does better in the cache.
@@ -34,6 +36,10 @@ pub struct Config {
     pub compaction_rate: u64,
     /// How long after the start compaction waits, so that attaching and reading come first.
     pub compaction_delay: Duration,
+    /// From this many reads of the disk a second, background work leaves it to readers.
+    pub busy_disk_reads: u64,
+    /// A smaller stratum is written even to a busy disk.
+    pub least_spared_bytes: u64,
     /// How many tenants that nobody has asked for yet are attached at once, and how many others.
     pub concurrent_attaches: usize,
     /// Seeds the jitter of timers.
@@ -58,6 +64,9 @@ impl Config {
             compaction_memory_bytes: percent(6),
             compaction_rate: 60_000_000 * threads as u64,
             compaction_delay: Duration::from_secs(5),
+            // About a fifth of what a cloud machine's disk can do.
+            busy_disk_reads: 20_000,
+            least_spared_bytes: EXTENT_BYTES,
             concurrent_attaches: 512,
             seed,
         }

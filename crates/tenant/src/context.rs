@@ -83,7 +83,7 @@ impl Context {
             snapshot_turn: Semaphore::new(1),
             compaction_pace: Pacer::new(config.compaction_rate),
             urgent_compaction_pace: Pacer::new(config.compaction_rate / 4),
-            disk_pressure: DiskPressure::default(),
+            disk_pressure: DiskPressure::new(config.busy_disk_reads),
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
             heat_is_crowded: AtomicBool::new(false),

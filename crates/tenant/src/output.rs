@@ -11,6 +11,7 @@ use tidewell_types::{Lsn, PageNo};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::attachment::Attachment;
+use crate::context::Context;
 use crate::tip::will_stay_kept;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
@@ -87,10 +88,13 @@ impl<'a> Output<'a> {
 
     /// Leaves the new layers off the disk, if it is busy and reads of `pages` will not need them.
     pub fn spare_the_disk_of(&mut self, pages: impl ExactSizeIterator<Item = PageNo>) {
-        self.is_spared = self.expected_bytes >= EXTENT_BYTES
-            && self.attachment.context.disk_pressure.is_high()
+        let Context { config, disk_pressure, metrics, .. } = &*self.attachment.context;
+        self.is_spared = self.expected_bytes >= config.least_spared_bytes
+            && disk_pressure.is_high()
             && will_stay_kept(self.attachment, pages);
-        self.attachment.context.metrics.spared_strata.inc_by(self.is_spared.into());
+        let is_flush = self.destination == Destination::Disk;
+        let spared = if is_flush { &metrics.spared_flushes } else { &metrics.spared_images };
+        spared.inc_by(self.is_spared.into());
     }
 
     /// Makes sure that a new layer covers `page`, which must be above all that were added.
@@ -162,10 +166,6 @@ impl<'a> Output<'a> {
         self.end_layer().await;
         self.finish_upload().await;
         let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
-        if self.is_spared {
-            let residency = &self.attachment.context.residency;
-            stratum.tiles().iter().for_each(|tile| residency.shun(&tile.layer));
-        }
         Written { stratum, uploaded: self.uploaded, waiting: self.waiting }
     }
 
@@ -182,6 +182,9 @@ impl<'a> Output<'a> {
             Some(staging) => {
                 let staged = staging.finish(finished).await;
                 let layer = staged.layer().clone();
+                if self.is_spared {
+                    self.attachment.context.residency.shun(&layer);
+                }
                 if self.destination == Destination::Disk {
                     self.tiles.push(Tile { first_page, layer });
                     return self.waiting.push((staged, upload));

@@ -62,24 +62,27 @@ impl Pacer {
 }
 
 /// Whether readers need so much of the disk that background work should leave it to them.
-#[derive(Default)]
 pub struct DiskPressure {
+    high_reads_a_second: f64,
     /// How many reads had needed the disk at the last look, and how many a second have lately.
     reads: Mutex<(u64, f64)>,
     is_high: AtomicBool,
 }
 
 impl DiskPressure {
-    /// About a fifth of what a cloud machine's disk can do.
-    const HIGH_READS_A_SECOND: f64 = 20_000.0;
     const MEMORY: Duration = Duration::from_secs(1);
+
+    pub fn new(high_reads_a_second: u64) -> DiskPressure {
+        let high_reads_a_second = high_reads_a_second as f64;
+        DiskPressure { high_reads_a_second, reads: Mutex::default(), is_high: false.into() }
+    }
 
     pub fn note(&self, reads_so_far: u64, elapsed: Duration) {
         let (before, rate) = &mut *self.reads.lock();
         let reads = (reads_so_far - std::mem::replace(before, reads_so_far)) as f64;
         let memory = Self::MEMORY.as_secs_f64();
         *rate = (*rate * memory + reads) / (memory + elapsed.as_secs_f64());
-        self.is_high.store(*rate > Self::HIGH_READS_A_SECOND, Relaxed);
+        self.is_high.store(*rate >= self.high_reads_a_second, Relaxed);
     }
 
     pub fn is_high(&self) -> bool {

@@ -1,15 +1,16 @@
 //! The disk's budget is never passed, and nothing waits for room that may never come.
 
 use std::collections::HashMap;
-use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use futures::future::join_all;
 use tidewell_layer::{Layer, checksum};
-use tidewell_residency::Staged;
+use tidewell_residency::{FileSystem, OpenFile, Staged};
+use tokio::runtime::Handle;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
@@ -221,6 +222,69 @@ async fn a_full_disk_writes_over_what_it_evicts_and_leaves_no_spare_behind() {
         rig.read(layer, 0).await.unwrap();
         rig.read(layer, 129).await.unwrap();
     }
+    rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
+}
+
+/// The real disk, but no directory can be synced.
+#[derive(Debug)]
+struct Unsyncable(Arc<dyn FileSystem>);
+
+impl FileSystem for Unsyncable {
+    fn sync_directory(&self, _: &Path) -> io::Result<()> {
+        Err(io::Error::other("too many open files"))
+    }
+
+    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+        self.0.run(runtime, work)
+    }
+
+    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+        self.0.list(directories)
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.0.open(path)
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.0.create(path)
+    }
+
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.0.open_to_write(path)
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.0.link(from, to)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.0.remove(path)
+    }
+}
+
+/// A power cut could give it back its old name, which says how much room it takes.
+#[tokio::test(start_paused = true)]
+async fn an_evicted_file_is_not_written_over_while_the_loss_of_its_name_is_unsynced() {
+    let rig = Rig::with(|config| {
+        (config.disk_bytes, config.files) = (170 << 20, Arc::new(Unsyncable(config.files.clone())));
+    });
+    let (mut layers, mut first_files) = (Vec::new(), Vec::new());
+    for number in 0..190 {
+        layers.push(rig.stage(number, 130, false).await.layer().clone());
+        if number == 150 {
+            let open = |path: PathBuf| (fs::File::open(&path).unwrap(), path);
+            first_files.extend(rig.files().into_iter().map(open));
+        }
+    }
+    settle().await;
+    let evicted = Vec::from_iter(first_files.iter().filter(|(_, path)| !path.exists()));
+    assert!(evicted.len() > 5 && rig.cache.local_bytes(&layers[189]) > 0);
+    assert!(evicted.iter().all(|(file, _)| file.metadata().unwrap().nlink() == 0));
     rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
 }
 

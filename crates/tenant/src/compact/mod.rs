@@ -135,6 +135,8 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
 
     let context = &attachment.context;
     let turn = context.disk_pressure.is_high().then(|| context.snapshot_turn.acquire());
+    let must_wait = turn.is_some() && context.snapshot_turn.available_permits() == 0;
+    context.metrics.queued_snapshots.inc_by(must_wait.into());
     let turn = OptionFuture::from(turn).await;
     let memory = context.compaction_memory.borrow(JOB_MEMORY_BYTES).await;
     let recall = async {

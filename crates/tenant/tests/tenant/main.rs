@@ -15,6 +15,7 @@ mod random;
 mod reads;
 mod recall;
 mod server;
+mod sparing;
 mod threads;
 mod tip;
 mod warming;

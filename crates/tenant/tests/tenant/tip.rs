@@ -96,6 +96,26 @@ fn a_read_behind_the_tip_neither_sees_a_later_kept_page_nor_puts_an_earlier_one_
 }
 
 #[test]
+fn a_cut_leaves_a_kept_page_where_a_reader_that_is_a_little_behind_can_use_it() {
+    simulate(async {
+        let server = diskless();
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..200).await;
+        checked.check_at(checked.tip()).await;
+        retire(&server, &checked).await;
+        checked.touch([7; 5]).await;
+        let behind = checked.tip();
+        checked.touch([7; 150]).await;
+        assert_eq!(server.metric("condensed_chains_total"), 1);
+
+        server.bucket.take_log();
+        checked.try_check(PageNo(7), behind).await.unwrap();
+        assert_eq!(server.bucket.take_log().into_iter().filter(is_layer_read).count(), 0);
+        checked.check_history().await;
+    });
+}
+
+#[test]
 fn a_kept_page_is_refused_below_the_horizon() {
     simulate(async {
         let server = diskless();

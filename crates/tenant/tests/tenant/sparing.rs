@@ -1,0 +1,240 @@
+//! New layers whose pages are kept stay off a busy disk, and that changes no answer.
+
+use tidewell_types::{ErrorCode, PageNo};
+use tokio::time::sleep;
+
+use crate::checked::{Checked, read, refusal};
+use crate::compaction::depth;
+use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_write, settle, simulate};
+
+const PAGES: u64 = 100;
+
+/// Its disk always counts as busy, and no stratum is too small to be left off it.
+fn busy() -> Setup {
+    Setup { disk_bytes: 64 << 20, ..Setup::manual() }
+        .with(|config| (config.busy_disk_reads, config.least_spared_bytes) = (0, 0))
+}
+
+/// A tenant whose pages are all kept, and not yet flushed.
+async fn keeping(server: &Server, name: &str, pages: u64) -> Checked {
+    let mut checked = Checked::create(server, name).await;
+    checked.fill(0..pages).await;
+    checked.check_at(checked.tip()).await;
+    settle().await;
+    checked
+}
+
+/// While uploads are held.
+async fn begin_flush(checked: &Checked) {
+    let flushed = checked.tenant.flush(Some(checked.end()), 10 * SECOND).await;
+    assert_eq!(refusal(flushed), ErrorCode::Unavailable);
+}
+
+fn spared(server: &Server) -> u64 {
+    server.metric("spared_flushes_total")
+}
+
+/// How much of the newest stratum is on this machine.
+fn local_bytes(server: &Server, checked: &Checked) -> u64 {
+    let index = checked.tenant.index();
+    let tiles = index.map().iter().next_back().unwrap().tiles();
+    tiles.iter().map(|tile| server.residency.local_bytes(&tile.layer)).sum()
+}
+
+#[test]
+fn a_spared_flush_leaves_no_file_and_every_position_is_exact_at_every_stage() {
+    // Reading brings layers to the disk, so each stage is looked at in a run of its own.
+    for stage in ["unsaved", "unsaved and evicted", "saved", "evicted", "crashed"] {
+        simulate(async {
+            let mut server = Server::new(busy().layers_of(1 << 20));
+            let mut checked = keeping(&server, "a", PAGES).await;
+            checked.touch((0..PAGES).chain(0..PAGES)).await;
+            let (uploads, tip) = (server.bucket.hold(is_layer_write), checked.tip());
+            begin_flush(&checked).await;
+            // The open layer is gone, so the staged extents are the only copy.
+            let staged_bytes = server.residency.staged_bytes();
+            assert!(staged_bytes > 0 && server.host.usage().log_memory_bytes == staged_bytes);
+            if !stage.starts_with("unsaved") {
+                drop(uploads);
+                checked.flush().await;
+                assert_eq!(server.residency.staged_bytes(), 0);
+            }
+            assert_eq!((spared(&server), server.local_files().len()), (1, 0));
+            if stage.ends_with("evicted") {
+                checked.tenant.evict().await;
+            } else if stage == "crashed" {
+                server.restart().await;
+                checked.reattach(&server).await;
+                assert_eq!(checked.tip(), tip);
+            }
+            checked.check_history().await;
+        });
+    }
+}
+
+#[test]
+fn a_crash_before_a_spared_flush_is_uploaded_loses_only_what_was_not_durable() {
+    simulate(async {
+        let mut server = Server::new(busy());
+        let mut checked = keeping(&server, "a", PAGES).await;
+        checked.flush().await;
+        let (durable, uploads) = (checked.tip(), server.bucket.hold(is_layer_write));
+        checked.touch(0..PAGES).await;
+        begin_flush(&checked).await;
+        assert_eq!(spared(&server), 2);
+        server.restart().await;
+        drop(uploads);
+        checked.reattach(&server).await;
+        assert_eq!(checked.tip(), durable);
+        checked.touch(0..PAGES).await;
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn while_the_store_is_down_spared_flushes_spill_to_the_disk_and_memory_stays_bounded() {
+    const BUFFER_BYTES: u64 = 2 << 20;
+    simulate(async {
+        let server = Server::new(Setup { buffer_bytes: BUFFER_BYTES, ..busy() });
+        let mut checked = keeping(&server, "a", PAGES).await;
+        let uploads = server.bucket.hold(is_layer_write);
+        for round in 1..=8 {
+            begin_flush(&checked).await;
+            assert_eq!((spared(&server), server.local_files().is_empty()), (round, round == 1));
+            assert!(server.host.usage().log_memory_bytes <= BUFFER_BYTES);
+            checked.fill(0..PAGES).await;
+        }
+        checked.tenant.evict().await;
+        checked.check_history().await;
+        drop(uploads);
+        checked.flush().await;
+        assert_eq!(server.residency.staged_bytes(), 0);
+        checked.tenant.evict().await;
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn a_flush_goes_to_the_disk_if_that_is_calm_or_the_flush_small_or_its_pages_not_kept() {
+    let calm = busy().with(|config| config.busy_disk_reads = 1);
+    let choosy = busy().with(|config| config.least_spared_bytes = 8 << 20);
+    for (setup, kept) in [(calm, PAGES), (choosy, PAGES), (busy(), PAGES - 10)] {
+        simulate(async {
+            let server = Server::new(setup);
+            let mut checked = keeping(&server, "a", kept).await;
+            checked.fill(0..PAGES).await;
+            checked.flush().await;
+            assert!(spared(&server) == 0 && local_bytes(&server, &checked) > 0);
+        });
+    }
+}
+
+#[test]
+fn a_tenant_whose_reads_need_files_is_not_spared_until_they_have_stopped() {
+    simulate(async {
+        let server = Server::new(busy().without_disk());
+        let mut checked = keeping(&server, "a", 400).await;
+        checked.flush().await;
+        settle().await;
+        checked.tenant.evict().await;
+        for page in scattered(400) {
+            checked.try_check(page, checked.tip()).await.unwrap();
+        }
+        let mut counts = Vec::new();
+        for _ in 0..4 {
+            checked.touch(0..400).await;
+            checked.flush().await;
+            counts.push(spared(&server));
+        }
+        assert_eq!(counts, [1, 1, 2, 3]);
+    });
+}
+
+/// Each of so many pages, in an order that is no scan.
+fn scattered(pages: u64) -> impl Iterator<Item = PageNo> {
+    (0..pages).map(move |step| PageNo(step * 157 % pages))
+}
+
+#[test]
+fn a_spared_extent_is_downloaded_for_many_reads_but_not_for_a_few_or_for_kept_pages() {
+    simulate(async {
+        let server = Server::new(busy());
+        let mut checked = keeping(&server, "a", 400).await;
+        let past = checked.tip();
+        checked.flush().await;
+        // A sample of these is counted for the layer that the pages rest on.
+        let pages = Vec::from_iter(scattered(400));
+        for _ in 0..60 {
+            read(&checked.tenant, &pages, past).await.unwrap();
+        }
+        checked.fill(0..400).await;
+        checked.flush().await;
+        settle().await;
+        assert_eq!(spared(&server), 2);
+        for (some, files) in [(&pages[..32], 0), (&pages[32..], 1)] {
+            for &page in some {
+                checked.try_check(page, past).await.unwrap();
+            }
+            settle().await;
+            assert_eq!(server.local_files().len(), files);
+        }
+    });
+}
+
+async fn due_for_images(server: &Server, name: &str) -> Checked {
+    let mut checked = keeping(server, name, PAGES).await;
+    checked.compact().await;
+    for round in 0..6 {
+        checked.fill(10 * round..10 * round + 10).await;
+        checked.touch(0..PAGES).await;
+        checked.flush().await;
+    }
+    checked
+}
+
+#[test]
+fn spared_images_leave_no_file_and_are_exact_after_an_eviction_and_a_crash() {
+    simulate(async {
+        let mut server = Server::new(busy().layers_of(256 << 10));
+        let mut checked = due_for_images(&server, "a").await;
+        server.host.pause_compaction(false);
+        // A busy disk puts compaction off.
+        sleep(2 * MINUTE).await;
+        assert_eq!((server.metric("spared_images_total"), depth(&checked)), (1, 0));
+        assert_eq!(local_bytes(&server, &checked), 0);
+        checked.tenant.evict().await;
+        checked.check_history().await;
+        server.restart().await;
+        checked.reattach(&server).await;
+        checked.check_history().await;
+        server.assert_bucket_is_tidy().await;
+    });
+}
+
+#[test]
+fn snapshots_take_turns_on_a_busy_disk_and_one_that_is_detached_passes_its_turn_on() {
+    simulate(async {
+        let server = Server::new(busy().layers_of(256 << 10));
+        let (first, second) =
+            (due_for_images(&server, "a").await, due_for_images(&server, "b").await);
+        sleep(2 * MINUTE).await;
+        let uploads = server.bucket.hold(is_layer_write);
+        server.bucket.take_log();
+        server.host.pause_compaction(false);
+        settle().await;
+        let begun = || server.metric("spared_images_total");
+        assert_eq!((begun(), server.metric("queued_snapshots_total")), (1, 1));
+
+        let key = server.bucket.take_log().into_iter().find(is_layer_write).unwrap().key;
+        let (holder, waiter) =
+            if key.starts_with("objects/a/") { (first, second) } else { (second, first) };
+        server.host.detach(&holder.tenant.namespace().tenant, holder.tenant.generation()).await;
+        settle().await;
+        assert_eq!(begun(), 2);
+        drop(uploads);
+        settle().await;
+        assert_eq!((server.metric("recalled_images_total"), depth(&waiter)), (1, 0));
+        waiter.tenant.evict().await;
+        waiter.check_history().await;
+    });
+}
