@@ -12,6 +12,9 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Towards the peak: what bound, and the designs that lost](peak.md)
 - [Sharing the disk between readers and everything else](sharing-the-disk.md)
 - [Readers of the log take no lock](lock-free-log.md)
+- [Most of a read was waiting for memory](waiting-for-memory.md)
+- [A busy disk is spared the files that nobody will read](files-nobody-reads.md)
+- [The background keeps off the readers' cores](readers-and-the-background.md)
 - [More reads than a server can answer](overload.md)
 
 ## History

@@ -38,5 +38,7 @@ A cache in a few large files would discard nothing. We did not build it, since a
 
 ## What is left
 
+[A later page](files-nobody-reads.md) has how a third of the writes were saved.
+
 Layers that compaction or the horizon drops are still removed at once. `sustained.toml` drops 300 MB/s and does not notice, because
 it has no misses. A load with both would.
