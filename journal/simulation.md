@@ -233,3 +233,20 @@ With nothing planted, all three checks passed. The simulation caught all 19 plan
 
 Of the others, the tests missed the stale route and hung on the deletion before the commit. The history check missed the retention by one clock,
 the missing layer, the equal generation and the sweep.
+
+## A busy disk
+
+New layers are left off the disk, and snapshots take turns, only above 20,000 reads of it a second. No seed came near that.
+Now half of a server's runs draw a threshold of 0 or 3, and strata of any size or from 20 kB can be spared. Still no snapshot waited for another in 760 seeds,
+nor when a plan had four growing tenants. One plan in 25 now has eight of them, on disks that are always busy, and there they meet.
+
+At `6c92fa5`, seeds 800,000 to 819,999 pass.
+
+| Branch | Times | In seeds |
+|---|--:|--:|
+| a flush was left off a busy disk | 710,013 | 11,179 |
+| images were left off a busy disk | 6,407 | 1,844 |
+| a snapshot waited for its turn | 835 | 326 |
+
+The simulation still catches all 19 planted bugs. Seventeen fall by seed 134 and the unchecked upload at 1,052. But the checksum that leaves out the layer
+lasted until seed 7,918 of the 10,000 that are tried, so another change could let it through. We have not measured whether that is chance or the files that are no longer written.
