@@ -33,7 +33,7 @@ The lower threshold spared no more strata, so the tenants' own misses are what l
 
 ## The price
 
-After a crash at the peak, the busiest tenants' newest files are not on the disk, and come from the store as after a failover. So does their recent history. The first images
+After a crash at the peak, the busiest tenants' newest files are not on the disk, and come from the store as after a failover. So does their recent history, and we have timed neither. The first images
 that are made on a calm disk end that.
 
 ## What failed
@@ -45,6 +45,7 @@ which readers 100 ms behind could not use. A cut now leaves kept pages alone.
 ## Beside it
 
 - **Snapshots take turns** while the disk is busy. Tenants reach their depth together, and several at once took 500 MB from the cache and the process to 7,984 MB.
-- **Spare files shrink by 256 KB,** not 1 MB. Each discard stops the device, for about 0.4 ms in place of 0.8. Together with [shorter queues](readers-and-the-background.md), that took the reads over 1 ms
-  from about 70,000 to 19,000 in one run each on the Intel machine.
-- While flushes are behind, writes go in large pieces, and memory goes back to the system faster. We did not measure what that gains.
+- **Spare files shrink by 256 KB,** not 1 MB. Each discard stops the device, for about 0.4 ms in place of 0.8. Reads over 1 ms fell from
+  about 70,000 to 19,000 in one run each on the Intel machine, but the second also had queues of 4 pages on a connection, not 6. Those cost the AMD machine 0.6 cores for no gain, and were not kept.
+- While flushes are behind, writes go in large pieces, and memory goes back to the system faster. The one collapse since
+  stayed within its memory, at 7,966 MB, and did not recover while the load lasted.

@@ -1,6 +1,6 @@
 # Towards the peak: what bound, and the designs that lost
 
-[docs/performance.md](../docs/performance.md) has where it stands. **The peak is held on one of our two kinds of machine, and not on the other.** This is how it got so far. Memory has
+[docs/performance.md](../docs/performance.md) has where it stands. This is how it got so far. Memory has
 [its own page](owned-memory.md).
 
 The first and third diagnoses were made on the Intel machine below. The steps were single runs of `peak.toml` cut to 20 s of peak, without the audit, on virtual machines of
@@ -23,7 +23,9 @@ spoiled were mostly such first runs, and so was the untied run below.
 | Bursts of writes, and discards | `fio` did the same work with a p99 of 0.35 ms | [Small pieces, and files that are written over](sharing-the-disk.md) | The whole peak held, at 2.3 to 4.6 ms |
 | Compaction's one core a tenant | Log was seconds late with memory to spare | [Images from kept pages](images-from-memory.md) | `sustained.toml` and `alone.toml` pass |
 | The lock of an open layer | Readers waited 4.9 s for it in 30 s | [No lock](lock-free-log.md) | **0.73 ms** on the Intel machine |
-| The cores, on the AMD machine | 14 to 15 of 16 are in use, and flushes fall behind | See below | It still binds |
+| The cores, on the AMD machine | 14 to 15 of 16 are in use, and flushes fall behind | [Memory is asked for ahead](waiting-for-memory.md) | It still collapsed there |
+| The disk, on that machine | Reads of it took 0.6 ms and more once flushes wrote 280 MB/s | [Files that nobody reads are not written](files-nobody-reads.md) | The peak held there, at 1.5 to 2 ms |
+| Background work on readers' cores | With a connection a tenant, readers waited 1 s a second for a core | [It keeps off them](readers-and-the-background.md) | From 3.9 ms to about 1 |
 
 ## What a read costs
 
@@ -116,11 +118,16 @@ the Intel machine, in order:
 | `a3e1fb2`, with the background at niceness 6 | 3.6 ms, and none failed |
 
 None passes. Moving connections also cost clients with pools a core, by keeping more threads awake, so it now happens only on a thread with 16 or more. That gate is crude:
-it also ends the sharing of a large connection once the small ones have left it.
+it also ended the sharing of a large connection once the small ones had left it. [A later page](readers-and-the-background.md) goes on from here.
+
+## A surge
+
+At `3c8623f` on the Intel machine, we doubled the reads for 6 s in the midst of the peak, once. All 600,000 a second were answered, at a p99 of 14 ms, with 66,000 reads of the disk a second.
+Two seconds later the p99 was 1.3 ms.
 
 ## What should come next
 
-1. **Sockets on the ring.** System calls are up to 40% of a reader's time, and the cores are what binds.
+1. **Fewer misses.** One read in nine needs the disk, so the p99 is the slowest tenth of those. The allocator holds 700 MB that nothing uses, and tables take 24 bytes a run. A gigabyte is worth 7,000 misses a second.
 2. **A way back from a collapse.** Log that is late, or reads that are, miss the kept pages, and the cache has given way to the log. It does not recover while the load lasts.
-3. **Flushes that get a core when they are behind.** A thread cannot raise its own priority, so that takes a second pool.
-4. **A miss in one transfer,** by keeping the records of a page that is evicted.
+3. **No discards at all,** from a cache in a few large files. Once the disk is full, they stop it for about a tenth of the time.
+4. **Shrinking the cache without its locks.** A background thread that is stopped while it sheds a shard has held readers up for 20 ms.

@@ -59,8 +59,11 @@ Memory was not touched first. No answer was wrong and no read failed. The Intel 
 | `stampede.toml` | Seeds | 9972, 2833, 2142 | |
 | | The neighbours' p99, ms (2) | 0.57, 0.68, 0.50 | |
 
-So the restart has no margin on the AMD machines, and the failover has yet to pass three times in a row anywhere. We have not looked into the 25.6 ms. Its longest
+So the restart has no margin on the AMD machines, and the failover had yet to pass three times in a row anywhere. In the run with 25.6 ms, the longest
 wait was 189 ms, as before the second warming, so that may have come too late.
+
+Twelve later runs of the move alone did not show it again. Their slow reads, of up to 55 ms, all waited for the writer to send its log again, and none for the store. A flush by age between the
+warming and the attach would leave a cold layer, and should hit one of the three busiest tenants in about one run in forty. That is a guess.
 
 On an AMD machine at `a3e1fb2`, these three passed every bound in three runs of three:
 
