@@ -72,7 +72,7 @@ every tenant again for it. The documents promise more than that, so now it does 
 
 Separate machines were nine virtual ones: the emulator, three controllers with a member of etcd each, four servers
 with 32 to 4,000 MB of memory, and the check, given only `--url`. They had no tokens or TLS. Every run had the
-same 42 faults, one at a time, though in the last a few fell on other servers:
+same 42 faults, one at a time, though in some a few fell on other servers:
 
 - 17 power losses, which drop unsynced writes. Five took every server, and one every controller and all of etcd.
 - 13 partitions, four of them one way, and 7 pauses.
@@ -105,8 +105,14 @@ Those were before the check was made strict again, and these after. Seconds do n
 | 27ac77b | 8 cores, etcd, tokens and TLS, the same seed | 1,800 | 8,254,750 | 6,281,523 | 531 | 0 |
 | a3e1fb2 | 8 cores, a lone controller, seed 4096939259 | 1,200 | 6,264,156 | 4,549,616 | 473 | **36** |
 | a3e1fb2 | 8 cores, etcd, tokens and TLS, the same seed | 1,200 | 4,920,759 | 4,206,391 | 254 | 0 |
+| 66c5d94 | 8 cores, both layouts, seed 2876846989 | 1,800 | | | | 0 |
+| 66c5d94 | 8 cores, both layouts, seed 4096939259 | 1,800 | | | | 0 |
+| 66c5d94 | 8 cores, both layouts, seed 77001 | 1,800 | | | | 0 |
+| 34f0098 | separate machines, debug assertions, seed 1138274489 | 480 | 12,917,745 | 3,041,831 | 773 | 0 |
 
-**Both long runs failed,** on the promise about routes. That is [open](bugs.md), and neither was repeated.
+**The long runs at 27ac77b and a3e1fb2 failed,** on the promise about routes. 66c5d94 [mends that](bugs.md#an-attach-that-outlived-its-leader), and both seeds
+passed there. We do not have the counts of those runs. The bug is rare, and 60 s of this check miss both of its planted forms, so its directed tests
+and [the simulation](simulation.md#routes) are the stronger evidence.
 
 Each pair in the first table ran side by side on a busy machine. The pair that failed ended 19 s after its time was up, and took
 1.6 GB of memory in the check, and at most 2.2 GB of files when looked at every 30 s.

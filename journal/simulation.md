@@ -250,3 +250,23 @@ At `6c92fa5`, seeds 800,000 to 819,999 pass.
 
 The simulation still catches all 19 planted bugs. Seventeen fall by seed 134 and the unchecked upload at 1,052. But the checksum that leaves out the layer
 lasted until seed 7,918 of the 10,000 that are tried, so another change could let it through. We have not measured whether that is chance or the files that are no longer written.
+
+## Repeated at `34f0098`
+
+Seeds 820,000 to 919,999 pass. They simulated 42 days, with 1.3 million attaches, 15 million commits and 2.0 million compactions, and checked 204 million pages,
+40 million reports of marks and 14 million routes. There were 2,396,385 faults of 44 kinds, at least 47,506 of each.
+
+| Branch | Times | In seeds |
+|---|--:|--:|
+| a flush was left off a busy disk | 3,556,749 | 56,593 |
+| images were left off a busy disk | 31,652 | 9,388 |
+| a snapshot waited for its turn | 4,208 | 1,575 |
+| images were made from kept pages | 188,829 | 39,095 |
+| an unconfirmed route named a replaced owner | 9,792 | 1,754 |
+| an evicted file was written over | 13,606 | 3,212 |
+| a reused file kept blocks of its former layer | 1,696 | 1,210 |
+
+With nothing planted, all three checks passed. The simulation caught all 19 planted bugs: 17 within 8 s on 8 cores, the unchecked upload after 41 s, and the checksum that leaves out
+the layer after 307 s, again at seed 7,918. The tests of the five crates caught 16. They missed the stale route and the former leader's attaches, and hung on the deletion before the commit.
+One 60 s run of the history check caught 11. It missed both forms of the attach that outlives its leader, both bugs of reused files, the image from a later page, the retention by one clock,
+the missing layer and the sweep.
