@@ -109,10 +109,18 @@ Those were before the check was made strict again, and these after. Seconds do n
 | 66c5d94 | 8 cores, both layouts, seed 4096939259 | 1,800 | | | | 0 |
 | 66c5d94 | 8 cores, both layouts, seed 77001 | 1,800 | | | | 0 |
 | 34f0098 | separate machines, debug assertions, seed 1138274489 | 480 | 12,917,745 | 3,041,831 | 773 | 0 |
+| 34f0098 | 8 cores, a lone controller, seed 2583475395 | 1,800 | 13,223,489 | 7,100,425 | 970 | 0 |
+| 34f0098 | 8 cores, etcd, tokens and TLS, the same seed | 1,800 | 9,729,241 | 6,766,144 | 633 | 0 |
+| 34f0098 | 8 cores, a lone controller, seed 1001853342 | 1,800 | 12,735,951 | 7,205,509 | 946 | 0 |
+| 34f0098 | 8 cores, etcd, tokens and TLS, the same seed | 1,800 | 11,896,025 | 6,879,683 | 879 | 0 |
+| 34f0098 | 8 cores, a lone controller, seed 1008380464 | 1,800 | 11,375,594 | 6,785,861 | 815 | 0 |
+| 34f0098 | 8 cores, etcd, tokens and TLS, the same seed | 1,800 | 10,808,779 | 6,875,504 | 764 | 0 |
 
 **The long runs at 27ac77b and a3e1fb2 failed,** on the promise about routes. 66c5d94 [mends that](bugs.md#an-attach-that-outlived-its-leader), and both seeds
 passed there. We do not have the counts of those runs. The bug is rare, and 60 s of this check miss both of its planted forms, so its directed tests
 and [the simulation](simulation.md#routes) are the stronger evidence.
+
+The runs at 34f0098 all had fresh seeds, and none was repeated. Each pair of 1,800 s took 37 minutes and 6 GB of memory in the check.
 
 Each pair in the first table ran side by side on a busy machine. The pair that failed ended 19 s after its time was up, and took
 1.6 GB of memory in the check, and at most 2.2 GB of files when looked at every 30 s.
