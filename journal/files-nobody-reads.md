@@ -36,6 +36,8 @@ The lower threshold spared no more strata, so the tenants' own misses are what l
 After a crash at the peak, the busiest tenants' newest files are not on the disk, and come from the store as after a failover. So does their recent history, and we have timed neither. The first images
 that are made on a calm disk end that.
 
+It also deepens a collapse. In one run a reader fell behind, its late reads needed those files, and the downloads took the disk. A way to answer late reads from memory should come next.
+
 ## What failed
 
 The first version wrote as much as before. Some 35 reads a second of the busiest tenants needed files, and four requests pay for a download of 8 MB, so 2.3 GB came back.

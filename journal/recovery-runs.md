@@ -73,6 +73,26 @@ On an AMD machine at `a3e1fb2`, these three passed every bound in three runs of 
 | `outage.toml` | 7807, 4755, 730 | Local p99 0.43, 0.44, 0.43 ms; remote p99 once healed 1.4, 15.7, 1.6 ms; memory 1,924, 1,899, 1,919 MB |
 | `stampede.toml` | 7410, 6083, 8023 | 12 requests each; served after 0.35, 0.40, 0.37 s; the neighbours' p99 0.70, 0.62, 0.64 ms |
 
+## At `34f0098`
+
+No answer was wrong and no read failed. In the third AMD run the cores waited for their host for 1,075 s, with two other workloads.
+
+| Workload | Figure (bound) | Intel | AMD |
+|---|---|---|---|
+| `failover.toml` | Seeds | 19994, 821, 11614 | 30278, 10590, 10313 |
+| | Served after, s (10) | 7.7, 7.4, 7.7 | 7.1, 7.9, 8.5 |
+| | p99 of those that stay put, ms (5) | 3.0, 2.6, 3.6 | 3.0, 3.3, **46** |
+| | p99 of those that are moved, ms (5) | 0.7, 0.8, 0.8 | 0.6, **6.4, 16** |
+| | p99 afterwards, ms (5) | 0.36, 0.35, 0.35 | 0.39, 0.47, **1,193** |
+| `fleet.toml` | Seeds | 18791, 12427, 6460 | |
+| | Served after, s | 5.8, 6.4, 6.2 | |
+| | Calm p99, ms | 0.68, 0.42, 0.95 | |
+| `restart.toml` | Seeds | 19115, 4417, 27092 | |
+| | Served after, s (3) | 2.56, 2.44, 2.63 | |
+| `stampede.toml` | Seed 18042: requests, and the neighbours' p99, ms (2) | 12, 0.66 | |
+
+All the Intel runs passed every bound. So did two runs of `failover.toml` on an AMD machine at `a5aa3a8`.
+
 ## The tests at full size
 
 Both passed, once each, at `be3fe90` on 16 shared cores with the directory in memory:
