@@ -22,6 +22,9 @@ pub fn start(matches: &ArgMatches) {
     let format = matches.subcommand().and_then(|(_, it)| it.try_get_one::<String>(FORMAT).ok()?);
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tidewell=info".into());
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // The library reports a failed write with `eprintln!`, which then panics. A full disk for logs
+    // must lose the lines, and not stop a server.
+    let logger = logger.log_internal_errors(false);
     match format.map(String::as_str) {
         Some("json") => logger.json().flatten_event(true).init(),
         _ => logger.with_ansi(io::stderr().is_terminal()).init(),

@@ -12,6 +12,7 @@ mod inspect;
 mod logging;
 mod operator;
 mod output;
+mod panics;
 mod roles;
 mod scrub;
 mod settings;
@@ -77,6 +78,10 @@ fn run() -> Result<()> {
     let matches = matches.unwrap_or_else(|usage| usage.exit());
     let command = Command::from_arg_matches(&matches)?;
     logging::start(&matches);
+    execute(command)
+}
+
+fn execute(command: Command) -> Result<()> {
     match command {
         Command::Demo => block_on(demo::run()),
         Command::Up(args) => block_on(up::run(args)),

@@ -1,12 +1,16 @@
 //! Each role by itself.
 
 use std::fs;
+use std::process::Stdio;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewell_local::{Cluster, Node};
 
-use crate::shell::{Shell, Site, http, lines, next_line, small_cluster};
+use crate::shell::{
+    Shell, Site, TIDEWELL, eventually, http, lines, next_line, signal, small_cluster,
+};
 
 #[tokio::test]
 async fn a_flag_wins_over_the_environment_and_that_over_the_file() {
@@ -60,6 +64,26 @@ async fn every_line_of_a_json_log_is_an_object_with_its_fields() {
         };
         assert!(events.iter().any(is_registration), "{log}");
     }
+}
+
+#[tokio::test]
+async fn a_role_whose_log_cannot_be_written_serves_on() {
+    let dir = TempDir::new().unwrap();
+    let mut controller = tokio::process::Command::new(TIDEWELL)
+        .args(["controller", "--listen", "127.0.0.1:0", "--dir"])
+        .arg(dir.path())
+        .env("RUST_LOG", "trace")
+        .stdout(Stdio::piped())
+        .stderr(fs::File::create("/dev/full").unwrap())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let url = next_line(&mut lines(controller.stdout.take()), "ready ").await;
+    let is_ready =
+        async || http().get(format!("{url}/readyz")).send().await.unwrap().status() == 200;
+    eventually("it led", is_ready).await;
+    signal(controller.id().unwrap(), Signal::TERM);
+    assert!(controller.wait().await.unwrap().success());
 }
 
 #[tokio::test]
