@@ -42,6 +42,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Recorded runs of stampedes, thrashing, restarts, outages and failovers](recovery-runs.md)
 - [Runs on separate machines](separate-machines.md)
 - [Access control](access-control.md)
+- [What a writer's choice of positions may do](writers-positions.md)
 - [Bounding clients that flood, stall or vanish](unruly-clients.md)
 
 ## A real database

@@ -16,6 +16,15 @@ that fixed each. Bugs that were planted to try a test are not here.
 | a0e5f7c | A sweep could delete layers that readers of an earlier attachment still held. |
 | 5f3dd02 | After a forced move, a SQLite connection that only read stayed at the old server, and never saw a later commit. |
 
+## Rights that reached too far, and failures that were hidden
+
+| Bug | Regression test |
+|---|---|
+| Under retention by positions, a token to write erased all history by appending far ahead. | `a_writer_that_appends_far_ahead_erases_no_history` |
+| A token to write ended a tenant's log for good with an entry at the last position. | `a_writer_cannot_use_up_the_positions_of_a_log` |
+| A server ran on after a panic. The records of an append that had panicked became durable, and a tenant whose flush had panicked took log for ever and saved none. | `a_panic_in_a_task_aborts_every_role` |
+| A log line that could not be written, as on a full disk, made the task that logged it panic. | `a_role_whose_log_cannot_be_written_serves_on` |
+
 ## Work that stopped for good
 
 | Fixed in | Bug |

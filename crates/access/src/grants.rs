@@ -102,6 +102,11 @@ impl Grants {
         time_left(expiry, (self.verifier.clock)()).ok_or_else(|| lacking(tenant, is_write, expiry))
     }
 
+    /// Whether it has a valid token for administration.
+    pub fn is_admin(&self) -> bool {
+        time_left(self.admin_expiry, (self.verifier.clock)()).is_some()
+    }
+
     /// Whether there is any tenant that it may write to.
     pub fn may_write(&self) -> bool {
         time_left(self.any_write_expiry, (self.verifier.clock)()).is_some()

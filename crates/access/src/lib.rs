@@ -22,7 +22,7 @@ pub use credentials::Credentials;
 pub use files::{KeyError, read_token};
 pub use grants::Grants;
 pub use keyring::Keyring;
-pub use scope::{Claims, Clock, Scope, system_clock};
+pub use scope::{Claims, Clock, Scope, highest_lsn_for_writer, system_clock};
 pub use signing::{Signer, Verifier};
 pub use tidewell_protocol::token::Token;
 pub use trust::trusting;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tidewell_protocol::token::Token;
-use tidewell_types::{Error, TenantName};
+use tidewell_types::{Error, Lsn, TenantName};
 
 /// Tells the time since 1970.
 pub type Clock = fn() -> Duration;
@@ -59,6 +59,15 @@ impl fmt::Display for Scope {
             Scope::Admin => f.write_str("administration"),
         }
     }
+}
+
+/// The highest position that a token to write may reach with `bytes` of entries after `previous`.
+///
+/// Positions only rise, so an entry at the last one would end a tenant's log for good. A writer may
+/// leave any gap up to 2^63. Above that it gets 4,096 positions for each byte that it appends, so
+/// that using up the rest takes 2^51 bytes (2 PB) of log.
+pub fn highest_lsn_for_writer(previous: Lsn, bytes: usize) -> Lsn {
+    Lsn(previous.0.max(1 << 63).saturating_add((bytes as u64).saturating_mul(4096)))
 }
 
 /// What a token says.

@@ -42,8 +42,11 @@ impl Part {
     /// The periods share no factor, so neighbouring numbers cover many combinations.
     fn ordinary(number: usize) -> Part {
         let layer_bytes = [Some(16 << 10), Some(64 << 10), Some(1 << 18), Some(1 << 20), None];
-        let retention =
-            if number % 7 < 2 { Retention::Positions(2000) } else { Retention::default() };
+        let retention = if number % 7 < 2 {
+            Retention::Positions { positions: 2000, min_seconds: 0 }
+        } else {
+            Retention::default()
+        };
         Part {
             number,
             settings: TenantSettings { layer_bytes: layer_bytes[number % 5], retention },

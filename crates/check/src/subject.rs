@@ -130,7 +130,7 @@ impl Subject {
 
     fn record_of(&self, events: Vec<Event>) -> TenantRecord {
         let kept_positions = match self.part.settings.retention {
-            Retention::Positions(kept) => Some(kept),
+            Retention::Positions { positions, .. } => Some(positions),
             Retention::Seconds(_) => None,
         };
         TenantRecord { incarnation: self.incarnation, kept_positions, events }

@@ -24,12 +24,13 @@ function showPortrait(portrait) {
   shown = state.tenant;
   document.title = `${shown} · Tidewell`;
   panel.classList.remove("stale");
-  const { seconds, positions } = state.settings.retention;
+  const { seconds, positions, min_seconds } = state.settings.retention;
+  const minimum = min_seconds ? `, and at least ${duration(min_seconds)}` : "";
   const facts = [
     `server ${state.server}`,
     `generation ${state.generation}`,
     `${counted(state.layers, "layer")}, ${size(state.layer_bytes)}`,
-    `keeps ${seconds === undefined ? counted(positions, "position") : duration(seconds)}`,
+    `keeps ${seconds === undefined ? counted(positions, "position") + minimum : duration(seconds)}`,
   ];
   const mark = (name, lsn, meaning) =>
     make(`div.${name}`, { title: meaning }, make("dt", name), make("dd", whole(lsn)));

@@ -20,6 +20,7 @@ pub async fn answer(
     Target { tenant, incarnation, generation }: Target,
     wait: Duration,
     may_wait: bool,
+    highest_lsn: Lsn,
     operation: Operation,
 ) -> Response {
     server.visits.note();
@@ -43,7 +44,9 @@ pub async fn answer(
             return read.map_or_else(refusal, Response::Pages);
         }
         Operation::Append { previous, entries } => {
-            tenant.append(previous.lsn, Some(previous.digest), &entries, wait).await
+            tenant
+                .append_up_to(highest_lsn, previous.lsn, Some(previous.digest), &entries, wait)
+                .await
         }
         Operation::Flush { through } => Box::pin(tenant.flush(Some(through), wait)).await,
         Operation::Watch { durable_above } => {

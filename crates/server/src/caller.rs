@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_access::serving::{Budget, Guard, Lease, Seat};
-use tidewell_access::{Grants, Token};
+use tidewell_access::{Grants, Token, highest_lsn_for_writer};
 use tidewell_protocol::wire::Operation;
 use tidewell_residency::Meter;
-use tidewell_types::{Error, TenantName};
+use tidewell_types::{Error, Lsn, TenantName};
 
 /// One caller's part of the memory for reads that wait, and of that for log.
 pub type Share = [Meter; 2];
@@ -86,6 +86,17 @@ impl Caller {
         match &self.grants {
             Some(grants) => grants.check(tenant, operation).map(|time_left| wait.min(time_left)),
             None => Ok(wait),
+        }
+    }
+
+    /// The highest position that this request may append at.
+    #[inline]
+    pub fn highest_lsn(&self, operation: &Operation) -> Lsn {
+        match (operation, &self.grants) {
+            (Operation::Append { previous, entries }, Some(grants)) if !grants.is_admin() => {
+                highest_lsn_for_writer(previous.lsn, entries.len())
+            }
+            _ => Lsn(u64::MAX),
         }
     }
 

@@ -301,7 +301,9 @@ impl Connection {
                 && (relief.is_some() || backlog::is_long())
                 && self.server.is_slow_read(&target.tenant, &operation);
         let tenant = target.tenant.clone();
-        let mut answer = Box::pin(answer(self.server.clone(), target, wait, may_wait, operation));
+        let highest_lsn = self.caller.highest_lsn(&operation);
+        let mut answer =
+            Box::pin(answer(self.server.clone(), target, wait, may_wait, highest_lsn, operation));
         if !is_put_off && let Some(response) = answer.as_mut().now_or_never() {
             return self.outbox.push(id, response);
         }

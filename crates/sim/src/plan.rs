@@ -141,7 +141,11 @@ impl TenantPlan {
         let gap = one_of(&[1, 1, 700, u64::MAX / count]);
         let first = one_of(&[0, u64::MAX - gap * (count - 1)]);
         let retention = match number(0..5) {
-            0 => Retention::Positions(scale(4000) - 1),
+            0 => {
+                // Half of these have a minimum period, which the same draw decides.
+                let positions = scale(4000) - 1;
+                Retention::Positions { positions, min_seconds: positions % 2 * (positions % 8) }
+            }
             1 => Retention::Seconds(scale(16)),
             _ => Retention::default(),
         };

@@ -238,12 +238,11 @@ impl Attachment {
     fn retained_from(&self, committer: &Committer, edit: &Edit) -> Lsn {
         let index = committer.index();
         match edit.settings.unwrap_or(index.settings()).retention {
-            Retention::Positions(distance) => {
-                let durable = edit.marks.last().copied().unwrap_or(index.durable());
-                Lsn(durable.lsn.0.saturating_sub(distance))
+            retention @ Retention::Positions { min_seconds: 0, .. } => {
+                retention.highest_horizon(edit.marks.last().unwrap_or(&index.durable()).lsn)
             }
-            Retention::Seconds(_) if edit.settings.is_some() => index.horizon(),
-            Retention::Seconds(_) => self.context.store.retention_horizon(index),
+            _ if edit.settings.is_some() => index.horizon(),
+            _ => self.context.store.retention_horizon(index),
         }
     }
 

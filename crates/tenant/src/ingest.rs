@@ -18,6 +18,7 @@ const ROOM_POLL: Duration = Duration::from_millis(2);
 /// The progress that it returns has this append's end as its ingested mark.
 pub async fn append(
     attachment: &Arc<Attachment>,
+    highest: Lsn,
     after: Lsn,
     digest: Option<Digest>,
     entries: &[u8],
@@ -26,6 +27,10 @@ pub async fn append(
     let progress @ Progress { ingested, .. } = attachment.progress();
     let previous = Mark { lsn: after, digest: digest.unwrap_or(ingested.digest) };
     let (reached, records) = parse(&*attachment.context.redo, previous, entries)?;
+    if reached.lsn > highest {
+        let message = format!("this caller's append may reach {highest}, and not {}", reached.lsn);
+        return Err(Error::invalid(message));
+    }
     check_continues(attachment, previous, ingested)?;
     if records.is_empty() {
         return Ok(progress);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_remote::Edit;
-use tidewell_types::{Error, Retention};
+use tidewell_types::Error;
 use tokio::time::timeout;
 
 use crate::attachment::Attachment;
@@ -19,14 +19,12 @@ pub async fn expire_while_idle(attachment: Arc<Attachment>) -> Result<(), Error>
         let committed = attachment.wake.retention.notified();
         let progress = attachment.progress();
         let retention = attachment.view.load().index.settings().retention;
-        let seconds = match retention {
-            Retention::Seconds(seconds) if progress.horizon < progress.durable.lsn => seconds,
-            _ => {
-                committed.await;
-                continue;
-            }
-        };
-        let step = Duration::from_secs((seconds / STEPS).clamp(1, LONGEST_STEP_SECONDS));
+        if progress.horizon >= retention.highest_horizon(progress.durable.lsn) {
+            committed.await;
+            continue;
+        }
+        let step =
+            Duration::from_secs((retention.min_seconds() / STEPS).clamp(1, LONGEST_STEP_SECONDS));
         if timeout(step, committed).await.is_err() && has_expired_history(&attachment) {
             Box::pin(attachment.commit(Edit::default())).await?;
         }

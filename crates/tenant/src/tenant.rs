@@ -194,7 +194,19 @@ impl Tenant {
         entries: &[u8],
         wait: Duration,
     ) -> Result<Progress, Error> {
-        ingest::append(&self.0, after, digest, entries, wait).await
+        self.append_up_to(Lsn(u64::MAX), after, digest, entries, wait).await
+    }
+
+    /// As [`Tenant::append`], but an entry above `highest` makes the append invalid.
+    pub async fn append_up_to(
+        &self,
+        highest: Lsn,
+        after: Lsn,
+        digest: Option<Digest>,
+        entries: &[u8],
+        wait: Duration,
+    ) -> Result<Progress, Error> {
+        ingest::append(&self.0, highest, after, digest, entries, wait).await
     }
 
     /// Makes the history that ends at `through` durable, or else all that has been ingested.

@@ -1,7 +1,10 @@
 //! What a tenant's owner may choose. The settings live in the remote index, so they move with it.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::openapi::{RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
+
+use crate::Lsn;
 
 /// One tenant's settings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -14,13 +17,48 @@ pub struct TenantSettings {
 }
 
 /// How far the horizon trails the durable position.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "RetentionJson", into = "RetentionJson")]
 pub enum Retention {
     /// Keeps every position that was the newest within this many seconds.
     Seconds(u64),
-    /// Keeps every position within this distance of the durable one.
-    Positions(u64),
+    /// Keeps a number of positions, and also a minimum period.
+    Positions {
+        /// Keeps every position within this distance of the durable one.
+        positions: u64,
+        /// Also keeps every position that was the newest within this many seconds. The writer
+        /// chooses the positions, so with 0 it can erase all history by appending far ahead.
+        min_seconds: u64,
+    },
+}
+
+impl Retention {
+    /// Keeps `positions` positions, and the default minimum period.
+    pub fn positions(positions: u64) -> Retention {
+        Retention::Positions { positions, min_seconds: Retention::default_min_seconds() }
+    }
+
+    /// A week, in which an operator can notice a writer that has gone wrong.
+    fn default_min_seconds() -> u64 {
+        7 * 24 * 60 * 60
+    }
+
+    /// The period that is kept whatever the writer appends.
+    pub fn min_seconds(self) -> u64 {
+        match self {
+            Retention::Seconds(seconds) | Retention::Positions { min_seconds: seconds, .. } => {
+                seconds
+            }
+        }
+    }
+
+    /// The highest horizon that the number of positions allows, given the durable position.
+    pub fn highest_horizon(self, durable: Lsn) -> Lsn {
+        match self {
+            Retention::Seconds(_) => durable,
+            Retention::Positions { positions, .. } => Lsn(durable.0.saturating_sub(positions)),
+        }
+    }
 }
 
 impl Default for Retention {
@@ -28,3 +66,51 @@ impl Default for Retention {
         Retention::Seconds(30 * 24 * 60 * 60)
     }
 }
+
+/// How far the horizon trails the durable position.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(untagged, deny_unknown_fields)]
+#[serde(expecting = "a retention has `seconds`, or `positions` and an optional `min_seconds`")]
+enum RetentionJson {
+    Seconds {
+        /// Keeps every position that was the newest within this many seconds.
+        seconds: u64,
+    },
+    Positions {
+        /// Keeps every position within this distance of the durable one.
+        positions: u64,
+        /// Also keeps this many seconds, by default 7 days, however far ahead the writer appends.
+        #[serde(default = "Retention::default_min_seconds")]
+        min_seconds: u64,
+    },
+}
+
+impl From<RetentionJson> for Retention {
+    fn from(json: RetentionJson) -> Retention {
+        match json {
+            RetentionJson::Seconds { seconds } => Retention::Seconds(seconds),
+            RetentionJson::Positions { positions, min_seconds } => {
+                Retention::Positions { positions, min_seconds }
+            }
+        }
+    }
+}
+
+impl From<Retention> for RetentionJson {
+    fn from(retention: Retention) -> RetentionJson {
+        match retention {
+            Retention::Seconds(seconds) => RetentionJson::Seconds { seconds },
+            Retention::Positions { positions, min_seconds } => {
+                RetentionJson::Positions { positions, min_seconds }
+            }
+        }
+    }
+}
+
+impl PartialSchema for Retention {
+    fn schema() -> RefOr<Schema> {
+        RetentionJson::schema()
+    }
+}
+
+impl ToSchema for Retention {}

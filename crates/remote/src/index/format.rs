@@ -199,7 +199,9 @@ fn put_head(out: &mut Vec<u8>, head: &Head) {
     }
     match head.settings.retention {
         Retention::Seconds(seconds) => put_numbers(out, [0, seconds]),
-        Retention::Positions(distance) => put_numbers(out, [1, distance]),
+        Retention::Positions { positions, min_seconds } => {
+            put_numbers(out, [2, positions, min_seconds])
+        }
     }
     put_varint(out, head.marks.len() as u64);
     let mut lsn = 0;
@@ -227,7 +229,9 @@ fn head(fields: &mut Cursor<'_>) -> Result<Head, Malformed> {
     };
     let retention = match fields.varint()? {
         0 => Retention::Seconds(fields.varint()?),
-        1 => Retention::Positions(fields.varint()?),
+        // Written before retention by positions had a minimum period.
+        1 => Retention::positions(fields.varint()?),
+        2 => Retention::Positions { positions: fields.varint()?, min_seconds: fields.varint()? },
         _ => return Err(unknown),
     };
     let mut lsn = 0;

@@ -127,13 +127,14 @@ impl Index {
 
     /// Where retention lets the horizon go, given a time that has certainly been reached.
     pub(crate) fn retention_horizon(&self, now_seconds: Option<u64>) -> Lsn {
-        let allowed = match self.head.settings.retention {
-            Retention::Positions(distance) => self.durable().lsn.0.checked_sub(distance).map(Lsn),
+        let (retention, durable) = (self.head.settings.retention, self.durable().lsn);
+        let by_time = match retention {
+            Retention::Positions { min_seconds: 0, .. } => Some(durable),
             // One more second, because only whole seconds are recorded.
-            Retention::Seconds(kept) => {
-                now_seconds.and_then(|now| self.lsn_at(now.checked_sub(kept)?.checked_sub(1)?))
-            }
+            _ => now_seconds.and_then(|now| {
+                self.lsn_at(now.checked_sub(retention.min_seconds())?.checked_sub(1)?)
+            }),
         };
-        allowed.unwrap_or_default().max(self.horizon()).min(self.durable().lsn)
+        by_time.unwrap_or_default().min(retention.highest_horizon(durable)).max(self.horizon())
     }
 }

@@ -26,7 +26,10 @@ async fn a_small_tenant_attaches_in_two_requests_and_commits_in_one() {
 async fn marks_and_settings_move_with_the_tenant() {
     let bucket = TestBucket::new(1);
     let mut owner = Owner::attach(bucket.store(), 1).await;
-    let settings = TenantSettings { layer_bytes: Some(7), retention: Retention::Positions(9) };
+    let settings = TenantSettings {
+        layer_bytes: Some(7),
+        retention: Retention::Positions { positions: 9, min_seconds: 8 },
+    };
     let edit = Edit { settings: Some(settings), ..owner.plan_flush(40).await };
     owner.commit(edit).await.unwrap();
     let heir = Owner::attach(bucket.store(), 2).await;

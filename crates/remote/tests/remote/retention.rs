@@ -72,7 +72,10 @@ async fn one_clock_that_jumps_a_year_either_way_erases_nothing() {
 #[tokio::test(start_paused = true)]
 async fn retention_by_position_trails_the_durable_one() {
     let mut tenant = Clocked::new().await;
-    let settings = TenantSettings { retention: Retention::Positions(25), layer_bytes: None };
+    let settings = TenantSettings {
+        retention: Retention::Positions { positions: 25, min_seconds: 0 },
+        layer_bytes: None,
+    };
     let edit = Edit { settings: Some(settings), ..tenant.owner.plan_flush(2).await };
     tenant.owner.commit(edit).await.unwrap();
     assert_eq!(tenant.horizon(), 0);

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::Uri;
 use axum::http::request::Parts;
+use axum::{Extension, Json};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tidewell_access::{Scope, highest_lsn_for_writer};
 use tidewell_protocol::http::{
     AppendLog, DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, PageQuery,
     RaiseHorizon, TargetQuery, TenantState,
@@ -133,15 +134,19 @@ pub async fn read(
     Ok(contents.to_vec())
 }
 
-pub async fn append(asked: Asked, body: Body) -> Answer {
+pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body) -> Answer {
     let AppendLog { prev_lsn, prev_digest, entries } = parse_body(body, MAX_LOG_BODY_BYTES).await?;
     let mut encoded = Vec::new();
     for entry in entries {
         Entry::try_from(entry)?.encode(&mut encoded)?;
     }
+    let highest = match scope {
+        Scope::Admin => Lsn(u64::MAX),
+        _ => highest_lsn_for_writer(prev_lsn, encoded.len()),
+    };
     asked
         .run(async |tenant, wait| {
-            tenant.append(prev_lsn, prev_digest, &encoded, wait).await.map(Some)
+            tenant.append_up_to(highest, prev_lsn, prev_digest, &encoded, wait).await.map(Some)
         })
         .await
 }

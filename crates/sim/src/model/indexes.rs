@@ -102,11 +102,12 @@ impl Tenant {
         self.durable = saved;
         self.owners.entry(*generation).and_modify(|owner| owner.saved = durable.lsn);
 
+        let by_time = |kept| self.history.sent_by(saved, world::now().saturating_sub(1000 * kept));
         let retained = match retention {
-            Retention::Positions(distance) => Lsn(durable.lsn.0.saturating_sub(distance)),
-            Retention::Seconds(kept) => {
-                self.history.sent_by(saved, world::now().saturating_sub(1000 * kept))
+            Retention::Positions { positions, min_seconds } => {
+                Lsn(durable.lsn.0.saturating_sub(positions)).min(by_time(min_seconds))
             }
+            Retention::Seconds(kept) => by_time(kept),
         };
         let most = retained.max(self.horizon_asked).max(self.horizon).min(durable.lsn);
         demand!(

@@ -89,7 +89,8 @@ fn a_horizon_above_the_durable_position_flushes_and_one_above_the_log_is_invalid
 fn retention_by_position_trails_the_durable_one_and_keeps_the_bucket_from_growing() {
     simulate(async {
         let server = Server::new(Setup::roomy().layers_of(64 << 10));
-        let mut checked = retaining(&server, Retention::Positions(100)).await;
+        let mut checked =
+            retaining(&server, Retention::Positions { positions: 100, min_seconds: 0 }).await;
         for _ in 0..100 {
             checked.fill(0..4).await;
             checked.flush().await;
@@ -100,6 +101,29 @@ fn retention_by_position_trails_the_durable_one_and_keeps_the_bucket_from_growin
         // About 50 of the 400 pages that were written are retained.
         let objects = server.bucket.keys().into_iter().filter_map(|key| server.bucket.object(&key));
         assert!(objects.map(|object| object.len()).sum::<usize>() < 120 * 8192);
+    });
+}
+
+#[test]
+fn retention_by_position_keeps_its_minimum_period_and_then_expires_only_what_is_far_enough() {
+    simulate_for(6 * HOUR, async {
+        let mut server = Server::new(Setup::roomy());
+        let retention = Retention::Positions { positions: 10, min_seconds: HOUR.as_secs() };
+        let mut checked = retaining(&server, retention).await;
+        for _ in 0..20 {
+            checked.fill(0..4).await;
+            checked.flush().await;
+        }
+        sleep(55 * MINUTE).await;
+        checked.compact().await;
+        assert_eq!(checked.tenant.progress().horizon, Lsn(0));
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_history().await;
+
+        sleep(10 * MINUTE).await;
+        assert_eq!(checked.tenant.progress().horizon.0, checked.tip().0 - 10);
+        checked.check_history().await;
     });
 }
 

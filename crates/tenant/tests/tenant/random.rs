@@ -63,7 +63,9 @@ fn step() -> impl Strategy<Value = Step> {
     let append = (shape, any::<u64>(), prop::bool::weighted(0.7));
     let retention = prop_oneof![
         Just(Retention::default()),
-        (0..600u64).prop_map(Retention::Positions),
+        (0..600u64).prop_map(|positions| Retention::Positions { positions, min_seconds: 0 }),
+        (0..600u64, 1..100u64)
+            .prop_map(|(positions, min_seconds)| Retention::Positions { positions, min_seconds }),
         (0..100u64).prop_map(Retention::Seconds),
     ];
     let settings = (prop::option::of(0..100_000u64), retention);

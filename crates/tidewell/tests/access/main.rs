@@ -4,6 +4,7 @@ mod commands;
 mod expiry;
 mod floods;
 mod frames;
+mod positions;
 mod rig;
 mod routes;
 mod secrets;

@@ -55,7 +55,10 @@ async fn a_horizon_above_the_durable_position_saves_the_log_first() {
 async fn retention_moves_the_horizon_and_keeps_what_it_says() {
     let rig = Rig::start(1).await;
     let mut shop = rig.create("shop", 0).await;
-    let settings = TenantSettings { retention: Retention::Positions(100), ..Default::default() };
+    let settings = TenantSettings {
+        retention: Retention::Positions { positions: 100, min_seconds: 0 },
+        ..Default::default()
+    };
     shop.tenant.set_settings(settings).await.unwrap();
     let horizon = Lsn(shop.save_layered().await.lsn.0 - 100);
     let risen = async || shop.tenant.compact().await.unwrap().horizon_lsn >= horizon;

@@ -20,20 +20,24 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-#[group(multiple = false)]
 pub struct Keep {
     /// Keep this much history, such as 7d; a new tenant keeps 30d
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     keep: Option<Duration>,
-    /// Keep this many positions behind the durable one
+    /// Keep this many positions behind the durable one, and at least --keep [default: 7d]
     #[arg(long, value_name = "COUNT")]
     keep_positions: Option<u64>,
 }
 
 impl Keep {
     pub fn retention(&self) -> Option<Retention> {
-        let by_time = self.keep.map(|time| Retention::Seconds(time.as_secs()));
-        by_time.or(self.keep_positions.map(Retention::Positions))
+        match (self.keep_positions, self.keep.map(|time| time.as_secs())) {
+            (Some(positions), Some(min_seconds)) => {
+                Some(Retention::Positions { positions, min_seconds })
+            }
+            (Some(positions), None) => Some(Retention::positions(positions)),
+            (None, seconds) => seconds.map(Retention::Seconds),
+        }
     }
 }
 
@@ -49,20 +53,24 @@ pub async fn run(client: &Client, Args { tenant, keep, confirm }: Args) -> Resul
 }
 
 fn keeps_as_much(new: Retention, old: Retention) -> bool {
-    match (new, old) {
-        (Retention::Seconds(new), Retention::Seconds(old))
-        | (Retention::Positions(new), Retention::Positions(old)) => new >= old,
-        _ => false,
-    }
+    let positions = |retention| match retention {
+        Retention::Seconds(_) => 0,
+        Retention::Positions { positions, .. } => positions,
+    };
+    new.min_seconds() >= old.min_seconds() && positions(new) >= positions(old)
 }
 
 pub fn describe(retention: Retention) -> String {
     const DAY: u64 = 24 * 60 * 60;
+    let period = match retention.min_seconds() {
+        seconds if seconds % DAY == 0 => format!("{}d", seconds / DAY),
+        seconds => humantime::Duration::from(Duration::from_secs(seconds)).to_string(),
+    };
     match retention {
-        Retention::Seconds(seconds) if seconds % DAY == 0 => format!("{}d", seconds / DAY),
-        Retention::Seconds(seconds) => {
-            humantime::Duration::from(Duration::from_secs(seconds)).to_string()
+        Retention::Seconds(_) => period,
+        Retention::Positions { positions, min_seconds: 0 } => format!("{positions} positions"),
+        Retention::Positions { positions, .. } => {
+            format!("{positions} positions, and at least {period}")
         }
-        Retention::Positions(count) => format!("{count} positions"),
     }
 }
