@@ -216,3 +216,10 @@ None changes an answer.
 | If the sync of a spare's directory failed, the spare was created anew where it lay. That only empties a file, so it could still grow and get its old name back. The simulated disk makes a new file there, and so could not show it. | It is unlinked first. | `an_evicted_file_is_not_written_over_while…` |
 | A sample of the reads of kept pages counts as use of their layers. It also used up the stray reads that a spared extent is allowed, so for a busy tenant the first real one downloaded the extent. | Reads that memory answers leave the allowance alone. | `a_spared_extent_is_downloaded_for_many_reads…` |
 | Spared images also made the old layers that they share slow to return to the disk. | Only new layers are marked. | none |
+
+## From a review of the clients
+
+| Bug | Now | Test |
+|---|---|---|
+| **Wrong bytes.** The Rust client skipped the route check for a bare position at or below the end of its own last append. That number outlived its generation and its incarnation, so a replaced owner's log was returned at a position that the new owner had made durable. Keeping the generation with the number would not have been enough: the client's own log can be the one that was replaced. | The exception is gone. Every answer above durable at a bare position is checked with the controller. | `a_client_that_wrote_…` (three tests in `promises/fencing.rs`) |
+| **Wrong bytes.** A new handle started from its client's cached route, and bound itself to a deleted tenant whose server had not heard of the deletion. | A handle has the controller confirm its incarnation before its first read at a bare position. | `a_new_handle_never_gets_a_deleted_tenants_pages…` |

@@ -1,7 +1,5 @@
 //! Reads of pages at a position.
 
-use std::sync::atomic::Ordering::SeqCst;
-
 use bytes::Bytes;
 use futures::StreamExt;
 use tidewell_protocol::wire::{MAX_READ_PAGES, Operation, Pages, Response};
@@ -20,8 +18,10 @@ const PARTS_IN_FLIGHT: usize = 4;
 /// durable position. The generation keeps a read away from it.
 ///
 /// A bare [`Lsn`] converts into a position with generation 0, which is just as safe but slower. If
-/// the server that answers has not made it durable, and this client did not write it, the client
-/// asks the controller whether that server is still the owner, and waits while it cannot.
+/// the server that answers has not made it durable, the client asks the controller whether that
+/// server is still the owner, and waits while it cannot. That holds for log that this client wrote
+/// too, because a later owner may have saved other log at the same position. A handle also needs
+/// the controller once, before its first such read, to learn which tenant has the name now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position {
     /// The position in the log.
@@ -117,6 +117,10 @@ impl Tenant {
     ) -> Result<Batch, ReadError> {
         let at = at.into();
         self.whereabouts.see(at.generation);
+        if at.generation == Generation(0) && !self.has_confirmed_incarnation() {
+            let confirmed = Box::pin(self.confirm_incarnation(deadline)).await;
+            confirmed.map_err(|error| ReadError { error, retries: 0 })?;
+        }
         if (1..=MAX_READ_PAGES).contains(&pages.len()) {
             self.read_part(at, pages, deadline).await
         } else {
@@ -145,19 +149,16 @@ impl Tenant {
         Ok(whole)
     }
 
-    /// Fails if the log that `owner` holds at `lsn` may have been replaced by another owner's.
-    async fn confirm(
+    /// Fails unless the controller confirms that no owner has followed `generation`.
+    async fn confirm_owner(
         &self,
-        lsn: Lsn,
         owner: &Owner,
         generation: Generation,
         deadline: Instant,
     ) -> Result<(), Error> {
-        if lsn.0 > self.whereabouts.written.load(SeqCst) {
-            self.look_up(deadline).await?;
-            if !self.whereabouts.is_confirmed.load(SeqCst) {
-                return Err(self.unsure());
-            }
+        self.look_up(deadline).await?;
+        if !self.whereabouts.is_confirmed() {
+            return Err(self.unsure());
         }
         self.accept(owner, generation)
     }
@@ -177,7 +178,7 @@ impl Tenant {
             match self.send(&owner, read, wait, deadline).await? {
                 Response::Pages(answer) if answer.iter().len() == pages.len() => {
                     if at.generation == Generation(0) && !answer.is_durable() {
-                        Box::pin(self.confirm(at.lsn, &owner, answer.generation, deadline)).await?;
+                        Box::pin(self.confirm_owner(&owner, answer.generation, deadline)).await?;
                     }
                     Ok(answer)
                 }

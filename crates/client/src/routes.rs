@@ -87,11 +87,9 @@ pub(crate) struct Whereabouts {
     pub name: TenantName,
     owner: ArcSwapOption<Owner>,
     generation: AtomicU64,
-    /// The end of the last append of this client's own that was acknowledged.
-    pub written: AtomicU64,
     /// Whether the controller, when last asked, could rule out a higher generation than it gave,
     /// or that the tenant exists if it gave none.
-    pub is_confirmed: AtomicBool,
+    is_confirmed: AtomicBool,
     /// Whether some request is pausing until the tenant answers again.
     missed: AtomicBool,
     /// Rung when the owner changes, the generation rises, or a missed tenant answers.
@@ -108,7 +106,6 @@ impl Whereabouts {
             name,
             owner: ArcSwapOption::empty(),
             generation: AtomicU64::new(0),
-            written: AtomicU64::new(0),
             is_confirmed: AtomicBool::new(false),
             missed: AtomicBool::new(false),
             news: Notify::new(),
@@ -120,6 +117,12 @@ impl Whereabouts {
 
     pub fn owner(&self) -> Option<Arc<Owner>> {
         self.owner.load_full()
+    }
+
+    /// Whether the controller confirmed its last answer. The route is stored before this flag, so
+    /// a route that is loaded after a `true` is at least as new as the confirmed one.
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed.load(SeqCst)
     }
 
     /// The highest generation that a server has answered in, or that the route names.
@@ -266,7 +269,7 @@ impl Router {
         let mut outcome = self.enqueue(tenant);
         let outcome = outcome.wait_for(Option::is_some).await.ok().and_then(|done| done.clone());
         outcome.unwrap_or_else(|| Err(Error::unavailable("a lookup ended with its runtime")))?;
-        tenant.owner().ok_or_else(|| match tenant.is_confirmed.load(SeqCst) {
+        tenant.owner().ok_or_else(|| match tenant.is_confirmed() {
             true => Error::no_such_tenant(format!("{} does not exist", tenant.name)),
             false => {
                 Error::unavailable(format!("the controller is still looking for {}", tenant.name))

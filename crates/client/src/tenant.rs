@@ -3,10 +3,13 @@
 //! Every request names the highest generation that the client has seen, and an answer from a lower
 //! one is thrown away as if the server had said `moved`. A handle binds to an incarnation when it
 //! first hears of one at first hand, and never follows the name to a later tenant.
+//!
+//! A cached route may lead to a server that still serves a deleted tenant of the name. A position
+//! with a generation rules that server out, and for a bare position only the controller can.
 
 use std::cmp::Ordering;
 use std::pin::pin;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -65,7 +68,15 @@ impl Context {
 pub struct Tenant {
     pub(crate) context: Context,
     pub(crate) whereabouts: Arc<Whereabouts>,
-    incarnation: Arc<OnceLock<Incarnation>>,
+    binding: Arc<Binding>,
+}
+
+/// Which tenant of its name a handle means. The handle's clones share it.
+#[derive(Debug, Default)]
+struct Binding {
+    incarnation: OnceLock<Incarnation>,
+    /// Whether the controller has confirmed that incarnation since the handle was made.
+    is_confirmed: AtomicBool,
 }
 
 /// Why one attempt failed.
@@ -99,7 +110,7 @@ impl From<ConnectionError> for Setback {
 impl Tenant {
     pub(crate) fn new(context: Context, name: &TenantName) -> Self {
         let whereabouts = context.router.whereabouts(name);
-        Tenant { context, whereabouts, incarnation: Arc::default() }
+        Tenant { context, whereabouts, binding: Arc::default() }
     }
 
     /// The tenant's name.
@@ -120,9 +131,24 @@ impl Tenant {
         let Context { router, backoff, deadline, .. } = &self.context;
         let attempt = || async {
             let owner = self.ask_for_owner().await?;
-            self.incarnation.get().ok_or_else(|| self.unsure()).map(|_| owner.route.clone())
+            let bound = self.binding.incarnation.get();
+            bound.map(|_| owner.route.clone()).ok_or_else(|| self.unsure())
         };
         backoff.retry(&router.controllers.name, Instant::now() + *deadline, attempt).await
+    }
+
+    pub(crate) fn has_confirmed_incarnation(&self) -> bool {
+        self.binding.is_confirmed.load(SeqCst)
+    }
+
+    /// Waits until the controller has confirmed which tenant has the handle's name.
+    pub(crate) async fn confirm_incarnation(&self, deadline: Instant) -> Result<(), Error> {
+        let Context { router, backoff, .. } = &self.context;
+        let attempt = || async {
+            self.ask_for_owner().await?;
+            if self.has_confirmed_incarnation() { Ok(()) } else { Err(self.unsure()) }
+        };
+        backoff.retry(&router.controllers.name, deadline, attempt).await
     }
 
     pub(crate) fn unsure(&self) -> Error {
@@ -144,22 +170,25 @@ impl Tenant {
     }
 
     async fn ask_for_owner(&self) -> Result<Arc<Owner>, Error> {
-        let owner = self.context.router.look_up(&self.whereabouts).await?;
+        let found = self.context.router.look_up(&self.whereabouts).await?;
         // An unconfirmed route may be to a tenant that was deleted long ago.
-        match self.whereabouts.is_confirmed.load(SeqCst) {
-            true => self.bind(&owner)?,
-            false => self.check(&owner)?,
+        if self.whereabouts.is_confirmed()
+            && let Some(owner) = self.whereabouts.owner()
+        {
+            self.bind(&owner)?;
+            self.binding.is_confirmed.store(true, SeqCst);
+            return Ok(owner);
         }
-        Ok(owner)
+        self.check(&found).map(|()| found)
     }
 
     fn bind(&self, owner: &Owner) -> Result<(), Error> {
-        self.incarnation.get_or_init(|| owner.route.incarnation);
+        self.binding.incarnation.get_or_init(|| owner.route.incarnation);
         self.check(owner)
     }
 
     fn check(&self, owner: &Owner) -> Result<(), Error> {
-        match self.incarnation.get().map(|bound| owner.route.incarnation.cmp(bound)) {
+        match self.binding.incarnation.get().map(|bound| owner.route.incarnation.cmp(bound)) {
             None | Some(Ordering::Equal) => Ok(()),
             Some(Ordering::Greater) => Err(self.replaced()),
             Some(Ordering::Less) => Err(Error::unavailable(format!(
@@ -202,7 +231,6 @@ impl Tenant {
             generation: self.whereabouts.generation().max(owner.route.generation),
         };
         let wait_ms = u32::try_from(wait.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
-        let is_append = matches!(operation, Operation::Append { .. });
         let request = Request::Tenant { target, wait_ms, operation };
         let connection = pool.connection()?;
         let mut response = connection.call(&request, deadline).await?;
@@ -214,12 +242,7 @@ impl Tenant {
         }
         match response {
             Response::Pages(ref pages) => self.accept(owner, pages.generation)?,
-            Response::Marks(marks) => {
-                self.accept(owner, marks.generation)?;
-                if is_append {
-                    self.whereabouts.written.store(marks.ingested.lsn.0, SeqCst);
-                }
-            }
+            Response::Marks(marks) => self.accept(owner, marks.generation)?,
             Response::Refused { error, marks: Some(marks) } => {
                 self.accept(owner, marks.generation)?;
                 return Err(Setback::Refused(error, Some(marks)));
@@ -278,7 +301,7 @@ impl Tenant {
                 return Err(run.last.take().unwrap_or_else(|| late(owner)));
             }
         };
-        if error.code == ErrorCode::NoSuchTenant && self.incarnation.get().is_none() {
+        if error.code == ErrorCode::NoSuchTenant && self.binding.incarnation.get().is_none() {
             // The cached route may be that of an earlier tenant, which this handle never meant.
             Box::pin(self.look_up(run.cutoff)).await?;
         } else if error.code.is_retryable() {

@@ -182,7 +182,12 @@ async fn cached_routes_work_while_the_controller_is_down() {
     let mut scene = Scene::new().await;
     warm(&mut scene).await;
     scene.controller.directory.send_modify(|directory| directory.is_down = true);
-    let waiting = read(&scene.client.tenant(&name("t")));
+    let (bare, asked) = (read(&scene.tenant), scene.server.next().await);
+    asked.serve(1);
+    assert_eq!(retries(bare).await, 0);
+
+    let position = Position { lsn: Lsn(5), generation: Generation(1) };
+    let waiting = read_at(&scene.client.tenant(&name("t")), position, 1);
     scene.server.next().await.hang_up();
     let retried = scene.server.next().await;
     let mut directory = scene.controller.directory.subscribe();
@@ -253,7 +258,7 @@ async fn a_handle_never_follows_its_name_to_a_later_tenant() {
 
     // A new handle starts from the stale cached route, but is not bound by it.
     let new = scene.client.tenant(&name("t"));
-    let waiting = read(&new);
+    let waiting = read_at(&new, Position { lsn: Lsn(5), generation: Generation(3) }, 1);
     scene.server.next().await.refuse(Error::no_such_tenant("not that incarnation"));
     let asked = scene.server.next().await;
     assert_eq!(asked.target.incarnation, Incarnation(3));

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tidewell_check::Direct;
-use tidewell_client::Position;
+use tidewell_client::{Position, Tenant, WriterOptions};
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
-use tidewell_types::{ErrorCode, Generation, PageNo};
+use tidewell_types::{Entry, ErrorCode, Generation, Mark, PageNo};
 
-use crate::rig::{A_MOMENT, Rig, Subject, durable, ingested, refusal};
+use crate::rig::{A_MOMENT, Rig, Subject, durable, ingested, outage, refusal};
 
 /// Writes another log over the old owner's, and reads it back from the store alone.
 async fn assert_no_trace(rig: &Rig, shop: &mut Subject) {
@@ -144,12 +144,97 @@ async fn a_bare_position_at_or_below_durable_never_gets_a_replaced_owners_tail()
     let saved = shop.save(20).await;
     let stale = rig.new_client().tenant(shop.tenant.name());
     stale.state().await.unwrap();
-    rig.store().set_faults_for("server-0", &crate::rig::outage()).await.unwrap();
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
     shop.append(40).await;
 
     rig.migrate(&shop, 1, true).await;
     shop.tip = saved;
     shop.save(20).await;
     shop.tenant = stale;
+    shop.assert_exact_from(shop.tip.lsn).await;
+}
+
+/// Appends through `handle`, so that its client is one that has written, and drops the writer.
+async fn write_through(handle: &Tenant, entries: &[Entry]) {
+    let writer = handle.open_writer(WriterOptions::default()).await.unwrap();
+    writer.append_all(entries).await.unwrap();
+    writer.wait_ingested(entries.last().unwrap().lsn).await.unwrap();
+}
+
+/// Moves the tenant away from server 0, which cannot reach the store and is not told. The new owner
+/// saves another log above `saved`, and `reader`, whose route is stale, must read that log.
+async fn assert_reads_the_successors_log(
+    rig: &Rig,
+    shop: &mut Subject,
+    saved: Mark,
+    reader: Tenant,
+) {
+    let abandoned = shop.tip;
+    rig.migrate(shop, 1, true).await;
+    shop.tip = saved;
+    assert!(shop.save(20).await.lsn <= abandoned.lsn, "the old owner could not have answered");
+    shop.tenant = reader;
+    shop.assert_exact_from(shop.tip.lsn).await;
+}
+
+#[tokio::test]
+async fn a_client_that_wrote_a_replaced_owners_tail_never_reads_it_at_a_durable_position() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let saved = shop.save(20).await;
+    let handle = rig.new_client().tenant(shop.tenant.name());
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    write_through(&handle, &shop.compose(60)).await;
+    assert_reads_the_successors_log(&rig, &mut shop, saved, handle).await;
+}
+
+#[tokio::test]
+async fn a_client_that_wrote_in_an_earlier_generation_never_gets_a_replaced_owners_tail() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    let saved = shop.save(20).await;
+    let handle = rig.new_client().tenant(shop.tenant.name());
+    write_through(&handle, &shop.compose(200)).await;
+    rig.restart(Node::Server(0)).await;
+    shop.tip = saved;
+    assert_eq!(ingested(&shop.state().await), saved);
+
+    handle.route().await.unwrap();
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    shop.append(60).await;
+    assert_reads_the_successors_log(&rig, &mut shop, saved, handle).await;
+}
+
+#[tokio::test]
+async fn a_client_that_wrote_to_an_earlier_incarnation_never_gets_a_replaced_owners_tail() {
+    let rig = Rig::start(2).await;
+    let (client, mut earlier) = (rig.new_client(), rig.create("shop", 0).await);
+    write_through(&client.tenant(earlier.tenant.name()), &earlier.compose(200)).await;
+    rig.client.delete_tenant(earlier.tenant.name()).await.unwrap();
+
+    let mut shop = rig.create("shop", 0).await;
+    let saved = shop.save(20).await;
+    let handle = client.tenant(shop.tenant.name());
+    handle.route().await.unwrap();
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    shop.append(60).await;
+    assert_reads_the_successors_log(&rig, &mut shop, saved, handle).await;
+}
+
+#[tokio::test]
+async fn a_new_handle_never_gets_a_deleted_tenants_pages_by_its_clients_cached_route() {
+    let rig = Rig::start(2).await;
+    let (client, mut earlier) = (rig.new_client(), rig.create("shop", 0).await);
+    let name = earlier.tenant.name().clone();
+    let abandoned = earlier.save(60).await;
+    client.tenant(&name).read(abandoned.lsn, &earlier.author.pages()).await.unwrap();
+    // Server 0 goes on serving the earlier tenant, because it hears of neither move nor deletion.
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    rig.migrate(&earlier, 1, true).await;
+    rig.client.delete_tenant(&name).await.unwrap();
+
+    let mut shop = rig.create("shop", 1).await;
+    assert!(shop.save(20).await.lsn <= abandoned.lsn, "the old owner could not have answered");
+    shop.tenant = client.tenant(&name);
     shop.assert_exact_from(shop.tip.lsn).await;
 }
