@@ -10,6 +10,7 @@ use crate::refetch::Evicted;
 
 #[derive(Clone, Default)]
 pub struct Metrics {
+    pub table_misses: Counter,
     pub disk_reads: Counter,
     pub ranged_fetches: Counter,
     pub downloaded_bytes: Counter,
@@ -34,6 +35,7 @@ impl Metrics {
 
     pub fn register(&self, registry: &mut Registry) {
         for (name, help, counter) in [
+            ("table_misses", "Tables that a read did not find in memory", &self.table_misses),
             ("disk_reads", "Reads of local files", &self.disk_reads),
             ("ranged_fetches", "Ranges of layers asked of the store", &self.ranged_fetches),
             ("downloaded_bytes", "Bytes of whole extents downloaded", &self.downloaded_bytes),

@@ -28,6 +28,7 @@ use crate::extent::{Extent, ExtentFile, ExtentKey};
 use crate::fetch::Fetcher;
 use crate::files::FileSystem;
 use crate::flight::Flights;
+use crate::guards::Guards;
 use crate::ledger::{Ledger, Whereabouts};
 use crate::location::Location;
 use crate::memory::{MemoryCache, OpenTable};
@@ -88,6 +89,7 @@ pub struct Residency {
     fetcher: Arc<Fetcher>,
     prefetcher: Arc<Prefetcher>,
     stage: Arc<Stage>,
+    pub(crate) guards: Guards,
     table_loads: Flights<LayerId, Sourced<Arc<OpenTable>>>,
     bundle_loads: Flights<TenantName, ()>,
     /// The files that were there at the start, until their tenant's index has been seen.
@@ -158,6 +160,7 @@ impl Residency {
             fetcher: Arc::new(fetcher),
             prefetcher: Arc::new(prefetcher),
             stage: Arc::new(stage),
+            guards: Guards::default(),
             table_loads: Flights::default(),
             bundle_loads: Flights::default(),
             started_empty: unreconciled.is_empty(),
@@ -184,6 +187,7 @@ impl Residency {
         let load = || self.clone().load_table(layer.clone(), Priority::Reader);
         let is_large = layer.tail_bytes > INLINE_TABLE_BYTES;
         let runtime = if is_large { self.background.clone() } else { Handle::current() };
+        self.metrics.table_misses.inc();
         self.table_loads.join(layer.id, &runtime, load).await
     }
 
@@ -272,9 +276,13 @@ impl Residency {
 
     /// Drops a layer from memory and, unless it is pinned, from the disk.
     /// Resolves when its files are gone; they go even if that is not waited for.
+    /// If a read [guards](Residency::guard) the layer, this resolves at once and the layer goes later.
     pub fn evict(&self, layer: &Layer) -> impl Future<Output = ()> + use<> {
-        self.memory.remove(layer.id);
-        let keys: Vec<_> = Extent::all(layer).map(|extent| extent.key).collect();
+        let mut keys = Vec::new();
+        if !self.guards.postpone_eviction(layer.id) {
+            self.memory.remove(layer.id);
+            keys.extend(Extent::all(layer).map(|extent| extent.key));
+        }
         self.shelf.evict(keys.into_iter())
     }
 

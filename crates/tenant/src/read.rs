@@ -19,7 +19,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use smallvec::SmallVec;
 use tidewell_layer::{Block, Chain, Layer, Version};
-use tidewell_residency::{Error, OpenTable};
+use tidewell_residency::{Error, LayerGuard, OpenTable};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
 
 pub use self::trace::{Contribution, Trace, trace_page};
@@ -56,6 +56,8 @@ pub struct Read<'a> {
     lsn: Lsn,
     /// Newest first.
     steps: Vec<Step<'a>>,
+    /// For the layers whose tables it has waited for.
+    guards: Vec<LayerGuard<'a>>,
     found_base: bool,
     waited_on_store: bool,
 }
@@ -160,8 +162,8 @@ fn keep(view: &View, page: PageNo, lsn: Lsn, changed_at: Option<Lsn>, contents: 
 
 impl<'a> Read<'a> {
     fn new(context: &'a Context, page: PageNo, lsn: Lsn) -> Read<'a> {
-        let steps = Vec::with_capacity(4);
-        Read { context, page, lsn, steps, found_base: false, waited_on_store: false }
+        let (steps, guards) = (Vec::with_capacity(4), Vec::new());
+        Read { context, page, lsn, steps, guards, found_base: false, waited_on_store: false }
     }
 
     /// Tells the disk cache which files a kept page rests on, as far as that takes no waiting.
@@ -233,6 +235,8 @@ impl<'a> Read<'a> {
         residency.load_bundled(sources.iter().copied().filter_map(Source::file)).await;
         let at_hand = sources.iter().take_while(|&&it| !self.found_base && self.consult(it, None));
         let consulted = at_hand.count();
+        let awaited = sources[consulted..].iter().filter_map(|source| source.file());
+        self.guards.extend(awaited.map(|layer| residency.guard(layer)));
         let load = |source: Source<'a>| async move {
             match source {
                 Source::Open(_) => Ok((source, None)),

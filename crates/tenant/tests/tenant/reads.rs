@@ -227,6 +227,35 @@ fn a_hot_pages_chain_is_cut_by_the_time_that_its_append_is_answered() {
     });
 }
 
+/// A busy thread can take longer to resume a read than the store takes to send a whole layer.
+#[test]
+fn a_read_that_resumes_after_its_stampede_and_an_eviction_fetches_nothing_again() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..400).await;
+        checked.flush().await;
+        settle().await;
+        checked.tenant.evict().await;
+        server.bucket.take_log();
+
+        let check = |page| checked.try_check(PageNo(page), checked.tip());
+        let mut late = Box::pin(check(399));
+        assert!(poll!(&mut late).is_pending());
+        futures::future::try_join_all((0..100).map(|reader| check(reader * 37 % 399)))
+            .await
+            .unwrap();
+        settle().await;
+        checked.tenant.evict().await;
+        late.await.unwrap();
+        // One request is for the table, and one for all the blocks.
+        assert_eq!(server.bucket.take_log().into_iter().filter(is_layer_read).count(), 2);
+
+        settle().await;
+        assert_eq!(server.local_files().len(), 0, "the eviction was forgotten");
+    });
+}
+
 #[test]
 fn a_read_of_a_page_that_trickles_applies_at_most_128_records_at_any_position() {
     // A large tenant gets merges where a small one gets images.
