@@ -3,12 +3,16 @@
 //! Left alone, requests would queue in their sockets until every tenant's reads were too late to be of
 //! use. So once a queue has stood for a while, the thread puts one cap on each tenant's rate and refuses
 //! what is over it. The cap falls until the queue is gone, and so reaches only those who ask the most.
+//!
+//! A queue also stands while the system gives the thread's core to others. That says nothing about how
+//! much is being asked, so there is no cap until the thread has itself worked on the queue for that while.
 
 use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
 use foldhash::quality::FixedState;
+use rustix::time::{ClockId, clock_gettime};
 use tidewell_types::TenantName;
 
 /// A queue that a stall has left clears faster by itself than through refusals and their retries.
@@ -32,7 +36,13 @@ const BUSY_SHARE: f32 = 0.7;
 
 thread_local!(static TRIAGE: RefCell<Option<Triage>> = const { RefCell::new(None) });
 
+/// Tells how much processor time the thread has used up to the present moment, which it is given.
+type ProcessorClock = Box<dyn Fn(Instant) -> Duration>;
+
 struct Triage {
+    processor_clock: ProcessorClock,
+    /// The processor time at the end of the last period in which no queue stood.
+    used_before_queue: Duration,
     parked_at: Instant,
     /// No request can have been waiting since before this.
     woke_at: Instant,
@@ -51,7 +61,8 @@ struct Triage {
 
 /// Has this thread refuse reads when it is behind. It must tell when it parks and unparks.
 pub fn begin_on_this_thread() {
-    TRIAGE.set(Some(Triage::new(Instant::now())));
+    let clock = |_| clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default();
+    TRIAGE.set(Some(Triage::new(Instant::now(), Box::new(clock))));
 }
 
 pub fn note_parking() {
@@ -109,8 +120,10 @@ fn with_triage<T>(work: impl FnOnce(&mut Triage) -> T) -> Option<T> {
 }
 
 impl Triage {
-    fn new(now: Instant) -> Triage {
+    fn new(now: Instant, processor_clock: ProcessorClock) -> Triage {
         Triage {
+            used_before_queue: processor_clock(now),
+            processor_clock,
             parked_at: now,
             woke_at: now,
             slept: Duration::ZERO,
@@ -135,6 +148,11 @@ impl Triage {
         let shortest = std::mem::replace(&mut self.shortest_wait, Duration::MAX);
         let longest = std::mem::take(&mut self.longest_wait);
         let wait = if longest > LONG_WAIT { longest } else { shortest };
+        let used = (self.processor_clock)(now);
+        if wait <= SHORT_WAIT {
+            self.used_before_queue = used;
+        }
+        let is_behind = wait.min(used.saturating_sub(self.used_before_queue)) > PATIENCE;
         let greatest = self.demand.iter().copied().fold(0.0, f32::max);
         let left = FADING.powf(periods);
         self.busy = self.busy * left + (1.0 - idle) * (1.0 - left);
@@ -142,7 +160,7 @@ impl Triage {
         self.cap = match self.cap {
             Some(cap) if wait > SHORT_WAIT => Some((cap.min(greatest) * FALL).max(1.0)),
             Some(cap) => Some(cap * RISE.powf(periods)).filter(|&cap| cap < 2.0 * greatest),
-            None => (wait > PATIENCE && greatest > 0.0).then_some(greatest),
+            None => (is_behind && greatest > 0.0).then_some(greatest),
         };
         let is_counting = self.cap.is_some() || wait > PATIENCE / 2;
         self.demand.resize(if is_counting { ROWS * COUNTERS_A_ROW } else { 0 }, 0.0);
@@ -174,6 +192,8 @@ mod tests {
     /// A thread that takes 10 µs for an answer and 1 for a refusal.
     struct Thread {
         triage: Triage,
+        /// It shares its core, and so takes this many times as long.
+        parts: u32,
         names: [TenantName; 2],
         now: Instant,
         free_at: Instant,
@@ -182,9 +202,14 @@ mod tests {
 
     impl Thread {
         fn new() -> Thread {
+            Thread::with_one_part_of_a_core_in(1)
+        }
+
+        fn with_one_part_of_a_core_in(parts: u32) -> Thread {
             let now = Instant::now();
+            let triage = Triage::new(now, Box::new(move |at| (at - now) / parts));
             let names = ["calm", "noisy"].map(|name| name.parse().unwrap());
-            Thread { triage: Triage::new(now), names, now, free_at: now, queue: VecDeque::new() }
+            Thread { triage, parts, names, now, free_at: now, queue: VecDeque::new() }
         }
 
         /// Offers each tenant's `reads` in every 100 µs.
@@ -199,7 +224,8 @@ mod tests {
                     self.triage.note_wait(self.free_at, self.free_at - at);
                     let is_answered = self.triage.admits(&self.names[who], 1);
                     counts[who][usize::from(!is_answered)] += 1;
-                    self.free_at += Duration::from_micros(if is_answered { 10 } else { 1 });
+                    self.free_at +=
+                        self.parts * Duration::from_micros(if is_answered { 10 } else { 1 });
                 }
             }
             (counts, longest)
@@ -253,5 +279,15 @@ mod tests {
         let mut thread = Thread::new();
         let outcomes = [thread.run([2, 100], 20), thread.run([2, 2], 1000)];
         assert!(outcomes.iter().flat_map(|it| it.0).all(|[_, refused]| refused == 0));
+    }
+
+    #[test]
+    fn a_thread_that_gets_a_tenth_of_its_core_queues_a_burst_and_still_refuses_a_flood() {
+        let mut thread = Thread::with_one_part_of_a_core_in(10);
+        // These are 100 ms of work, which take it a second.
+        thread.run([0, 100], 10);
+        let ([_, [_, refused]], longest) = thread.run([0, 0], 1500);
+        assert!(refused == 0 && longest > 3 * PATIENCE, "{refused} refused, {longest:?}");
+        assert!(thread.run([0, 2], 4000).0[1][1] > 0);
     }
 }
