@@ -44,6 +44,7 @@ async fn five_thousand_readers_make_one_request_for_the_body_while_eviction_is_a
     };
     let stampede = async {
         let mut wire = Wire::open(&rig).await;
+        let earlier_misses = rig.metric("table_misses_total").await;
         rig.store.start_log().await.unwrap();
         let table = rig.store.hold(Hold::after(Method::Get, &layer.object)).await.unwrap();
         wire.send(requests.next()).await;
@@ -51,6 +52,15 @@ async fn five_thousand_readers_make_one_request_for_the_body_while_eviction_is_a
         let body = rig.store.hold(Hold::before(Method::Get, &layer.object)).await.unwrap();
         wire.send(requests).await;
         wire.barrier().await;
+        assert!(
+            wire.early.is_empty(),
+            "a read was answered without the table: {:?}",
+            wire.early[0]
+        );
+        // The barrier does not wait for the reads that the server has queued for another thread.
+        let waiting = async || rig.metric("table_misses_total").await - earlier_misses;
+        eventually("every read waited for the table", async || waiting().await == READERS + 1)
+            .await;
         let_eviction_run().await;
         rig.store.release(table).await.unwrap();
         assert_eq!(wire.next().await.0, READERS + 1);

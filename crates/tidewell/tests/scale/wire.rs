@@ -36,7 +36,8 @@ impl Wire {
         timeout(PATIENCE, self.stream.write_all(&frames)).await.unwrap().unwrap();
     }
 
-    /// Returns once the server has taken every request so far as far as it goes without waiting.
+    /// Returns once the server has answered, refused or queued every request so far. A read that
+    /// it has queued may not have begun.
     pub async fn barrier(&mut self) {
         self.send([(u64::MAX, Request::Ping)]).await;
         loop {
