@@ -43,6 +43,15 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 09574de | A client took an old route, to an earlier tenant of the name, for proof that its own was gone, and never looked again. |
 | 7a76a52 | A controller that had lost its records called a server `invalid` until that had registered again. |
 
+## From the stampede test on busy cores
+
+[Its own page](stampede-test.md) has the traces. Neither bug changes an answer.
+
+| Bug | Regression test |
+|---|---|
+| An eviction dropped a layer between the moment when a read got its table and the moment when it asked for its block, so a layer that had been downloaded for a stampede was fetched again. | `a_read_that_resumes_after_its_stampede_and_an_eviction_fetches_nothing_again` |
+| A thread that had to share its core refused part of a short burst of reads with `overloaded`. | `a_thread_that_gets_a_tenth_of_its_core_queues_a_burst_and_still_refuses_a_flood` |
+
 ## Limits that did not hold
 
 | Fixed in | Bug |
