@@ -24,6 +24,9 @@ that fixed each. Bugs that were planted to try a test are not here.
 | A token to write ended a tenant's log for good with an entry at the last position. | `a_writer_cannot_use_up_the_positions_of_a_log` |
 | A server ran on after a panic. The records of an append that had panicked became durable, and a tenant whose flush had panicked took log for ever and saved none. | `a_panic_in_a_task_aborts_every_role` |
 | A log line that could not be written, as on a full disk, made the task that logged it panic. | `a_role_whose_log_cannot_be_written_serves_on` |
+| Connections whose token had expired kept their places, and so locked out the tenant's other clients. | `connections_whose_token_has_expired_give_up_their_places` |
+| A valid token to read could take all of its tenant's connections, and lock out the writer. | `a_tenants_readers_cannot_take_the_places_of_its_writer` |
+| A token to read could spend its tenant's memory for waiting appends with watches, and have the writer's appends refused. | `a_tenants_readers_cannot_spend_its_writers_share_of_memory_by_watching` |
 
 ## Work that stopped for good
 

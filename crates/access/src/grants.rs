@@ -11,7 +11,7 @@ use tidewell_protocol::token::Token;
 use tidewell_protocol::wire::Operation;
 use tidewell_types::{Error, TenantName};
 
-use crate::scope::{Scope, time_left};
+use crate::scope::{Claims, Scope, time_left};
 use crate::signing::Verifier;
 
 const MOST_TENANTS: usize = 64 << 10;
@@ -43,11 +43,11 @@ impl Grants {
         Grants { verifier, admin_expiry: 0, tenants, any_write_expiry: 0, forgeries: (0, 0) }
     }
 
-    /// Adds what a token allows, provided that `admit` agrees to its scope.
+    /// Adds what a token allows, provided that `admit` agrees to its claims.
     pub fn present(
         &mut self,
         token: &Token,
-        admit: impl FnOnce(&Scope) -> Result<(), Error>,
+        admit: impl FnOnce(&Claims) -> Result<(), Error>,
     ) -> Result<(), Error> {
         let now = (self.verifier.clock)();
         if self.forgeries.0 != now.as_secs() {
@@ -63,12 +63,12 @@ impl Grants {
         match &claims.scope {
             Scope::Metrics => return Err(Error::unauthorized("the token is for metrics alone")),
             Scope::Admin => {
-                admit(&claims.scope)?;
+                admit(&claims)?;
                 self.admin_expiry = self.admin_expiry.max(until);
             }
             Scope::Read(tenant) | Scope::Write(tenant) => {
                 self.make_room_for(tenant, now)?;
-                admit(&claims.scope)?;
+                admit(&claims)?;
                 let Expiry { read, write } = self.tenants.entry(tenant.clone()).or_default();
                 (*read, *write) = (until.max(*read), write_until.max(*write));
             }
@@ -100,6 +100,19 @@ impl Grants {
         let Expiry { read, write } = self.tenants.get(tenant).copied().unwrap_or_default();
         let expiry = self.admin_expiry.max(if is_write { write } else { read });
         time_left(expiry, (self.verifier.clock)()).ok_or_else(|| lacking(tenant, is_write, expiry))
+    }
+
+    /// The widest right that it now has to `tenant`, with the time at which that right ends.
+    pub fn claims_for(&self, tenant: &TenantName) -> Claims {
+        let Expiry { read, write } = self.tenants.get(tenant).copied().unwrap_or_default();
+        let (scope, expiry_unix_seconds) = if self.is_admin() {
+            (Scope::Admin, self.admin_expiry)
+        } else if time_left(write, (self.verifier.clock)()).is_some() {
+            (Scope::Write(tenant.clone()), write)
+        } else {
+            (Scope::Read(tenant.clone()), read)
+        };
+        Claims { scope, expiry_unix_seconds }
     }
 
     /// Whether it has a valid token for administration.

@@ -17,7 +17,7 @@ pub fn system_clock() -> Duration {
 }
 
 /// What a token allows, or what a request needs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(tag = "scope", content = "tenant", rename_all = "snake_case")]
 pub enum Scope {
     /// Finding one tenant, and reading its pages and its state.

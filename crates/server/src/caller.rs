@@ -1,8 +1,10 @@
 //! Who is on a connection of the binary protocol: what it may do, and whose share it spends.
 //!
-//! A connection belongs to the tenant whose token it presented first. All of a tenant's connections
-//! spend one share of each budget, so opening more gains it nothing. Any other connection, with a
-//! token for administration or to a server without keys, has shares of its own.
+//! A connection is charged to the scope of the first token that it presented, such as reading one
+//! tenant, until that token expires. It is then charged to the next scope that it presents or uses.
+//! All connections of one scope spend one share of each budget, so opening more gains nothing, and
+//! a tenant's readers cannot spend its writer's share. A connection with a token for
+//! administration, or to a server without keys, has shares of its own.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
@@ -10,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_access::serving::{Budget, Guard, Lease, Seat};
-use tidewell_access::{Grants, Token, highest_lsn_for_writer};
+use tidewell_access::{Claims, Grants, Scope, Token, highest_lsn_for_writer, system_clock};
 use tidewell_protocol::wire::Operation;
 use tidewell_residency::Meter;
 use tidewell_types::{Error, Lsn, TenantName};
@@ -23,7 +25,7 @@ pub struct Admission {
     pub guard: Guard,
     /// Memory for frames and HTTP bodies that are still arriving.
     pub arriving: Budget,
-    shares: Mutex<HashMap<TenantName, Weak<Share>>>,
+    shares: Mutex<HashMap<Scope, Weak<Share>>>,
 }
 
 impl Admission {
@@ -31,46 +33,74 @@ impl Admission {
         Admission { guard, arriving: Budget::new(arriving_bytes), shares: Mutex::default() }
     }
 
-    fn share_of(&self, tenant: &TenantName) -> Arc<Share> {
+    fn share_of(&self, scope: &Scope) -> Arc<Share> {
+        if *scope == Scope::Admin {
+            return Arc::default();
+        }
         let mut shares = self.shares.lock();
-        if let Some(share) = shares.get(tenant).and_then(Weak::upgrade) {
+        if let Some(share) = shares.get(scope).and_then(Weak::upgrade) {
             return share;
         }
         if shares.len() == shares.capacity() {
             shares.retain(|_, share| share.strong_count() > 0);
         }
         let share = Arc::default();
-        shares.insert(tenant.clone(), Arc::downgrade(&share));
+        shares.insert(scope.clone(), Arc::downgrade(&share));
         share
     }
 }
 
 pub struct Caller {
-    pub waiting: Arc<Share>,
     /// `None` if the server has no keys.
     grants: Option<Grants>,
+    account: Account,
+}
+
+/// What a connection is charged to.
+struct Account {
+    /// The token that pays for the connection, which may have expired.
+    payer: Option<Claims>,
     seat: Seat,
-    is_known: bool,
-    tenant: Option<TenantName>,
+    waiting: Arc<Share>,
+}
+
+impl Account {
+    #[inline]
+    fn valid_payer(&self) -> Option<&Claims> {
+        self.payer.as_ref().filter(|payer| system_clock().as_secs() < payer.expiry_unix_seconds)
+    }
+
+    fn charge_to(&mut self, admission: &Admission, claims: Claims) -> Result<(), Error> {
+        self.seat.claim(&claims.scope, claims.time_left(system_clock())?)?;
+        if self.payer.as_ref().is_none_or(|payer| payer.scope != claims.scope) {
+            self.waiting = admission.share_of(&claims.scope);
+        }
+        self.payer = Some(claims);
+        Ok(())
+    }
 }
 
 impl Caller {
     pub fn new(admission: &Admission, mut seat: Seat) -> Caller {
         let grants = admission.guard.grants();
-        let is_known = grants.is_none() && seat.claim(None).is_ok();
-        Caller { waiting: Arc::default(), grants, seat, is_known, tenant: None }
+        if grants.is_none() {
+            _ = seat.claim(&Scope::Admin, Duration::MAX);
+        }
+        Caller { grants, account: Account { payer: None, seat, waiting: Arc::default() } }
+    }
+
+    /// Its share of the memory for requests that wait.
+    #[inline]
+    pub fn waiting(&self) -> &Share {
+        &self.account.waiting
     }
 
     pub fn present(&mut self, admission: &Admission, token: &Token) -> Result<(), Error> {
-        let Some(grants) = &mut self.grants else { return Ok(()) };
-        grants.present(token, |scope| {
-            if !self.is_known {
-                self.seat.claim(scope.tenant())?;
-                (self.is_known, self.tenant) = (true, scope.tenant().cloned());
-                self.waiting =
-                    scope.tenant().map_or_else(Arc::default, |it| admission.share_of(it));
-            }
-            Ok(())
+        let Caller { grants: Some(grants), account } = self else { return Ok(()) };
+        grants.present(token, |claims| match account.valid_payer() {
+            Some(payer) if payer.scope != claims.scope => Ok(()),
+            Some(payer) if payer.expiry_unix_seconds >= claims.expiry_unix_seconds => Ok(()),
+            _ => account.charge_to(admission, claims.clone()),
         })
     }
 
@@ -78,15 +108,18 @@ impl Caller {
     /// of a position far ahead would see what is written long afterwards.
     #[inline]
     pub fn check(
-        &self,
+        &mut self,
+        admission: &Admission,
         tenant: &TenantName,
         operation: &Operation,
         wait: Duration,
     ) -> Result<Duration, Error> {
-        match &self.grants {
-            Some(grants) => grants.check(tenant, operation).map(|time_left| wait.min(time_left)),
-            None => Ok(wait),
+        let Some(grants) = &self.grants else { return Ok(wait) };
+        let time_left = grants.check(tenant, operation)?;
+        if self.account.valid_payer().is_none() {
+            self.account.charge_to(admission, grants.claims_for(tenant))?;
         }
+        Ok(wait.min(time_left))
     }
 
     /// The highest position that this request may append at.
@@ -105,7 +138,8 @@ impl Caller {
         if self.grants.as_ref().is_some_and(|grants| !grants.may_write()) {
             return Err(Error::unauthorized("a frame this large takes a token for writing"));
         }
-        let mut lease = admission.arriving.lease(self.tenant.as_ref());
+        let payer = self.account.payer.as_ref().map_or(&Scope::Admin, |payer| &payer.scope);
+        let mut lease = admission.arriving.lease(payer);
         lease.grow(bytes as u64).map(|()| lease)
     }
 }

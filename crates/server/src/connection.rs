@@ -184,7 +184,7 @@ impl Connection {
                 }
             }
             if self.outbox.bytes() >= UNSENT_BYTES {
-                let meters = [&self.server.waiting_reads, &self.caller.waiting[0]];
+                let meters = [&self.server.waiting_reads, &self.caller.waiting()[0]];
                 let _unsent = meters.map(|meter| meter.charge(self.outbox.bytes() as u64));
                 timeout(STALL_LIMIT, poll_fn(|context| self.poll_some_sent(context))).await??;
                 // The thread's other connections, and its reads of the disk, get their turn.
@@ -260,7 +260,8 @@ impl Connection {
             Operation::Flush { .. } | Operation::Watch { .. } => (0, false),
         };
         let wait = Duration::from_millis(wait_ms.into());
-        let wait = match self.caller.check(&target.tenant, &operation, wait) {
+        let wait = match self.caller.check(&self.server.admission, &target.tenant, &operation, wait)
+        {
             Ok(wait) => wait,
             Err(error) => return self.outbox.push(id, refusal(error)),
         };
@@ -276,8 +277,8 @@ impl Connection {
         // A caller may hold as much as is still free, so floods always leave room for others.
         let Server { config, waiting_reads, waiting_log, .. } = &*self.server;
         let (all, own) = match frame.is_read() {
-            true => (waiting_reads, &self.caller.waiting[0]),
-            false => (waiting_log, &self.caller.waiting[1]),
+            true => (waiting_reads, &self.caller.waiting()[0]),
+            false => (waiting_log, &self.caller.waiting()[1]),
         };
         let may_wait = own.bytes() <= config.waiting_bytes().saturating_sub(all.bytes())
             || frame.is_read() && self.server.is_modest(&target.tenant, own, bytes as u64);

@@ -137,7 +137,7 @@ impl Gate {
         if let Need::Token(needed) = &need {
             scope.allows(needed).map_err(forbidden)?;
         }
-        seat.lock().claim(scope.tenant()).map_err(|full| Refusal::from(full).into_response())?;
+        seat.lock().claim(&scope, time_left).map_err(|full| Refusal::from(full).into_response())?;
         Ok(Some((scope, time_left)))
     }
 
@@ -158,7 +158,7 @@ impl Gate {
 
     async fn route_for(&self, scope: Scope, time_left: Duration, request: Request) -> Response {
         // It outlasts the body, since the handler keeps what it has made of that.
-        let lease = Arc::new(Mutex::new(self.arriving.lease(scope.tenant())));
+        let lease = Arc::new(Mutex::new(self.arriving.lease(&scope)));
         let mut request = request.map(|body| metered(body, lease.clone()));
         request.extensions_mut().insert(scope);
         let expired = |_| unauthenticated(Error::unauthorized("the token expired meanwhile"));

@@ -2,25 +2,30 @@
 //!
 //! Every connection has a *seat*. One that has shown no valid token, or is between two HTTP
 //! requests, can lose its seat to a newcomer; those that never showed one go first, and the oldest
-//! of them. A seat that is *claimed* is safe, and one tenant may claim only as many as it leaves
-//! unclaimed. If no seat can be had, newcomers wait in the kernel's queue.
+//! of them. A seat that is *claimed* with a token is safe until that token expires. Each scope but
+//! administration may claim only as many as it leaves unclaimed, so a tenant's readers cannot shut
+//! out its writer. If no seat can be had, newcomers wait in the kernel's queue.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_types::{Error, TenantName};
+use tidewell_types::Error;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use crate::scope::Scope;
+
 /// How long a connection is left alone to shake hands and show a token, or to take its answer.
 const GRACE: Duration = Duration::from_millis(500);
-/// Each connection has buffers that are charged to no budget, so this bounds those of one tenant...
-const MOST_OF_A_TENANT: usize = 512;
+/// Each connection has buffers that are charged to no budget, so this bounds those of one scope...
+const MOST_OF_A_SCOPE: usize = 512;
 /// ...and this those of everybody who has no token.
 const MOST_STRANGERS: usize = 2048;
+/// A token may last for longer than an `Instant` can express.
+const LONGEST_CLAIM: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// The seats of one port. Clones share them.
 #[derive(Clone, Debug)]
@@ -33,32 +38,52 @@ struct Shared {
     changed: Notify,
 }
 
-/// Unclaimed seats, by when they became so.
-type Queue = BTreeMap<(Instant, u64), CancellationToken>;
+/// When a seat became unclaimed or will become so, and its serial number.
+type Key = (Instant, u64);
+type Queue = BTreeMap<Key, CancellationToken>;
 
 #[derive(Debug, Default)]
 struct Seats {
     taken: usize,
-    claimed: usize,
-    claimed_by: HashMap<TenantName, usize>,
+    claims: BTreeMap<Key, (Scope, CancellationToken)>,
+    claimed_by: HashMap<Scope, usize>,
     strangers: Queue,
     idle: Queue,
     serial: u64,
+}
+
+impl Seats {
+    /// Ends the claims whose tokens have expired. It runs before each decision that counts claims,
+    /// so connections need no timer.
+    fn expire_claims(&mut self) {
+        let now = Instant::now();
+        while let Some((&key, (_, eviction))) = self.claims.first_key_value()
+            && key.0 <= now
+        {
+            let eviction = eviction.clone();
+            self.remove(key);
+            self.idle.insert(key, eviction);
+        }
+    }
+
+    /// Removes a seat from whichever list has it.
+    fn remove(&mut self, key: Key) {
+        self.strangers.remove(&key);
+        self.idle.remove(&key);
+        if let Some((scope, _)) = self.claims.remove(&key)
+            && let Some(own @ 2..) = self.claimed_by.remove(&scope)
+        {
+            self.claimed_by.insert(scope, own - 1);
+        }
+    }
 }
 
 /// One connection's place, which it gives up when this is dropped.
 #[derive(Debug)]
 pub struct Seat {
     lobby: Lobby,
-    serial: u64,
-    standing: Standing,
+    key: Key,
     eviction: CancellationToken,
-}
-
-#[derive(Debug)]
-enum Standing {
-    Unclaimed { since: Instant },
-    Claimed(Option<TenantName>),
 }
 
 impl Lobby {
@@ -89,10 +114,11 @@ impl Lobby {
                 if seats.taken < self.0.limit && !has_too_many_strangers {
                     return self.take(&mut seats);
                 }
+                seats.expire_claims();
                 // Among a flood of strangers there is always one whose grace is about to end.
                 let is_flood = has_too_many_strangers || seats.strangers.len() > seats.idle.len();
                 let Seats { strangers, idle, .. } = &mut *seats;
-                let is_due = |(since, _): &(Instant, u64)| since.elapsed() >= GRACE;
+                let is_due = |(since, _): &Key| since.elapsed() >= GRACE;
                 let queue = if is_flood || strangers.keys().next().is_some_and(is_due) {
                     strangers
                 } else {
@@ -115,8 +141,7 @@ impl Lobby {
         seats.taken += 1;
         seats.serial += 1;
         seats.strangers.insert((since, seats.serial), eviction.clone());
-        let standing = Standing::Unclaimed { since };
-        Seat { lobby: self.clone(), serial: seats.serial, standing, eviction }
+        Seat { lobby: self.clone(), key: (since, seats.serial), eviction }
     }
 }
 
@@ -126,54 +151,38 @@ impl Seat {
         self.eviction.clone()
     }
 
-    /// Makes the seat safe, at the cost of `tenant` if there is one. Fails if that has too many.
-    pub fn claim(&mut self, tenant: Option<&TenantName>) -> Result<(), Error> {
+    /// Makes the seat safe for `time_left`, at the cost of `scope`, in place of any earlier claim.
+    /// Fails, and changes nothing, if that scope has too many.
+    pub fn claim(&mut self, scope: &Scope, time_left: Duration) -> Result<(), Error> {
         let mut seats = self.lobby.0.seats.lock();
-        if let Some(tenant) = tenant {
-            let own = seats.claimed_by.get(tenant).map_or(1, |own| own + 1);
-            if own > MOST_OF_A_TENANT.min(self.lobby.0.limit.saturating_sub(seats.claimed + 1)) {
-                return Err(Error::overloaded(format!("{tenant} has too many connections here")));
-            }
-            seats.claimed_by.insert(tenant.clone(), own);
+        seats.expire_claims();
+        let is_renewal = seats.claims.get(&self.key).is_some_and(|(held, _)| held == scope);
+        let own = seats.claimed_by.get(scope).map_or(1, |own| own + 1);
+        let unclaimed = self.lobby.0.limit.saturating_sub(seats.claims.len() + 1);
+        if *scope != Scope::Admin && !is_renewal && own > MOST_OF_A_SCOPE.min(unclaimed) {
+            return Err(Error::overloaded(format!("there are too many connections for {scope}")));
         }
-        seats.claimed += 1;
-        self.vacate(&mut seats);
-        self.standing = Standing::Claimed(tenant.cloned());
+        seats.remove(self.key);
+        self.key.0 = Instant::now() + time_left.min(LONGEST_CLAIM);
+        seats.claims.insert(self.key, (scope.clone(), self.eviction.clone()));
+        *seats.claimed_by.entry(scope.clone()).or_default() += 1;
         self.lobby.0.changed.notify_waiters();
         Ok(())
     }
 
     /// Ends a claim.
     pub(crate) fn release(&mut self) {
-        let (mut seats, since) = (self.lobby.0.seats.lock(), Instant::now());
-        self.vacate(&mut seats);
-        seats.idle.insert((since, self.serial), self.eviction.clone());
-        self.standing = Standing::Unclaimed { since };
-    }
-
-    /// Takes the seat's present standing out of the books.
-    fn vacate(&self, seats: &mut Seats) {
-        match &self.standing {
-            Standing::Unclaimed { since } => {
-                seats.strangers.remove(&(*since, self.serial));
-                seats.idle.remove(&(*since, self.serial));
-            }
-            Standing::Claimed(tenant) => {
-                seats.claimed -= 1;
-                if let Some(tenant) = tenant
-                    && let Some(own @ 2..) = seats.claimed_by.remove(tenant)
-                {
-                    seats.claimed_by.insert(tenant.clone(), own - 1);
-                }
-            }
-        }
+        let mut seats = self.lobby.0.seats.lock();
+        seats.remove(self.key);
+        self.key.0 = Instant::now();
+        seats.idle.insert(self.key, self.eviction.clone());
     }
 }
 
 impl Drop for Seat {
     fn drop(&mut self) {
         let mut seats = self.lobby.0.seats.lock();
-        self.vacate(&mut seats);
+        seats.remove(self.key);
         seats.taken -= 1;
         self.lobby.0.changed.notify_waiters();
     }
@@ -197,7 +206,10 @@ mod tests {
     async fn a_newcomer_takes_the_seat_of_the_oldest_stranger_once_its_grace_is_over() {
         let (lobby, start) = (Lobby::new(4), Instant::now());
         let [mut claimed, mut idle] = [lobby.seat().await, lobby.seat().await];
-        claimed.claim(None).and(idle.claim(None)).unwrap();
+        claimed
+            .claim(&Scope::Admin, Duration::MAX)
+            .and(idle.claim(&Scope::Admin, Duration::MAX))
+            .unwrap();
         idle.release();
         let sitting = [claimed, idle, lobby.seat().await, lobby.seat().await].map(sit);
         let _newcomer = lobby.seat().await;
@@ -209,12 +221,25 @@ mod tests {
     async fn a_newcomer_waits_for_a_claimed_seat_until_its_connection_is_idle() {
         let lobby = Lobby::new(1);
         let mut busy = lobby.seat().await;
-        busy.claim(None).unwrap();
+        busy.claim(&Scope::Admin, Duration::MAX).unwrap();
         let mut newcomer = Box::pin(lobby.seat());
         assert!(timeout(100 * GRACE, &mut newcomer).await.is_err());
         busy.release();
         sit(busy);
         timeout(3 * GRACE, newcomer).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_takes_a_claimed_seat_once_its_token_has_expired() {
+        let (lobby, start) = (Lobby::new(2), Instant::now());
+        let [mut renewed, mut expired] = [lobby.seat().await, lobby.seat().await];
+        renewed.claim(&Scope::Admin, 10 * GRACE).unwrap();
+        expired.claim(&Scope::Admin, 20 * GRACE).unwrap();
+        renewed.claim(&Scope::Admin, 100 * GRACE).unwrap();
+        let sitting = [renewed, expired].map(sit);
+        let _newcomer = timeout(30 * GRACE, lobby.seat()).await.unwrap();
+        assert_eq!(sitting.map(|it| it.is_cancelled()), [false, true]);
+        assert!(start.elapsed() >= 20 * GRACE);
     }
 
     #[tokio::test]
@@ -223,7 +248,7 @@ mod tests {
         let flood = |name: &str| -> Vec<Seat> {
             let take = || {
                 let mut seat = lobby.seat().now_or_never().unwrap();
-                seat.claim(Some(&name.parse().unwrap())).ok().map(|()| seat)
+                seat.claim(&Scope::Read(name.parse().unwrap()), Duration::MAX).ok().map(|()| seat)
             };
             std::iter::from_fn(take).collect()
         };

@@ -53,6 +53,63 @@ async fn a_token_expires_on_an_open_connection_and_ends_the_read_that_waits_unde
     assert_eq!(code(&wire.ask(&read).await), None);
 }
 
+/// Opens connections with `token` until one is refused as `overloaded`.
+async fn take_every_place(rig: &Rig, token: &Token) -> Option<Vec<Wire>> {
+    let mut wires = Vec::new();
+    loop {
+        let mut wire = Wire::open(rig).await;
+        match wire.present(token).await {
+            None => wires.push(wire),
+            Some(code) => return (code == ErrorCode::Overloaded).then_some(wires),
+        }
+    }
+}
+
+#[tokio::test]
+async fn connections_whose_token_has_expired_give_up_their_places() {
+    let rig = Rig::start_with(1, |options| options.servers[0].open_files = Some(256)).await;
+    let (shop, bank) = (Scope::Read(name("shop")), rig.token(Scope::Read(name("bank"))));
+    let start = async |token| take_every_place(&rig, &token).await;
+    let (mut stale, claims) = start_briefly(&rig, shop.clone(), start).await;
+    // A valid token for another tenant must not keep the places of the first.
+    for wire in &mut stale {
+        wire.present(&bank).await;
+    }
+    expired(&claims).await;
+    let fresh = rig.token(shop);
+    let are_free = async || take_every_place(&rig, &fresh).await.unwrap().len() >= 40;
+    eventually("the places were free", are_free).await;
+}
+
+#[tokio::test]
+async fn a_connection_that_outlives_its_first_token_is_charged_to_the_token_that_it_uses() {
+    let rig = Rig::start_with(1, |options| options.servers[0].open_files = Some(256)).await;
+    let (bank, read) = (rig.token(Scope::Read(name("bank"))), rig.read("bank", 1, 1).await);
+    let start = async |token| {
+        let mut wire = Wire::open(&rig).await;
+        wire.present(&token).await.or(wire.present(&bank).await).is_none().then_some(wire)
+    };
+    let (mut wire, claims) = start_briefly(&rig, Scope::Read(name("shop")), start).await;
+    expired(&claims).await;
+    assert_eq!(code(&wire.ask(&read).await), None);
+    // Without a claim it would be closed for these, once they have filled the port.
+    let mut others = Vec::new();
+    for _ in 0..90 {
+        others.push(Wire::with(&rig, &rig.token(Scope::Admin)).await);
+    }
+    for _ in 0..10 {
+        others.push(Wire::open(&rig).await);
+    }
+    assert_eq!(code(&wire.ask(&read).await), None);
+}
+
+#[tokio::test]
+async fn a_tenants_readers_cannot_take_the_places_of_its_writer() {
+    let rig = Rig::start_with(1, |options| options.servers[0].open_files = Some(256)).await;
+    let _readers = take_every_place(&rig, &rig.token(Scope::Read(name("shop")))).await.unwrap();
+    Wire::with(&rig, &rig.token(Scope::Write(name("shop")))).await;
+}
+
 #[tokio::test]
 async fn an_http_read_waits_no_longer_than_its_token_lasts() {
     let rig = Rig::start().await;

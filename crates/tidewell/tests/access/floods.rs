@@ -171,6 +171,30 @@ async fn a_tenants_waiting_reads_take_half_of_the_budget_on_any_number_of_connec
 }
 
 #[tokio::test]
+async fn a_tenants_readers_cannot_spend_its_writers_share_of_memory_by_watching() {
+    let rig = Rig::start().await;
+    let watch = rig.request("shop", Operation::Watch { durable_above: Lsn(99) }).await;
+    let flood = [encoded(&watch).repeat(1000), encoded(&Request::Ping).into()].concat();
+    let mut reader = Wire::with(&rig, &rig.token(Scope::Read(name("shop")))).await;
+    let mut is_refused = false;
+    while !is_refused {
+        reader.send(&flood).await;
+        while reader.next().await != Response::Pong {
+            is_refused = true;
+        }
+    }
+
+    let mut writer = Wire::with(&rig, &rig.token(Scope::Write(name("shop")))).await;
+    let state = rig.client.tenant(&name("shop")).state().await.unwrap();
+    let image = |page| (PageNo(page), Change::Image { data: vec![7; PAGE_BYTES] });
+    let mut entries = Vec::new();
+    Entry { lsn: Lsn(2), changes: (1..500).map(image).collect() }.encode(&mut entries).unwrap();
+    let previous = Mark { lsn: state.ingested_lsn, digest: state.digest };
+    let append = Operation::Append { previous, entries: entries.into() };
+    assert_eq!(code(&writer.ask(&rig.request("shop", append).await).await), None);
+}
+
+#[tokio::test]
 async fn a_tenant_that_never_reads_on_many_connections_has_a_bounded_share_of_answers_kept() {
     let rig = Rig::start().await;
     let token = rig.token(Scope::Read(name("shop")));
