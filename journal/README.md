@@ -31,6 +31,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 - [One conditionally written index](one-conditional-index.md)
 - [An index whose commits cost what changed](chunked-index.md)
+- [The store verifies every upload](upload-checksums.md)
 - [What the disk keeps](cache-policy.md)
 - [Why the stampede test failed on busy cores](stampede-test.md)
 - [A restart among 230,000 layers](restart.md)

@@ -81,6 +81,21 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 3a2782c | To see whether its pages were kept, compaction listed all of a tenant's, outside every budget. Small records can name millions in a delta. |
 | 3c0c272 | Linux maps the holes in a huge page again: in a small trial, all of 6 MB within 11 s. Chunks that had been given back would then pass for another part's memory, and the cache would keep shrinking for them. We have not seen that in a server. |
 
+## Bytes that nothing checked, and indexes that nothing could read
+
+[The store verifies every upload](upload-checksums.md) has the design.
+
+| Bug | Regression test |
+|---|---|
+| An upload with one flipped bit was reported durable. That lost a layer, or with the index the whole tenant. | `a_garbled_put_or_part_is_refused_by_the_store_and_sent_again` |
+| A layer whose bytes changed in memory between its writer and its upload was stored as it was. | `bytes_that_changed_after_the_layer_was_written_are_not_uploaded` |
+| A sound layer was called `corrupt` when two replies in a row were garbled in the same way. | `a_sound_layer_is_not_corrupt_even_if_every_reply_is_garbled_in_the_same_way` |
+| The same could happen to an index after three replies, and three garbled replies made a good heat map read as an empty one. | `a_sound_index_or_heat_map_is_unavailable_and_not_corrupt_however_it_is_garbled` |
+| A completion that the store refused with `InvalidPart` was sent again for ever. | `the_store_holds_each_part_and_the_completion_to_their_checksums` |
+| A commit could write a chunk above the 64 MiB that an attach would read. | `a_stratum_whose_chunk_is_larger_than_any_root_can_be_attached` |
+| A commit did not check the decoder's other limits either. | `an_edit_that_the_decoder_would_refuse_is_not_committed` |
+| A tiny `layer_bytes` gave one stratum a layer, and so a PUT, for every page or two. | `a_tenant_that_asks_for_tiny_layers_gets_a_bounded_number_of_them_in_a_stratum` |
+
 ## Found by the 30-minute history check, or by reading after it
 
 Two of its three events had been mended meanwhile, by f84dc48 and cd1e5eb below.

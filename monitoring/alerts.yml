@@ -87,13 +87,21 @@ groups:
 
       - alert: TidewellStoreFails
         expr: >-
-          sum by (instance) (rate(tidewell_store_requests_total{outcome=~"failed|timed_out"}[5m]))
+          sum by (instance) (rate(
+          tidewell_store_requests_total{outcome=~"failed|timed_out|checksum_mismatch"}[5m]))
           / sum by (instance) (rate(tidewell_store_requests_total[5m])) > 0.1
         for: 5m
         labels: {severity: page}
         annotations:
           summary: "A tenth of the requests of {{ $labels.instance }} to the store fail"
           description: "Check its credentials, its route and the bucket."
+
+      - alert: TidewellStoreIgnoresChecksums
+        expr: tidewell_store_ignores_checksums > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The store accepted a write from {{ $labels.instance }} with a wrong checksum"
+          description: "It would keep a garbled upload. See Checksums in docs/operations.md."
 
   - name: tidewell-caches
     rules:

@@ -45,12 +45,18 @@ pub struct Faults {
     /// The chance that one byte of a GET's body is changed on its way.
     #[arg(long, default_value_t = 0.0)]
     pub corrupt: f64,
+    /// The chance that one byte of the body of a PUT or of a part is changed on its way.
+    #[arg(long, default_value_t = 0.0)]
+    pub corrupt_upload: f64,
     /// Every request fails and has no effect.
     #[arg(long)]
     pub down: bool,
     /// Writes succeed whatever their If-Match or If-None-Match says.
     #[arg(long)]
     pub ignore_conditions: bool,
+    /// Checksums are neither verified nor reported.
+    #[arg(long)]
+    pub ignore_checksums: bool,
     /// A write that would take the store past this size fails (0: no limit).
     #[arg(long, default_value_t = 0.0)]
     pub max_mb: f64,
@@ -69,8 +75,10 @@ impl Default for Faults {
             stall: 0.0,
             stall_s: DEFAULT_STALL_S,
             corrupt: 0.0,
+            corrupt_upload: 0.0,
             down: false,
             ignore_conditions: false,
+            ignore_checksums: false,
             max_mb: 0.0,
         }
     }
@@ -93,6 +101,8 @@ pub(crate) struct Fate {
     /// The wait before its reply starts, from the same moment.
     pub until_reply: Duration,
     pub mishap: Option<Mishap>,
+    /// Where the request's own body is changed, as a fraction of its length. Any mishap may follow.
+    pub corrupt_upload_at: Option<f64>,
 }
 
 /// The ways in which a request goes wrong. A fraction is a place in the reply's body.
@@ -127,6 +137,7 @@ impl Faults {
             ("put_error", self.put_error),
             ("stall", self.stall),
             ("corrupt", self.corrupt),
+            ("corrupt_upload", self.corrupt_upload),
         ];
         let amounts = [
             ("latency_ms", self.latency_ms),
@@ -154,6 +165,10 @@ impl Faults {
             until_effect: delay(stall_s + latency_s * rng.f64()),
             until_reply: delay(stall_s + latency_s),
             mishap: self.draw_mishap(is_write, rng),
+            corrupt_upload_at: (is_write
+                && self.corrupt_upload > 0.0
+                && rng.f64() < self.corrupt_upload)
+                .then(|| rng.f64()),
         }
     }
 

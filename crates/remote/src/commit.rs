@@ -18,7 +18,7 @@ use crate::index::{Change, Decoded, ImageUses, Index, Plan, Rejection, encode_ro
 use crate::keys;
 use crate::ledger::{Ledger, Names, NewObject};
 use crate::store::{Condition, Lane, Store, Version};
-use crate::stored::{Corruption, IndexKey, Ownership};
+use crate::stored::{Corruption, IndexKey, Ownership, check_root_is_readable};
 use crate::sweep::Sweeper;
 use crate::upload::Uploaded;
 
@@ -195,6 +195,7 @@ impl Committer {
         claims.extend(added.map(|uploaded| uploaded.object));
         let (head, map) = (plan.index.head(), plan.index.map());
         let root = encode_root(head, map.chunks(), map.top());
+        check_root_is_readable(&root).map_err(Rejection::Unreadable)?;
         Ok(Proposal { plan, root, claims: claims.into_iter().map(NewObject::propose).collect() })
     }
 
@@ -228,7 +229,7 @@ impl Committer {
 impl Proposal {
     async fn upload_chunks(&mut self, index: IndexKey<'_>) {
         let put = |(key, body): (String, Bytes)| async move {
-            index.store.put(Lane::Index, index.tenant, &key, &[body]).await;
+            index.store.put(Lane::Index, index.tenant, &key, body.into()).await;
         };
         let chunks = futures::stream::iter(self.plan.new_chunks.clone());
         chunks.for_each_concurrent(CHUNKS_IN_FLIGHT, put).await;

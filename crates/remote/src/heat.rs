@@ -11,7 +11,9 @@ use tidewell_layer::Namespace;
 use tidewell_types::{Cursor, Generation, Lsn, Malformed, PageNo, put_varint};
 
 use crate::keys;
-use crate::store::{Condition, Failure, Lane, Operation, ReadError, Request, Store, Tries};
+use crate::store::{
+    Condition, Failure, Found, Lane, Operation, Payload, ReadError, Request, Store, Tries,
+};
 
 /// The most zones in a map.
 pub const MOST_ZONES: usize = 1 << 14;
@@ -20,8 +22,6 @@ const ZONE_PAGES: u64 = 1024;
 /// Three varints for each zone, and the envelope.
 const MOST_BYTES: u64 = 30 * MOST_ZONES as u64 + 64;
 const MAGIC: &[u8; 5] = b"TWHM\x01";
-/// How often a map that does not decode is read, in case it was damaged on the way.
-const READS: usize = 3;
 
 /// Some neighbouring pages, at the newest position or in the past.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -84,26 +84,20 @@ impl HeatNotWritten {
     }
 }
 
-/// Reads a tenant's map. It fails only if the store gives no answer.
+/// Reads a tenant's map. It fails only if the store gives no answer, or only garbled ones.
 pub async fn read_heat(
     store: &Store,
     namespace: &Namespace,
 ) -> Result<(HeatVersion, HeatMap), ReadError> {
     let key = keys::heat(namespace);
-    let mut version = HeatVersion::ABSENT;
-    for _ in 0..READS {
-        let body = match store.get(request(Operation::Get, namespace, &key), MOST_BYTES).await {
-            Ok((stored, body)) => {
-                version = HeatVersion(Condition::Matches(stored));
-                body
-            }
-            Err(Failure::Missing) => return Ok((HeatVersion::ABSENT, HeatMap::default())),
-            Err(failure) => return Err(ReadError::new(&key, failure)),
-        };
-        match decode(&body, store.stamp_seconds()) {
-            Ok(map) => return Ok((version, map)),
-            Err(why) => tracing::debug!(key, %why, "a heat map is damaged"),
-        }
+    let request = request(Operation::Get, namespace, &key);
+    let decode = |body: &[u8]| decode(body, store.stamp_seconds());
+    let found = store.get_decoded(request, MOST_BYTES, decode).await?;
+    let version = HeatVersion(found.condition());
+    match found {
+        Found::Whole(_, map) => return Ok((version, map)),
+        Found::Unreadable(_, why) => tracing::debug!(key, %why, "a heat map is damaged"),
+        Found::Missing => {}
     }
     Ok((version, HeatMap::default()))
 }
@@ -117,8 +111,9 @@ pub async fn write_heat(
     over: &HeatVersion,
 ) -> Result<HeatVersion, HeatNotWritten> {
     let (key, body) = (keys::heat(namespace), encode(generation, store.stamp_seconds(), zones));
-    let put = || store.bucket().put(&key, vec![body.clone()], over.0.clone());
-    let request = Request { bytes: body.len() as u64, ..request(Operation::Put, namespace, &key) };
+    let payload = Payload::from(body);
+    let put = || store.bucket().put(&key, payload.clone(), over.0.clone());
+    let request = Request { bytes: payload.bytes(), ..request(Operation::Put, namespace, &key) };
     match store.send(request, put).await {
         Ok(version) => Ok(HeatVersion(Condition::Matches(version))),
         Err(why) => Err(HeatNotWritten { key, why }),

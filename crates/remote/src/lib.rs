@@ -39,8 +39,9 @@ pub use index::{
 pub use ledger::{Names, NewObject};
 pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub};
 pub use store::{
-    Body, Bucket, Condition, Download, Failure, Listed, OpenError, Priority, ProbeError, ReadError,
-    S3Bucket, Store, StoreOptions, UnfinishedUpload, Version, WallClock,
+    Body, Bucket, Checksums, Condition, Download, Failure, Listed, ObjectInfo, OpenError, Payload,
+    Priority, ProbeError, ReadError, Receipt, S3Bucket, Store, StoreOptions, UnfinishedUpload,
+    Version, WallClock,
 };
 pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index};
 pub use sweep::{SweepError, Sweeper, Swept};

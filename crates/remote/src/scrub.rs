@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use serde::Serialize;
@@ -20,8 +21,6 @@ const TENANTS_IN_FLIGHT: usize = 32;
 /// A deep scrub holds each layer in memory while it checks it.
 const DEEP_TENANTS_IN_FLIGHT: usize = 4;
 const DEEP_LAYERS_IN_FLIGHT: usize = 4;
-/// How often a layer that arrives damaged in ever new ways is downloaded.
-const DOWNLOADS: usize = 5;
 
 /// What to audit.
 #[derive(Clone, Debug, Default)]
@@ -232,19 +231,18 @@ impl Audit<'_> {
         if self.deep { self.verify(layer).await } else { Ok(None) }
     }
 
-    /// Calls a layer damaged only if the same bad bytes come twice running.
+    /// Downloads a layer and checks all of it.
     async fn verify(self, layer: &Layer) -> Result<Option<Finding>, ReadError> {
-        let (Layer { object, bytes, .. }, mut last_bad) = (layer, None);
-        for _ in 0..DOWNLOADS {
-            let mut download = self.store.download(object, 0..*bytes, Priority::Background);
-            let file = download.next(*bytes as usize).await?;
-            let Err(why) = tidewell_layer::verify(layer, &file) else { return Ok(None) };
-            let bad = tidewell_layer::checksum(&file);
-            if last_bad.replace(bad) == Some(bad) {
-                return Ok(Some(finding(object, why)));
-            }
-        }
-        Err(ReadError::unavailable(&object.to_string(), "it keeps arriving damaged"))
+        let Layer { object, bytes, .. } = layer;
+        let download = || async {
+            self.store.download(object, 0..*bytes, Priority::Background).next(*bytes as usize).await
+        };
+        let verify = |file: &Bytes| tidewell_layer::verify(layer, file);
+        let checked = self
+            .store
+            .read_checked(layer, Priority::Background, download, verify, |error| error)
+            .await?;
+        Ok(checked.err().map(|why| finding(object, why)))
     }
 
     /// Withdraws the findings about layers that a commit has dropped since the index was read.

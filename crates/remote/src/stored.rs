@@ -1,7 +1,4 @@
 //! Reads an index from the store, and replaces its root.
-//!
-//! Bytes that do not decode may have been damaged on the way. An object is called corrupt only when
-//! the same bad bytes have come several times running.
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -9,15 +6,17 @@ use tidewell_types::{Generation, Malformed, TenantName};
 
 use crate::index::{Chunk, ChunkRef, Decoded, Index, LayerMap, Root, decode_chunk, decode_root};
 use crate::keys;
+pub(crate) use crate::store::Found;
 use crate::store::{
-    Condition, Failure, Lane, Operation, ReadError, Request, Store, Tries, Version,
+    Condition, Lane, Operation, Payload, ReadError, Request, Store, Tries, Version,
 };
 
-/// No root or chunk comes near this. It bounds what a stray object can make us hold.
-const MOST_BYTES: u64 = 64 << 20;
+/// Bounds what a stray object can make a reader hold. No commit writes a larger root.
+///
+/// A chunk needs no such constant: the root gives its size, however large a stratum has made it.
+const MOST_ROOT_BYTES: u64 = 64 << 20;
 /// The size assumed for a root that has not been read yet.
 const USUAL_ROOT_BYTES: u64 = 16 << 10;
-const SAME_BAD_BYTES: u32 = 3;
 const CHUNKS_IN_FLIGHT: usize = 64;
 
 /// Part of an index is missing from the store, or cannot be read.
@@ -31,13 +30,6 @@ pub struct Corruption {
 }
 
 const MISSING: Malformed = Malformed("it is missing from the store");
-
-/// What a key was found to hold.
-pub(crate) enum Found<T> {
-    Missing,
-    Unreadable(Version, Malformed),
-    Whole(Version, T),
-}
 
 impl<T> Found<T> {
     /// The condition under which a write replaces exactly this.
@@ -170,7 +162,9 @@ impl<'a> IndexKey<'a> {
             decoded if decoded.tenant() == self.tenant => Ok(decoded),
             _ => Err(Malformed("it is another tenant's index")),
         };
-        self.fetch(&keys::index(self.tenant), USUAL_ROOT_BYTES, tries, decode).await
+        let key = keys::index(self.tenant);
+        let request = self.request(Operation::Get, &key, USUAL_ROOT_BYTES, tries);
+        self.store.get_decoded(request, MOST_ROOT_BYTES, decode).await
     }
 
     /// Sends a root until the store either takes it or says that `condition` does not hold.
@@ -179,7 +173,8 @@ impl<'a> IndexKey<'a> {
     pub(crate) async fn replace(self, body: &Bytes, condition: &Condition) -> Option<Version> {
         let key = keys::index(self.tenant);
         let request = self.request(Operation::Put, &key, body.len() as u64, Tries::ForEver);
-        let put = || self.store.bucket().put(&key, vec![body.clone()], condition.clone());
+        let payload = Payload::from(body.clone());
+        let put = || self.store.bucket().put(&key, payload.clone(), condition.clone());
         self.store.send(request, put).await.ok()
     }
 
@@ -198,37 +193,17 @@ impl<'a> IndexKey<'a> {
             _ => Err(Malformed("it is not the chunk that the root names")),
         };
         let key = stored.key();
-        let (_, strata) = self.fetch(&key, stored.bytes, tries, decode).await?.required(|| key)?;
+        let request = self.request(Operation::Get, &key, stored.bytes, tries);
+        let found = self.store.get_decoded(request, stored.bytes, decode).await?;
+        let (_, strata) = found.required(|| key)?;
         Ok(Chunk { stored, strata: strata.into() })
     }
+}
 
-    async fn fetch<T>(
-        self,
-        key: &str,
-        bytes: u64,
-        tries: Tries,
-        decode: impl Fn(&[u8]) -> Result<T, Malformed>,
-    ) -> Result<Found<T>, ReadError> {
-        let request = self.request(Operation::Get, key, bytes, tries);
-        let (mut last_bad, mut repeats) = (None, 0);
-        for attempt in 1..=4 * SAME_BAD_BYTES {
-            let (version, body) = match self.store.get(request, MOST_BYTES).await {
-                Ok(reply) => reply,
-                Err(Failure::Missing) => return Ok(Found::Missing),
-                Err(failure) => return Err(ReadError::new(key, failure)),
-            };
-            let why = match decode(&body) {
-                Ok(whole) => return Ok(Found::Whole(version, whole)),
-                Err(why) => why,
-            };
-            let bad = Some((version.clone(), body));
-            repeats = if bad == last_bad { repeats + 1 } else { 1 };
-            if repeats == SAME_BAD_BYTES {
-                return Ok(Found::Unreadable(version, why));
-            }
-            last_bad = bad;
-            self.store.pause(attempt.min(3)).await;
-        }
-        Err(ReadError::unavailable(key, "it keeps arriving damaged"))
+/// Fails unless [`IndexKey::try_read`] would accept `root`.
+pub(crate) fn check_root_is_readable(root: &[u8]) -> Result<(), Malformed> {
+    if root.len() as u64 > MOST_ROOT_BYTES {
+        return Err(Malformed("its root is too large"));
     }
+    decode_root(root).map(drop)
 }

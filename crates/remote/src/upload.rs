@@ -2,6 +2,10 @@
 //!
 //! Every request is sent again until it is answered. That is safe because a name is only ever
 //! written with one content. An upload that is dropped leaves its remains to the sweep.
+//!
+//! The layer's writer computed a CRC-32C of the layer as it made the bytes. The upload checks what
+//! it was given against that checksum, and the store verifies the same checksum before the object
+//! exists. So the check covers the memory, the disk and the network in between.
 
 use std::sync::Arc;
 
@@ -11,7 +15,9 @@ use tidewell_types::TenantName;
 use tokio::task::JoinSet;
 
 use crate::ledger::NewObject;
-use crate::store::{Lane, Operation, Request, Store, Tries, UnfinishedUpload};
+use crate::store::{
+    Failure, Lane, Operation, Payload, Receipt, Request, Store, Tries, UnfinishedUpload,
+};
 
 /// The proof that a layer is in the store. Only a commit can make it part of the tenant.
 #[derive(Debug)]
@@ -31,10 +37,10 @@ impl Uploaded {
 #[derive(Debug, thiserror::Error)]
 pub enum UploadError {
     /// The store has forgotten the parts that it was sent: a newer owner swept them, or the store
-    /// lost them. The same bytes may be uploaded again under the name that is handed back.
+    /// lost or altered them. The same bytes may be uploaded again under the name that is handed back.
     #[error("the store has lost the parts of {}", .0.name())]
     PartsLost(NewObject),
-    /// The layer has another name, identity or size than what was pushed.
+    /// The layer has another name, identity, size or checksum than what was pushed.
     #[error("the layer given for {0} does not describe what was uploaded")]
     WrongLayer(ObjectName),
 }
@@ -44,12 +50,14 @@ pub struct Upload {
     store: Store,
     object: NewObject,
     pushed_bytes: u64,
+    /// The CRC-32C of the bytes that have left `unsent`.
+    taken_checksum: u32,
     unsent: Vec<Bytes>,
     unsent_bytes: usize,
     multipart: Option<Arc<UnfinishedUpload>>,
     /// Each gives its part's number, and its receipt unless the store has lost the upload.
-    in_flight: JoinSet<(usize, Option<String>)>,
-    receipts: Vec<Option<String>>,
+    in_flight: JoinSet<(usize, Option<Receipt>)>,
+    receipts: Vec<Option<Receipt>>,
 }
 
 impl Store {
@@ -59,6 +67,7 @@ impl Store {
             store: self.clone(),
             object,
             pushed_bytes: 0,
+            taken_checksum: 0,
             unsent: Vec::new(),
             unsent_bytes: 0,
             multipart: None,
@@ -82,7 +91,8 @@ impl Upload {
         let part_bytes = self.store.options().part_bytes.max(1);
         if self.pushed_bytes > 2 * part_bytes as u64 {
             while self.unsent_bytes >= part_bytes {
-                self.send_part(part_bytes).await;
+                let part = self.take_unsent(part_bytes);
+                self.send_part(part).await;
             }
         }
     }
@@ -90,21 +100,26 @@ impl Upload {
     /// Returns once the store has the whole of `layer`, which must describe what was pushed.
     pub async fn finish(mut self, layer: Arc<Layer>) -> Result<Uploaded, UploadError> {
         let name = self.object.name().clone();
-        if (&layer.object, layer.id, layer.bytes) != (&name, self.object.id(), self.pushed_bytes) {
+        let rest = self.take_unsent(self.unsent_bytes);
+        let pushed = (&name, self.object.id(), self.pushed_bytes, self.taken_checksum);
+        if (&layer.object, layer.id, layer.bytes, layer.checksum) != pushed {
             return Err(UploadError::WrongLayer(name));
         }
         let tenant = &name.namespace.tenant;
         match self.multipart.clone() {
-            None => self.store.put(Lane::Upload, tenant, &name.to_string(), &self.unsent).await,
-            Some(upload) if self.complete(tenant, &upload).await => {}
-            Some(_) => return Err(UploadError::PartsLost(self.object)),
+            None => self.store.put(Lane::Upload, tenant, &name.to_string(), rest).await,
+            Some(upload) => {
+                if !self.complete(tenant, &upload, rest).await {
+                    return Err(UploadError::PartsLost(self.object));
+                }
+            }
         }
         // From now on readers may ask the store for it, even if it is never committed.
         self.store.pins().watch(std::slice::from_ref(&layer));
         Ok(Uploaded { object: self.object, layer })
     }
 
-    async fn send_part(&mut self, bytes: usize) {
+    async fn send_part(&mut self, payload: Payload) {
         let (store, tenant) = (self.store.clone(), self.object.name().namespace.tenant.clone());
         let upload = match &self.multipart {
             Some(upload) => upload.clone(),
@@ -116,24 +131,25 @@ impl Upload {
             }
         };
         self.wait_for_parts(store.options().parts_in_flight.saturating_sub(1)).await;
-        let (part, pieces) = (self.receipts.len(), self.take_unsent(bytes));
+        let part = self.receipts.len();
         self.receipts.push(None);
         self.in_flight.spawn(async move {
-            let put = || store.bucket().put_part(&upload, part, pieces.clone());
-            (part, store.send(request(&tenant, &upload.key, bytes as u64), put).await.ok())
+            let put = || store.bucket().put_part(&upload, part, payload.clone());
+            (part, store.send(request(&tenant, &upload.key, payload.bytes()), put).await.ok())
         });
     }
 
-    fn take_unsent(&mut self, mut bytes: usize) -> Vec<Bytes> {
+    fn take_unsent(&mut self, mut bytes: usize) -> Payload {
         self.unsent_bytes -= bytes;
         let take = |piece: &mut Bytes| {
             let taken = piece.split_to(piece.len().min(bytes));
             bytes -= taken.len();
             (!taken.is_empty()).then_some(taken)
         };
-        let pieces = self.unsent.iter_mut().filter_map(take).collect();
+        let payload = Payload::new(self.unsent.iter_mut().filter_map(take).collect());
         self.unsent.retain(|piece| !piece.is_empty());
-        pieces
+        self.taken_checksum = payload.checksum_after(self.taken_checksum);
+        payload
     }
 
     async fn wait_for_parts(&mut self, most_in_flight: usize) {
@@ -145,9 +161,14 @@ impl Upload {
     }
 
     /// Whether the object now exists.
-    async fn complete(&mut self, tenant: &TenantName, upload: &UnfinishedUpload) -> bool {
-        if self.unsent_bytes > 0 {
-            self.send_part(self.unsent_bytes).await;
+    async fn complete(
+        &mut self,
+        tenant: &TenantName,
+        upload: &UnfinishedUpload,
+        last_part: Payload,
+    ) -> bool {
+        if last_part.bytes() > 0 {
+            self.send_part(last_part).await;
         }
         self.wait_for_parts(0).await;
         let Some(receipts) = self.receipts.iter().cloned().collect::<Option<Vec<_>>>() else {
@@ -156,7 +177,14 @@ impl Upload {
         let (store, end) = (&self.store, self.pushed_bytes);
         // The store does a piece of work for each part, so this is given time like a transfer.
         let request = request(tenant, &upload.key, (receipts.len() as u64) << 16);
-        if store.send(request, || store.bucket().complete_upload(upload, &receipts)).await.is_ok() {
+        let complete = || async {
+            match store.bucket().complete_upload(upload, &receipts, self.taken_checksum).await {
+                // The store holds other parts than it was sent, so asking again cannot succeed.
+                Err(Failure::ChecksumMismatch) => Err(Failure::Missing),
+                outcome => outcome,
+            }
+        };
+        if store.send(request, complete).await.is_ok() {
             return true;
         }
         // An upload is also unknown once an attempt whose reply was lost has completed it.

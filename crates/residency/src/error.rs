@@ -13,7 +13,7 @@ pub enum Error {
     /// The store lacks the object. Only the remote index can tell whether that is damage.
     #[error("{0} is missing from the store")]
     Missing(ObjectName),
-    /// The store gave the same bad bytes twice.
+    /// The store keeps giving the same bad bytes, and does not report the layer's checksum for them.
     #[error("{0} is damaged in the store: {1}")]
     Corrupt(ObjectName, Malformed),
 }

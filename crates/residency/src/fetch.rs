@@ -15,6 +15,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use tidewell_layer::{Layer, LayerId};
 use tidewell_remote::{Priority, Store};
+use tidewell_types::Malformed;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, sleep_until};
@@ -144,6 +145,20 @@ impl Fetcher {
     ) -> Result<Bytes, Error> {
         let key = (layer.id, range.clone());
         self.ranges.join(key, &self.background, || self.request(layer, range, priority)).await
+    }
+
+    /// Asks the store for `range` until `check` accepts it, or the layer proves to be damaged.
+    pub async fn fetch_checked<T>(
+        &self,
+        layer: &Arc<Layer>,
+        range: Range<u64>,
+        priority: Priority,
+        check: impl Fn(&Bytes) -> Result<T, Malformed>,
+    ) -> Result<T, Error> {
+        let fetch = || self.fetch_range(layer, range.clone(), priority);
+        let store_error = |error| Error::from_store(&layer.object, error);
+        let checked = self.store.read_checked(layer, priority, fetch, check, store_error).await?;
+        checked.map_err(|why| Error::Corrupt(layer.object.clone(), why))
     }
 
     fn request(

@@ -48,8 +48,6 @@ const INLINE_TABLE_BYTES: u32 = 32 << 10;
 const HIT_SAMPLE: u32 = 64;
 /// Readers wait for the ledger while this many files are claimed.
 const CLAIMS_A_HOLD: usize = 64;
-/// How often a range that fails its checksum is asked of the store again.
-const REFETCHES: usize = 4;
 
 /// Where the cache lives and how large it may be.
 #[derive(Clone, Debug)]
@@ -446,19 +444,8 @@ impl Residency {
                 .for_each(|extent| self.shelf.drop_damaged(extent.key, &why)),
         }
 
-        // Damage on the way differs each time. Damage in the store repeats itself.
-        let mut previous = None;
-        for _ in 0..REFETCHES {
-            let bytes = self.fetcher.fetch_range(layer, range.clone(), priority).await?;
-            match check(&bytes) {
-                Ok(value) => return Ok(Sourced { value, waited_on_store: true }),
-                Err(why) if previous.as_ref() == Some(&bytes) => {
-                    return Err(Error::Corrupt(layer.object.clone(), why));
-                }
-                Err(_) => previous = Some(bytes),
-            }
-        }
-        Err(Error::Unavailable(format!("{} keeps arriving damaged", layer.object)))
+        let value = Box::pin(self.fetcher.fetch_checked(layer, range, priority, check)).await?;
+        Ok(Sourced { value, waited_on_store: true })
     }
 
     /// Reads `range`, which lies in `extent`, unchecked.

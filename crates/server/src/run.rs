@@ -164,7 +164,7 @@ pub async fn serve(
     // The store is tried out while the directory is listed.
     let proof = background.spawn({
         let store = store.clone();
-        async move { store.prove_conditions().await }
+        async move { store.probe().await }
     });
     let server = {
         let _inside = background.enter();

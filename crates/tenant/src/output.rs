@@ -16,6 +16,9 @@ use crate::tip::will_stay_kept;
 
 /// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
 const MAX_RUNS: usize = 1 << 17;
+/// A stratum is never divided among chunks of the index, and each layer costs a PUT. So once a
+/// stratum has this many layers, the rest have at least the server's own size.
+const MAX_SMALL_LAYERS: usize = 4096;
 /// With fewer, most of a block's pages are kept, and its room is better spent on a page.
 const MISSES_A_SHARED_BLOCK: usize = 4;
 /// Compressing this much takes a few hundred microseconds; then other tasks get the thread.
@@ -100,6 +103,9 @@ impl<'a> Output<'a> {
     /// Makes sure that a new layer covers `page`, which must be above all that were added.
     /// This comes before the first version of each page, and before anything else for page 0.
     pub async fn reach(&mut self, page: PageNo) {
+        if self.tiles.len() >= MAX_SMALL_LAYERS {
+            self.layer_bytes = self.layer_bytes.max(self.attachment.context.config.layer_bytes);
+        }
         let is_full = |Current { writer, first_page, .. }: &Current| {
             *first_page < page && (writer.bytes() >= self.layer_bytes || writer.runs() >= MAX_RUNS)
         };

@@ -293,6 +293,7 @@ fn storm(usual: Faults) -> Faults {
         get_error: 0.2,
         put_error: 0.3,
         corrupt: 0.1,
+        corrupt_upload: 0.1,
         stall: 0.05,
         stall_s: 6.0,
         ..usual

@@ -4,22 +4,26 @@
 //! others can see. File I/O of one piece at a time runs on the request's own thread, since the
 //! directory is expected to be in memory; only copying and freeing whole objects is handed off.
 
+mod checksums;
 mod rules;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as TOKEN_ENCODING, Engine};
+use bytes::Bytes;
+use hyper::HeaderMap;
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::dto::{self, StreamingBlob};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio_util::task::TaskTracker;
 
+use self::checksums::Verifier;
 use self::rules::{ReadConditions, etag, put_rules};
 use crate::api::Method;
 use crate::config::SECRET_ACCESS_KEY;
-use crate::store::{Draft, ListQuery, Listed, Meta, Store};
+use crate::store::{Completion, Draft, ListQuery, Listed, Meta, Part, Store};
 use crate::traffic::{Call, Traffic};
 
 /// The most entries in a page of a listing, and the most keys in a batch delete.
@@ -84,9 +88,30 @@ impl Backend {
     }
 }
 
-async fn upload(call: &Call, body: Option<StreamingBlob>, draft: &mut Draft) -> S3Result<()> {
-    call.receive(body, |piece| Ok(draft.append(piece)?)).await?;
-    call.await_turn().await
+/// Takes in the body of a PUT or of a part, and refuses it unless it has the checksum given.
+async fn upload(
+    call: &Call,
+    headers: &HeaderMap,
+    (body, length): (Option<StreamingBlob>, Option<i64>),
+    draft: &mut Draft,
+) -> S3Result<()> {
+    let mut verifier = match call.faults.ignore_checksums {
+        true => Verifier::default(),
+        false => Verifier::for_request(headers)?,
+    };
+    let keep = |piece: &Bytes| {
+        verifier.update(piece);
+        Ok(draft.append(piece)?)
+    };
+    call.receive(body, length.unwrap_or(0) as u64, keep).await?;
+    call.await_turn().await?;
+    draft.crc32c = verifier.finish()?;
+    Ok(())
+}
+
+/// A CRC-32C that a request gives, unless the store is to ignore it.
+fn given_crc32c(call: &Call, text: Option<String>) -> S3Result<Option<u32>> {
+    text.filter(|_| !call.faults.ignore_checksums).as_deref().map(checksums::decode).transpose()
 }
 
 /// The bytes that a read asks for, and the `Content-Range` of its reply.
@@ -148,6 +173,7 @@ impl S3 for Backend {
             self.arrive(&request, Method::Head, &request.input.bucket, [&request.input.key])?;
         call.await_turn().await?;
         let dto::HeadObjectInput {
+            checksum_mode,
             key,
             range,
             if_match,
@@ -156,11 +182,20 @@ impl S3 for Backend {
             if_unmodified_since,
             ..
         } = request.input;
-        let meta = self.store.objects.head(&key).ok_or(s3_error!(NoSuchKey))?;
+        let object = self.store.objects.get(&key)?.ok_or(s3_error!(NoSuchKey))?;
+        let meta = object.meta.clone();
         ReadConditions { if_match, if_none_match, if_modified_since, if_unmodified_since }
             .check(&meta)?;
         let (range, content_range) = select(&meta, range)?;
+        let is_asked = checksum_mode.is_some() && content_range.is_none();
+        // S3 never serves bytes that differ from the checksum which it reports. This directory can
+        // be damaged, so the checksum is computed from what a GET would be given.
+        let crc32c = match meta.crc32c.filter(|_| is_asked && !call.faults.ignore_checksums) {
+            Some(_) => Some(self.blocking(move |_| object.compute_crc32c()).await?),
+            None => None,
+        };
         Ok(S3Response::new(dto::HeadObjectOutput {
+            checksum_crc32c: crc32c.map(checksums::encode),
             content_length: Some((range.end - range.start) as i64),
             content_range,
             e_tag: etag(&meta),
@@ -177,7 +212,7 @@ impl S3 for Backend {
             self.arrive(&request, Method::Put, &request.input.bucket, [&request.input.key])?;
         let input = request.input;
         let mut draft = self.store.objects.draft(&input.key)?;
-        upload(&call, input.body, &mut draft).await?;
+        upload(&call, &request.headers, (input.body, input.content_length), &mut draft).await?;
         let rules = put_rules(&call, input.if_match, input.if_none_match)?;
         let meta = self.store.objects.put(draft, &rules)?;
         Ok(S3Response::new(dto::PutObjectOutput { e_tag: etag(&meta), ..Default::default() }))
@@ -268,8 +303,12 @@ impl S3 for Backend {
         let call =
             self.arrive(&request, Method::Part, &request.input.bucket, [&request.input.key])?;
         call.await_turn().await?;
+        let dto::CreateMultipartUploadInput { checksum_algorithm, checksum_type, .. } =
+            &request.input;
+        let with_crc32c = checksum_algorithm.as_ref().is_some_and(|it| it.as_str() == "CRC32C")
+            && checksum_type.as_ref().is_some_and(|it| it.as_str() == "FULL_OBJECT");
         Ok(S3Response::new(dto::CreateMultipartUploadOutput {
-            upload_id: Some(self.store.uploads.start(&request.input.key)?),
+            upload_id: Some(self.store.uploads.start(&request.input.key, with_crc32c)?),
             bucket: Some(request.input.bucket),
             key: Some(request.input.key),
             ..Default::default()
@@ -287,7 +326,7 @@ impl S3 for Backend {
             return Err(s3_error!(InvalidArgument, "parts are numbered 1 to {MAX_PART_NUMBER}"));
         }
         let mut draft = self.store.uploads.draft_part(&input.upload_id, input.part_number)?;
-        upload(&call, input.body, &mut draft).await?;
+        upload(&call, &request.headers, (input.body, input.content_length), &mut draft).await?;
         let meta = self.store.uploads.put_part(&input.key, &input.upload_id, draft)?;
         Ok(S3Response::new(dto::UploadPartOutput { e_tag: etag(&meta), ..Default::default() }))
     }
@@ -302,11 +341,15 @@ impl S3 for Backend {
         let input = request.input;
         let rules = put_rules(&call, input.if_match, input.if_none_match)?;
         let parts = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
-        let parts =
-            parts.into_iter().map(|part| Some((part.part_number?, part.e_tag?.into_value())));
-        let parts: Vec<_> = parts.collect::<Option<_>>().ok_or(s3_error!(MalformedXML))?;
+        let parts = parts.into_iter().map(|part| {
+            let (number, etag) = part.part_number.zip(part.e_tag).ok_or(s3_error!(MalformedXML))?;
+            let crc32c = given_crc32c(&call, part.checksum_crc32c)?;
+            Ok(Part { number, etag: etag.into_value(), crc32c })
+        });
+        let parts = parts.collect::<S3Result<_>>()?;
+        let whole = Completion { parts, crc32c: given_crc32c(&call, input.checksum_crc32c)? };
         let meta = self.blocking(move |store| {
-            store.uploads.complete(&input.key, &input.upload_id, &parts, &store.objects, &rules)
+            store.uploads.complete(&input.key, &input.upload_id, &whole, &store.objects, &rules)
         });
         let meta = meta.await?;
         Ok(S3Response::new(dto::CompleteMultipartUploadOutput {

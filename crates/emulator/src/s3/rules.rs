@@ -90,6 +90,8 @@ impl From<UploadError> for S3Error {
             UploadError::UnknownPart(_) => s3_error!(InvalidPart, "{error}"),
             UploadError::BadOrder => s3_error!(InvalidPartOrder, "{error}"),
             UploadError::PartTooSmall(_) => s3_error!(EntityTooSmall, "{error}"),
+            UploadError::WrongChecksum => s3_error!(BadDigest, "{error}"),
+            UploadError::ChecksumNotAnnounced => s3_error!(InvalidRequest, "{error}"),
             UploadError::Put(error) => error.into(),
             UploadError::File(error) => error.into(),
         }

@@ -149,7 +149,13 @@ mod tests {
 
     #[test]
     fn a_reader_that_keeps_up_frees_room_and_one_that_does_not_is_told() {
-        let meta = Meta { key: "key".into(), size: 0, etag: String::new(), modified_unix_s: 0 };
+        let meta = Meta {
+            key: "key".into(),
+            size: 0,
+            etag: String::new(),
+            modified_unix_s: 0,
+            crc32c: None,
+        };
         let feed = Feed::default();
         feed.start_with_room(FeedFilter::default(), 10 * size_of::<Change>());
         for cursor in 0..100 {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -39,6 +40,9 @@ pub struct Meta {
     pub size: u64,
     pub etag: String,
     pub modified_unix_s: u64,
+    /// The CRC-32C that its writer gave, and that was verified.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crc32c: Option<u32>,
 }
 
 impl Meta {
@@ -75,6 +79,15 @@ impl Object {
         read(&self.file, range).map_err(FileError::at(&self.path))
     }
 
+    /// The CRC-32C of the bytes that the file has now. Blocks while it reads them.
+    pub fn compute_crc32c(self) -> Result<u32, FileError> {
+        let (size, mut digest) = (self.meta.size, Digest::new(CrcAlgorithm::Crc32Iscsi));
+        for piece in self.pieces(0..size) {
+            digest.update(&piece?);
+        }
+        Ok(digest.finalize() as u32)
+    }
+
     /// Reads `range` lazily, in pieces that stay in the processor's cache until they are used.
     pub fn pieces(self, range: Range<u64>) -> impl Iterator<Item = Result<Bytes, FileError>> {
         const PIECE_BYTES: u64 = 256 << 10;
@@ -104,6 +117,7 @@ pub struct Draft {
     size: u64,
     hasher: Box<Xxh3>,
     etag_suffix: String,
+    pub crc32c: Option<u32>,
 }
 
 /// An object that is whole, and not yet visible.
@@ -137,6 +151,7 @@ impl Draft {
             size: 0,
             hasher: Box::default(),
             etag_suffix: String::new(),
+            crc32c: None,
         })
     }
 
@@ -157,6 +172,7 @@ impl Draft {
             size: self.size,
             etag: format!("{:032x}{}", self.hasher.digest128(), self.etag_suffix),
             modified_unix_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            crc32c: self.crc32c,
         };
         let mut write_trailer = || {
             let mut trailer = serde_json::to_vec(&meta)?;

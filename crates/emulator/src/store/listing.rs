@@ -90,7 +90,9 @@ mod tests {
             (0..rng.usize(lengths)).map(|_| ['a', 'b', '/', char::MAX][rng.usize(..4)]).collect()
         };
         for round in 0..2_000 {
-            let meta = |key| Arc::new(Meta { key, size: 0, etag: "".into(), modified_unix_s: 0 });
+            let meta = |key| {
+                Arc::new(Meta { key, size: 0, etag: "".into(), modified_unix_s: 0, crc32c: None })
+            };
             let map: KeyMap = (0..40)
                 .map(|_| Arc::<str>::from(word(1..6)))
                 .map(|key| (key.clone(), meta(key)))

@@ -13,7 +13,7 @@ pub use bucket::{Bucket, Condition, PutError, PutRules};
 pub use feed::Feed;
 pub use file::{Draft, FileError, Meta};
 pub use listing::{ListQuery, Listed};
-pub use uploads::{UploadError, Uploads};
+pub use uploads::{Completion, Part, UploadError, Uploads};
 
 /// Everything in the emulator's directory.
 pub struct Store {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::SystemTime;
 
+use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
 
 use super::bucket::{Bucket, PutError, PutRules};
@@ -22,12 +23,16 @@ const MIN_PART_BYTES: u64 = 5 << 20;
 pub enum UploadError {
     #[error("no such upload is open")]
     NotOpen,
-    #[error("part {0} was not uploaded with that ETag")]
+    #[error("part {0} was not uploaded with that ETag and checksum")]
     UnknownPart(i32),
     #[error("the parts are missing or not in rising order")]
     BadOrder,
     #[error("part {0} is not the last, and is smaller than 5 MiB")]
     PartTooSmall(i32),
+    #[error("the parts together do not have the CRC-32C given")]
+    WrongChecksum,
+    #[error("a CRC-32C needs an upload that was created with that algorithm and FULL_OBJECT")]
+    ChecksumNotAnnounced,
     #[error(transparent)]
     Put(#[from] PutError),
     #[error(transparent)]
@@ -38,6 +43,19 @@ pub struct OpenUpload {
     pub key: String,
     pub id: String,
     pub started: SystemTime,
+}
+
+/// What a request to complete an upload says of one part.
+pub struct Part {
+    pub number: i32,
+    pub etag: String,
+    pub crc32c: Option<u32>,
+}
+
+/// What a request to complete an upload says of the object.
+pub struct Completion {
+    pub parts: Vec<Part>,
+    pub crc32c: Option<u32>,
 }
 
 pub struct Uploads {
@@ -78,10 +96,12 @@ impl Uploads {
         })
     }
 
-    /// Returns the new upload's id.
-    pub fn start(&self, key: &str) -> Result<String, UploadError> {
+    /// Returns the new upload's id. The marker has a CRC-32C exactly if the object is to have one.
+    pub fn start(&self, key: &str, with_crc32c: bool) -> Result<String, UploadError> {
         let id = format!("{:016x}", self.next_id.fetch_add(1, Relaxed));
-        self.hidden.put(self.hidden.draft(&marker(key, &id))?, &PutRules::default())?;
+        let mut draft = self.hidden.draft(&marker(key, &id))?;
+        draft.crc32c = with_crc32c.then_some(0);
+        self.hidden.put(draft, &PutRules::default())?;
         Ok(id)
     }
 
@@ -91,36 +111,45 @@ impl Uploads {
 
     pub fn put_part(&self, key: &str, id: &str, draft: Draft) -> Result<Arc<Meta>, UploadError> {
         let _closing = self.closing.lock();
-        self.check_open(key, id)?;
+        self.check_takes(key, id, draft.crc32c)?;
         Ok(self.hidden.put(draft, &PutRules::default())?)
     }
 
-    /// Joins `parts`, given as number and ETag, into an object of `objects`. Blocks while it copies.
+    /// Joins the parts into an object of `objects`. Blocks while it copies.
     pub fn complete(
         &self,
         key: &str,
         id: &str,
-        parts: &[(i32, String)],
+        Completion { parts, crc32c }: &Completion,
         objects: &Bucket,
         rules: &PutRules,
     ) -> Result<Arc<Meta>, UploadError> {
-        self.check_open(key, id)?;
-        if parts.is_empty() || !parts.is_sorted_by(|left, right| left.0 < right.0) {
+        self.check_takes(key, id, *crc32c)?;
+        if parts.is_empty() || !parts.is_sorted_by(|left, right| left.number < right.number) {
             return Err(UploadError::BadOrder);
         }
         let mut draft = objects.draft(key)?;
         draft.mark_multipart(parts.len());
-        for (index, (number, etag)) in parts.iter().enumerate() {
-            let part = self.hidden.get(&part(id, *number))?.filter(|part| part.meta.etag == *etag);
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        for (index, Part { number, etag, crc32c }) in parts.iter().enumerate() {
+            let part = self.hidden.get(&part(id, *number))?.filter(|part| {
+                part.meta.etag == *etag && (crc32c.is_none() || part.meta.crc32c == *crc32c)
+            });
             let part = part.ok_or(UploadError::UnknownPart(*number))?;
             let size = part.meta.size;
             if size < MIN_PART_BYTES && index + 1 < parts.len() {
                 return Err(UploadError::PartTooSmall(*number));
             }
             for piece in part.pieces(0..size) {
-                draft.append(&piece?)?;
+                let piece = piece?;
+                digest.update(&piece);
+                draft.append(&piece)?;
             }
         }
+        if crc32c.is_some_and(|crc32c| u64::from(crc32c) != digest.finalize()) {
+            return Err(UploadError::WrongChecksum);
+        }
+        draft.crc32c = *crc32c;
         self.close(key, id, || objects.put(draft, rules))
     }
 
@@ -130,6 +159,15 @@ impl Uploads {
 
     fn check_open(&self, key: &str, id: &str) -> Result<(), UploadError> {
         self.hidden.head(&marker(key, id)).map(drop).ok_or(UploadError::NotOpen)
+    }
+
+    /// Fails unless the upload is open, and was created to take `crc32c` if there is one.
+    fn check_takes(&self, key: &str, id: &str, crc32c: Option<u32>) -> Result<(), UploadError> {
+        let marker = self.hidden.head(&marker(key, id)).ok_or(UploadError::NotOpen)?;
+        if crc32c.is_some() && marker.crc32c.is_none() {
+            return Err(UploadError::ChecksumNotAnnounced);
+        }
+        Ok(())
     }
 
     /// Ends the upload, if it is still open and `last_step` succeeds.

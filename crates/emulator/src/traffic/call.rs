@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use s3s::dto::StreamingBlob;
@@ -87,10 +87,11 @@ impl Call {
         &self.client.access_key
     }
 
-    /// Hands the request's body to `keep`, at the pace of the link.
+    /// Hands the request's body of `length` bytes to `keep`, at the pace of the link.
     pub async fn receive(
         &self,
         body: Option<StreamingBlob>,
+        length: u64,
         mut keep: impl FnMut(&Bytes) -> S3Result<()>,
     ) -> S3Result<()> {
         let Some(mut body) = body else { return Ok(()) };
@@ -98,11 +99,18 @@ impl Call {
         // connection instead of the refusal.
         let turned_away = matches!(self.fate.mishap, Some(Mishap::Down | Mishap::Throttled));
         let mut transfer = Transfer::start(&self.faults);
+        let mut until_corrupt = self.fate.corrupt_upload_at.map(|at| (length as f64 * at) as usize);
         while let Some(piece) = body.next().await {
-            let piece = piece.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+            let mut piece = piece.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
             if turned_away {
                 continue;
             }
+            if let Some(at) = until_corrupt.filter(|at| *at < piece.len()) {
+                let mut changed = BytesMut::from(piece);
+                changed[at] ^= 0xff;
+                piece = changed.freeze();
+            }
+            until_corrupt = until_corrupt.and_then(|at| at.checked_sub(piece.len()));
             keep(&piece)?;
             for chunk in piece.chunks(transfer.chunk_bytes()) {
                 transfer.pass(chunk.len(), &self.client.upstream).await;

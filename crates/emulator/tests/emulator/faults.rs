@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, future::join_all};
+use object_store::aws::Checksum;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use tidewell_emulator::{ControlError, Faults, Hold, Method};
 
-use crate::harness::{Running, files, get, put, put_if, random_bytes};
+use crate::harness::{Running, builder, files, get, put, put_if, random_bytes};
 
 async fn start_with(faults: Faults) -> Running {
     let emulator = Running::start().await;
@@ -191,4 +192,26 @@ async fn a_stalled_write_lands_after_its_sender_is_gone() {
     control.wait_until_held(landed, 1).await.unwrap();
     assert!(start.elapsed() >= Duration::from_secs(1));
     assert_eq!(control.get("key").await.unwrap().unwrap(), "late");
+}
+
+#[tokio::test]
+async fn a_garbled_upload_is_stored_unless_a_checksum_that_the_store_verifies_exposes_it() {
+    let (emulator, body) = (Running::start().await, random_bytes(1 << 20));
+    let garbling = Faults { corrupt_upload: 1.0, ..Faults::default() };
+    for checksum in [Checksum::CRC64NVME, Checksum::SHA256] {
+        let store = builder(&emulator.url, "careful").with_checksum_algorithm(checksum);
+        let store = store.build().unwrap();
+        emulator.control.set_faults(&Faults::default()).await.unwrap();
+        put(&store, "key", body.clone()).await.unwrap();
+
+        emulator.control.set_faults(&garbling).await.unwrap();
+        let refusal = put(&store, "key", body.clone()).await.unwrap_err();
+        assert!(refusal.to_string().contains("BadDigest"), "{refusal}");
+        assert!(get(&store, "key").await.unwrap() == body);
+
+        emulator.control.set_faults(&Faults { ignore_checksums: true, ..garbling }).await.unwrap();
+        put(&store, "key", body.clone()).await.unwrap();
+        let stored = get(&store, "key").await.unwrap();
+        assert_eq!(stored.iter().zip(&body).filter(|(stored, sent)| stored != sent).count(), 1);
+    }
 }

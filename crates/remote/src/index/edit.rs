@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashMapExt, HashSet};
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
 use tidewell_types::{Lsn, Malformed, Mark, TenantSettings};
 
-use super::format::encode_chunk;
+use super::format::{decode_chunk, encode_chunk};
 use super::layout::{Run, arrange};
 use super::map::{Chunk, ChunkRef, LayerMap, check_run, place};
 use super::snapshot::{Head, Index, RECENT_MARKS};
@@ -35,6 +35,9 @@ pub enum Rejection {
     /// Some position would not be readable.
     #[error("in the index that it would make, {0}")]
     Coverage(#[from] Malformed),
+    /// The next attach could not read the root, or one of the chunks, that the edit would write.
+    #[error("it would write an index that cannot be read back: {0}")]
+    Unreadable(Malformed),
 }
 
 /// An edit whose proofs of upload have been checked.
@@ -115,6 +118,7 @@ pub(crate) fn plan(
             Run::Loose(strata) => {
                 check_run(&strata)?;
                 let (body, checksum) = encode_chunk(&strata);
+                decode_chunk(&body).map_err(Rejection::Unreadable)?;
                 let stored = ChunkRef { name: name(), bytes: body.len() as u64, checksum };
                 new_chunks.push((stored.key(), body));
                 Arc::new(Chunk { stored, strata: strata.into() })

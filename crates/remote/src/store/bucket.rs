@@ -10,15 +10,20 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 
+use super::payload::Payload;
+
 /// Why a request did not succeed. Only the first two say anything about the bucket.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
-    /// The object, that range of it, or the multipart upload does not exist.
+    /// The object, that range of it, the multipart upload or one of its parts does not exist.
     #[error("it does not exist")]
     Missing,
     /// The condition of a write did not hold, and this request changed nothing.
     #[error("its condition did not hold")]
     ConditionFailed,
+    /// The bytes that reached the store did not have their checksum, so nothing was written.
+    #[error("the bytes that reached the store did not match their checksum")]
+    ChecksumMismatch,
     /// The credentials or the bucket are wrong, or the store cannot do this.
     #[error("the store refused: {0}")]
     Denied(String),
@@ -62,6 +67,26 @@ pub struct Body {
     pub pieces: BoxStream<'static, Result<Bytes, Failure>>,
 }
 
+/// The answer to a HEAD.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectInfo {
+    /// The current version.
+    pub version: Version,
+    /// Its size.
+    pub bytes: u64,
+    /// The CRC-32C of the bytes that the store holds, if the store keeps one for this object.
+    pub checksum: Option<u32>,
+}
+
+/// The store's acknowledgement of one part of a multipart upload.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The part's ETag.
+    pub tag: String,
+    /// The CRC-32C that the part was sent with.
+    pub checksum: u32,
+}
+
 /// One object of a listing.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 pub struct Listed {
@@ -86,11 +111,14 @@ pub trait Bucket: Send + Sync + 'static {
     /// Reads an object, or a range of it that is not empty.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure>;
 
-    /// Writes the pieces, joined, as one object.
+    /// Describes an object without reading it.
+    async fn head(&self, key: &str) -> Result<ObjectInfo, Failure>;
+
+    /// Writes one object, if the bytes that arrive have the payload's checksum.
     async fn put(
         &self,
         key: &str,
-        pieces: Vec<Bytes>,
+        payload: Payload,
         condition: Condition,
     ) -> Result<Version, Failure>;
 
@@ -104,19 +132,20 @@ pub trait Bucket: Send + Sync + 'static {
     /// Begins a multipart upload.
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure>;
 
-    /// Writes a part, counted from 0, and returns its receipt.
+    /// Writes a part, counted from 0, if the bytes that arrive have the payload's checksum.
     async fn put_part(
         &self,
         upload: &UnfinishedUpload,
         part: usize,
-        pieces: Vec<Bytes>,
-    ) -> Result<String, Failure>;
+        payload: Payload,
+    ) -> Result<Receipt, Failure>;
 
-    /// Makes the object out of the parts with these receipts.
+    /// Makes the object out of the parts with these receipts, if the whole has `checksum`.
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[String],
+        receipts: &[Receipt],
+        checksum: u32,
     ) -> Result<(), Failure>;
 
     /// Discards an upload and its parts.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -39,6 +40,7 @@ pub(super) struct Metrics {
     pub(super) read_bytes: Counter,
     pub(super) written_bytes: Counter,
     pub(super) hedges: Counter,
+    pub(super) ignores_checksums: Gauge,
 }
 
 impl Metrics {
@@ -51,6 +53,7 @@ impl Metrics {
             read_bytes: Counter::default(),
             written_bytes: Counter::default(),
             hedges: Counter::default(),
+            ignores_checksums: Gauge::default(),
         }
     }
 
@@ -61,6 +64,7 @@ impl Metrics {
             None => "ok",
             Some(Failure::Missing) => "missing",
             Some(Failure::ConditionFailed) => "condition_failed",
+            Some(Failure::ChecksumMismatch) => "checksum_mismatch",
             Some(Failure::TimedOut) => "timed_out",
             Some(Failure::Denied(_) | Failure::Unsettled(_)) => "failed",
         };
@@ -76,5 +80,7 @@ impl Metrics {
         registry.register("read_bytes", "Bytes read from the store", self.read_bytes.clone());
         registry.register("written_bytes", "Bytes written to it", self.written_bytes.clone());
         registry.register("hedges", "Second requests for slow reads", self.hedges.clone());
+        let help = "1 if the store accepted a write with a wrong checksum at start-up";
+        registry.register("ignores_checksums", help, self.ignores_checksums.clone());
     }
 }

@@ -2,6 +2,7 @@
 
 mod bucket;
 mod client;
+mod damage;
 mod download;
 mod hedge;
 mod link;
@@ -9,21 +10,27 @@ mod metrics;
 mod options;
 mod outage;
 mod pace;
+mod payload;
 mod pins;
 mod probe;
 mod read;
 mod requests;
 mod s3;
+mod signing;
 
-pub use bucket::{Body, Bucket, Condition, Failure, Listed, UnfinishedUpload, Version};
+pub use bucket::{
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Receipt, UnfinishedUpload, Version,
+};
 pub use client::Store;
 pub(crate) use client::{Request, Tries};
+pub(crate) use damage::Found;
 pub use download::Download;
 pub(crate) use link::Lane;
 pub(crate) use metrics::Operation;
 pub use options::{StoreOptions, WallClock};
+pub use payload::Payload;
 pub(crate) use pins::Pins;
-pub use probe::ProbeError;
+pub use probe::{Checksums, ProbeError};
 pub use read::{Priority, ReadError};
 pub(crate) use requests::DELETE_BATCH_KEYS;
 pub use s3::{OpenError, S3Bucket};

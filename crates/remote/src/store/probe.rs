@@ -3,6 +3,10 @@
 //! The first makes sure that the probe object exists. The second sends three writes at once: two
 //! that must be refused and one that must not. The object is never deleted, so those two must be
 //! refused whatever other servers, lost replies and late requests do.
+//!
+//! One more write, sent beside those, has a wrong checksum. A store that accepts it is used all
+//! the same, with a warning: such a store is correct as long as the path to it is, whereas one that
+//! ignores conditions loses data in normal operation.
 
 use bytes::Bytes;
 
@@ -10,6 +14,7 @@ use super::bucket::{Condition, Failure, Version};
 use super::client::{Request, Store, Tries};
 use super::link::Lane;
 use super::metrics::Operation;
+use super::payload::Payload;
 
 const KEY: &str = "probe";
 const BODY: Bytes = Bytes::from_static(b"Tidewell writes this to test conditional writes.\n");
@@ -29,6 +34,15 @@ pub enum ProbeError {
     Unusable(#[from] Failure),
 }
 
+/// What the store does with the checksum of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Checksums {
+    /// It refuses a write whose bytes do not have their checksum.
+    Verified,
+    /// It would keep an upload that was garbled in transit.
+    Ignored,
+}
+
 fn probe(operation: Operation, tries: Tries) -> Request<'static> {
     let bytes = BODY.len() as u64;
     Request { operation, lane: Lane::Index, tenant: None, key: KEY, bytes, tries }
@@ -37,7 +51,7 @@ fn probe(operation: Operation, tries: Tries) -> Request<'static> {
 impl Store {
     /// Whether the store takes a write and answers a read, within a few attempts.
     pub async fn answers(&self) -> bool {
-        let put = || self.bucket().put(KEY, vec![BODY], Condition::None);
+        let put = || self.bucket().put(KEY, BODY.into(), Condition::None);
         let (written, read) = tokio::join!(
             self.send(probe(Operation::Put, Tries::Few), put),
             self.get(probe(Operation::Get, Tries::Few), 0),
@@ -45,11 +59,38 @@ impl Store {
         written.is_ok() && read.is_ok()
     }
 
+    /// Tries the store out. It fails as [`Store::prove_conditions`] does, and warns if the store
+    /// ignores checksums.
+    pub async fn probe(&self) -> Result<Checksums, ProbeError> {
+        let ((), checksums) = tokio::try_join!(self.prove_conditions(), self.try_wrong_checksum())?;
+        if checksums == Checksums::Ignored {
+            self.0.metrics.ignores_checksums.set(1);
+            tracing::warn!(
+                "the store ignores checksums, so it would keep an upload that was garbled in \
+                 transit; reach it over TLS, or use a store that verifies x-amz-checksum-crc32c"
+            );
+        }
+        Ok(checksums)
+    }
+
+    async fn try_wrong_checksum(&self) -> Result<Checksums, ProbeError> {
+        let right = Payload::from(BODY);
+        let wrong = Payload { checksum: !right.checksum, ..right };
+        let put = || async {
+            match self.bucket().put(KEY, wrong.clone(), Condition::None).await {
+                Ok(_) => Ok(Checksums::Ignored),
+                Err(Failure::ChecksumMismatch) => Ok(Checksums::Verified),
+                Err(failure) => Err(failure),
+            }
+        };
+        Ok(self.send(probe(Operation::Put, Tries::UntilDenied), put).await?)
+    }
+
     /// Fails if the store ignores conditions or denies access. It waits out any other fault.
     pub async fn prove_conditions(&self) -> Result<(), ProbeError> {
         let request = |operation| probe(operation, Tries::UntilDenied);
         let put = |condition: Condition| {
-            let put = move || self.bucket().put(KEY, vec![BODY], condition.clone());
+            let put = move || self.bucket().put(KEY, BODY.into(), condition.clone());
             self.send(request(Operation::Put), put)
         };
         let version = put(Condition::None).await?;

@@ -8,6 +8,7 @@ use super::bucket::{Body, Condition, Failure, Listed, UnfinishedUpload, Version}
 use super::client::{Request, Store, Tries};
 use super::link::Lane;
 use super::metrics::Operation;
+use super::payload::Payload;
 
 /// The most keys that one request may delete.
 pub(crate) const DELETE_BATCH_KEYS: usize = 1000;
@@ -58,11 +59,11 @@ impl Store {
     }
 
     /// Writes an immutable object, however long that takes. Landing twice does no harm.
-    pub(crate) async fn put(&self, lane: Lane, tenant: &TenantName, key: &str, pieces: &[Bytes]) {
-        let bytes = pieces.iter().map(|piece| piece.len() as u64).sum();
+    pub(crate) async fn put(&self, lane: Lane, tenant: &TenantName, key: &str, payload: Payload) {
+        let bytes = payload.bytes();
         let (operation, tenant, tries) = (Operation::Put, Some(tenant), Tries::ForEver);
         self.insist(Request { operation, lane, tenant, key, bytes, tries }, || {
-            self.bucket().put(key, pieces.to_vec(), Condition::None)
+            self.bucket().put(key, payload.clone(), Condition::None)
         })
         .await;
     }

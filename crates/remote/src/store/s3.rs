@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{
@@ -25,7 +24,14 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use tokio::time::Instant;
 
-use super::bucket::{Body, Bucket, Condition, Failure, Listed, UnfinishedUpload, Version};
+use super::bucket::{
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Receipt, UnfinishedUpload, Version,
+};
+use super::payload::Payload;
+use super::signing::{Amendment, CHECKSUM_HEADER, ReportedChecksum, encode_checksum};
+
+/// Makes a multipart upload's checksum that of the whole object, as it is for a single PUT.
+const FULL_OBJECT: (&str, &str) = ("x-amz-checksum-type", "FULL_OBJECT");
 
 /// The store's address or settings are wrong.
 #[derive(Debug, thiserror::Error)]
@@ -44,6 +50,7 @@ pub struct S3Bucket {
     s3: AmazonS3,
     /// Empty, or ends in `/`.
     prefix: String,
+    region: Arc<str>,
     connector: Connector,
 }
 
@@ -60,8 +67,10 @@ impl S3Bucket {
         let mut builder = AmazonS3Builder::new()
             .with_client_options(client.with_pool_max_idle_per_host(connections));
         for (name, value) in variables.into_iter().filter(|(name, _)| name.starts_with("AWS_")) {
-            if let Ok(key) = name.to_ascii_lowercase().parse() {
-                builder = builder.with_config(key, value);
+            match name.to_ascii_lowercase().parse() {
+                // Every write has a CRC-32C, and S3 refuses a request with two checksums.
+                Ok(AmazonS3ConfigKey::Checksum) | Err(_) => {}
+                Ok(key) => builder = builder.with_config(key, value),
             }
         }
         let endpoint = (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
@@ -73,14 +82,27 @@ impl S3Bucket {
             builder =
                 builder.with_allow_http(true).with_config(no_certificates, fixed_keys.to_string());
         }
+        let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
+        let region: Arc<str> = region.as_deref().unwrap_or("us-east-1").into();
         let connector = Connector::default();
         let s3 = builder
+            .with_region(&*region)
             .with_bucket_name(bucket)
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
             .with_unsigned_payload(true)
             .with_http_connector(connector.clone())
             .build()?;
-        Ok(S3Bucket { s3, prefix, connector })
+        Ok(S3Bucket { s3, prefix, region, connector })
+    }
+
+    /// Prepares to add `headers` to a request.
+    async fn adding(&self, headers: &[(&'static str, &str)]) -> Result<Amendment, Failure> {
+        Ok(Amendment {
+            headers: headers.iter().map(|&(name, value)| (name, value.to_owned())).collect(),
+            body: None,
+            credential: self.s3.credentials().get_credential().await.map_err(classify)?,
+            region: self.region.clone(),
+        })
     }
 
     fn path(&self, key: &str) -> Result<Path, Failure> {
@@ -112,10 +134,21 @@ impl Bucket for S3Bucket {
         })
     }
 
+    async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {
+        let (path, options) = (self.path(key)?, GetOptions::new().with_head(true));
+        let amendment = self.adding(&[("x-amz-checksum-mode", "ENABLED")]).await?;
+        let reply = amendment.during(self.s3.get_opts(&path, options)).await.map_err(classify)?;
+        Ok(ObjectInfo {
+            version: version(reply.meta.e_tag)?,
+            bytes: reply.meta.size,
+            checksum: reply.extensions.get().map(|&ReportedChecksum(checksum)| checksum),
+        })
+    }
+
     async fn put(
         &self,
         key: &str,
-        pieces: Vec<Bytes>,
+        payload: Payload,
         condition: Condition,
     ) -> Result<Version, Failure> {
         let conditional = matches!(condition, Condition::Matches(_));
@@ -126,8 +159,10 @@ impl Bucket for S3Bucket {
                 PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
             }
         };
-        let payload = pieces.into_iter().collect();
-        match self.s3.put_opts(&self.path(key)?, payload, mode.into()).await.map_err(classify) {
+        let amendment =
+            self.adding(&[(CHECKSUM_HEADER, &encode_checksum(payload.checksum))]).await?;
+        let (path, body) = (self.path(key)?, payload.pieces.into_iter().collect());
+        match amendment.during(self.s3.put_opts(&path, body, mode.into())).await.map_err(classify) {
             Ok(reply) => version(reply.e_tag),
             Err(Failure::Missing) if conditional => Err(Failure::ConditionFailed),
             Err(Failure::Missing) => Err(Failure::Denied("the bucket does not exist".into())),
@@ -157,7 +192,9 @@ impl Bucket for S3Bucket {
     }
 
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
-        let id = self.s3.create_multipart(&self.path(key)?).await.map_err(unsettled)?;
+        let amendment = self.adding(&[("x-amz-checksum-algorithm", "CRC32C"), FULL_OBJECT]).await?;
+        let path = self.path(key)?;
+        let id = amendment.during(self.s3.create_multipart(&path)).await.map_err(unsettled)?;
         Ok(UnfinishedUpload { key: key.to_owned(), id })
     }
 
@@ -165,20 +202,28 @@ impl Bucket for S3Bucket {
         &self,
         upload: &UnfinishedUpload,
         part: usize,
-        pieces: Vec<Bytes>,
-    ) -> Result<String, Failure> {
-        let (path, payload) = (self.path(&upload.key)?, pieces.into_iter().collect());
-        Ok(self.s3.put_part(&path, &upload.id, part, payload).await.map_err(classify)?.content_id)
+        payload: Payload,
+    ) -> Result<Receipt, Failure> {
+        let Payload { pieces, checksum } = payload;
+        let amendment = self.adding(&[(CHECKSUM_HEADER, &encode_checksum(checksum))]).await?;
+        let (path, body) = (self.path(&upload.key)?, pieces.into_iter().collect());
+        let reply = amendment.during(self.s3.put_part(&path, &upload.id, part, body)).await;
+        Ok(Receipt { tag: reply.map_err(classify)?.content_id, checksum })
     }
 
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[String],
+        receipts: &[Receipt],
+        checksum: u32,
     ) -> Result<(), Failure> {
-        let parts = receipts.iter().map(|receipt| PartId { content_id: receipt.clone() }).collect();
+        let adding =
+            self.adding(&[(CHECKSUM_HEADER, &encode_checksum(checksum)), FULL_OBJECT]).await?;
+        let amendment = Amendment { body: Some(completion(receipts)), ..adding };
+        let parts = receipts.iter().map(|it| PartId { content_id: it.tag.clone() }).collect();
         let path = self.path(&upload.key)?;
-        self.s3.complete_multipart(&path, &upload.id, parts).await.map(drop).map_err(classify)
+        let reply = amendment.during(self.s3.complete_multipart(&path, &upload.id, parts)).await;
+        reply.map(drop).map_err(classify)
     }
 
     async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<(), Failure> {
@@ -242,6 +287,18 @@ impl S3Bucket {
     }
 }
 
+/// The body that completes an upload. The library's own would leave out the parts' checksums.
+fn completion(receipts: &[Receipt]) -> String {
+    let parts = receipts.iter().zip(1..).map(|(Receipt { tag, checksum }, number)| {
+        let (tag, checksum) = (quick_xml::escape::escape(tag), encode_checksum(*checksum));
+        format!(
+            "<Part><PartNumber>{number}</PartNumber><ETag>{tag}</ETag>\
+             <ChecksumCRC32C>{checksum}</ChecksumCRC32C></Part>"
+        )
+    });
+    format!("<CompleteMultipartUpload>{}</CompleteMultipartUpload>", parts.collect::<String>())
+}
+
 fn version(tag: Option<String>) -> Result<Version, Failure> {
     tag.map(Version).ok_or_else(|| Failure::Denied("its replies have no ETag".into()))
 }
@@ -254,9 +311,15 @@ fn unsettled(why: impl ToString) -> Failure {
 fn classify(error: object_store::Error) -> Failure {
     let reply = std::iter::successors(error.source(), |&cause| cause.source())
         .find_map(|cause| cause.downcast_ref::<RetryError>());
-    let no_bucket = reply.and_then(RetryError::body).is_some_and(|b| b.contains("NoSuchBucket"));
+    let body = reply.and_then(RetryError::body).unwrap_or_default();
+    let says = |codes: &[&str]| codes.iter().any(|code| body.contains(&format!("{code}</Code>")));
     match reply.and_then(RetryError::status).map(|status| status.as_u16()) {
-        Some(404) if no_bucket => Failure::Denied("the bucket does not exist".into()),
+        // A completion may fail after its reply has begun with 200, so these two go by the body.
+        _ if says(&["BadDigest", "InvalidDigest", "ChecksumMismatch"]) => Failure::ChecksumMismatch,
+        _ if says(&["InvalidPart"]) => Failure::Missing,
+        Some(404) if body.contains("NoSuchBucket") => {
+            Failure::Denied("the bucket does not exist".into())
+        }
         Some(404 | 416) => Failure::Missing,
         Some(304 | 412) => Failure::ConditionFailed,
         Some(401 | 403 | 501) => Failure::Denied(error.to_string()),
@@ -277,22 +340,27 @@ struct Connector {
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let inner = ReqwestConnector::default().connect(options)?;
-        let client = HttpClient::new(DateNoter { inner, date: self.date.clone() });
+        let client = HttpClient::new(Interceptor { inner, date: self.date.clone() });
         *self.latest.lock() = Some(client.clone());
         Ok(client)
     }
 }
 
+/// Amends requests, and takes from replies the headers that `object_store` does not pass on.
 #[derive(Debug)]
-struct DateNoter {
+struct Interceptor {
     inner: HttpClient,
     date: LatestDate,
 }
 
 #[async_trait]
-impl HttpService for DateNoter {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let reply = self.inner.execute(request).await?;
+impl HttpService for Interceptor {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        Amendment::apply_current(&mut request)?;
+        let mut reply = self.inner.execute(request).await?;
+        if let Some(checksum) = ReportedChecksum::of(reply.headers()) {
+            reply.extensions_mut().insert(checksum);
+        }
         let date = reply.headers().get(http::header::DATE).and_then(|date| {
             httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()
         });

@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep};
 
-use super::contents::Contents;
+use super::contents::{Contents, verify};
 use super::faults::{Faults, Hold, Kind, Logged, Rest, Trap};
 use crate::keys;
 use crate::store::{
-    Body, Bucket, Condition, Failure, Listed, Store, StoreOptions, UnfinishedUpload, Version,
-    WallClock,
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Receipt, Store, StoreOptions,
+    UnfinishedUpload, Version, WallClock,
 };
 
 /// The store's clock when a bucket is made.
@@ -165,6 +165,14 @@ impl TestBucket {
         self.shared.contents.lock().uploads.clear();
     }
 
+    /// Alters every part that the store holds of an unfinished upload.
+    pub fn damage_parts(&self) {
+        let mut contents = self.shared.contents.lock();
+        for part in contents.uploads.values_mut().flat_map(|parts| parts.values_mut()) {
+            *part = self.flip_a_bit(part, part.len() * 8);
+        }
+    }
+
     /// From now on, looks for dangling objects after every write of an index and every deletion.
     pub fn audit_every_write(&self) {
         self.shared.contents.lock().ever_dangling.get_or_insert_default();
@@ -253,14 +261,32 @@ impl TestBucket {
         result
     }
 
+    /// Flips one of the first `bits` of `body`.
+    fn flip_a_bit(&self, body: &[u8], bits: usize) -> Bytes {
+        let (mut bytes, bit) = (body.to_vec(), self.shared.random.lock().usize(..bits));
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        bytes.into()
+    }
+
+    /// The body as it reaches the store, and the checksum that the store will hold it to.
+    fn receive(&self, payload: Payload) -> (Bytes, Option<u32>) {
+        let (faults, mut body) = (self.view.lock().faults, Bytes::from(payload.pieces.concat()));
+        if !body.is_empty() && self.happens(faults.corrupt_upload) {
+            body = self.flip_a_bit(&body, body.len() * 8);
+        }
+        (body, self.unless_ignored(payload.checksum))
+    }
+
+    fn unless_ignored(&self, checksum: u32) -> Option<u32> {
+        (!self.view.lock().faults.ignore_checksums).then_some(checksum)
+    }
+
     /// Cuts a body into a few pieces, with this view's faults.
     fn deliver(&self, mut body: Bytes) -> Vec<Result<Bytes, Failure>> {
         let (faults, mut end) = (self.view.lock().faults, None);
         if !body.is_empty() && self.happens(faults.corrupt) {
-            let (mut bytes, bit) =
-                (body.to_vec(), self.shared.random.lock().usize(..body.len() * 8));
-            bytes[bit / 8] ^= 1 << (bit % 8);
-            body = bytes.into();
+            body =
+                self.flip_a_bit(&body, if faults.corrupt_first_bit { 1 } else { body.len() * 8 });
         }
         if !body.is_empty() && self.happens(faults.cut) {
             body.truncate(self.shared.random.lock().usize(..body.len()));
@@ -309,20 +335,33 @@ impl Bucket for TestBucket {
         Ok(Body { version, object_bytes, pieces })
     }
 
+    async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {
+        let (request, key) = (logged(Kind::Head, key, 0), key.to_owned());
+        let read = move |c: &mut Contents| c.objects.get(&key).cloned().ok_or(Failure::Missing);
+        let (version, body) = self.serve(request, read).await?;
+        let checksum = self.unless_ignored(tidewell_layer::checksum(&body));
+        Ok(ObjectInfo { version, bytes: body.len() as u64, checksum })
+    }
+
     async fn put(
         &self,
         key: &str,
-        pieces: Vec<Bytes>,
+        payload: Payload,
         condition: Condition,
     ) -> Result<Version, Failure> {
-        let (key, body, faults) = (key.to_owned(), pieces.concat(), self.view.lock().faults);
+        let (body, checksum) = self.receive(payload);
+        let (key, faults) = (key.to_owned(), self.view.lock().faults);
         let condition = match condition {
             Condition::Absent if faults.ignore_absent => Condition::None,
             Condition::Matches(_) if faults.ignore_matches => Condition::None,
             condition => condition,
         };
         let request = logged(Kind::Put, &key, body.len());
-        self.serve(request, move |contents| contents.put(key, body.into(), &condition)).await
+        self.serve(request, move |contents| {
+            verify(&body, checksum)?;
+            contents.put(key, body, &condition)
+        })
+        .await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
@@ -353,12 +392,14 @@ impl Bucket for TestBucket {
         &self,
         upload: &UnfinishedUpload,
         part: usize,
-        pieces: Vec<Bytes>,
-    ) -> Result<String, Failure> {
-        let (upload, body) = (upload.clone(), pieces.concat());
+        payload: Payload,
+    ) -> Result<Receipt, Failure> {
+        let receipt = Receipt { tag: part.to_string(), checksum: payload.checksum };
+        let (upload, (body, checksum)) = (upload.clone(), self.receive(payload));
         self.serve(logged(Kind::PutPart, &upload.key, body.len()), move |contents| {
-            contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body.into());
-            Ok(part.to_string())
+            verify(&body, checksum)?;
+            contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body);
+            Ok(receipt)
         })
         .await
     }
@@ -366,11 +407,14 @@ impl Bucket for TestBucket {
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[String],
+        receipts: &[Receipt],
+        checksum: u32,
     ) -> Result<(), Failure> {
         let (upload, receipts) = (upload.clone(), receipts.to_vec());
+        let checksum = self.unless_ignored(checksum);
         let request = logged(Kind::CompleteUpload, &upload.key, 0);
-        self.serve(request, move |contents| contents.complete_upload(upload, &receipts)).await
+        self.serve(request, move |contents| contents.complete_upload(upload, &receipts, checksum))
+            .await
     }
 
     async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<(), Failure> {

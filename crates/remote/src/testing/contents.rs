@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::index::{NamedObject, summarize_chunk, summarize_root};
 use crate::keys;
-use crate::store::{Condition, Failure, Listed, UnfinishedUpload, Version};
+use crate::store::{Condition, Failure, Listed, Receipt, UnfinishedUpload, Version};
 
 /// Small, so that tests reach a second page.
 const PAGE: usize = 100;
@@ -75,12 +75,14 @@ impl Contents {
     pub(super) fn complete_upload(
         &mut self,
         upload: UnfinishedUpload,
-        receipts: &[String],
+        receipts: &[Receipt],
+        expected: Option<u32>,
     ) -> Result<(), Failure> {
         let parts = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
-        let part = |receipt: &String| receipt.parse().ok().and_then(|at| parts.get(&at)).cloned();
+        let part = |it: &Receipt| it.tag.parse().ok().and_then(|at| parts.get(&at)).cloned();
         let pieces = receipts.iter().map(part).collect::<Option<Vec<_>>>();
         let body = pieces.ok_or_else(|| Failure::Denied("no such part".into()))?.concat();
+        verify(&body, expected)?;
         self.put(upload.key, body.into(), &Condition::None).map(drop)
     }
 
@@ -108,6 +110,16 @@ impl Contents {
             ever.extend(self.dangling());
             self.ever_dangling = Some(ever);
         }
+    }
+}
+
+/// Refuses `body` if a checksum is expected, and the body has another.
+pub(super) fn verify(body: &[u8], expected: Option<u32>) -> Result<(), Failure> {
+    match expected {
+        Some(expected) if tidewell_layer::checksum(body) != expected => {
+            Err(Failure::ChecksumMismatch)
+        }
+        _ => Ok(()),
     }
 }
 

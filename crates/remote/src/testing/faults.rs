@@ -24,6 +24,12 @@ pub struct Faults {
     pub cut: f64,
     /// One bit of the body of a GET is flipped.
     pub corrupt: f64,
+    /// That bit is always the first, as on a path that garbles every body in the same way.
+    pub corrupt_first_bit: bool,
+    /// One bit of the body of a PUT or of a part is flipped.
+    pub corrupt_upload: f64,
+    /// The store neither verifies nor reports checksums.
+    pub ignore_checksums: bool,
     /// Every request takes this long, half before its effect and half after.
     pub latency: Duration,
     /// Writes happen whether or not the key is absent when they ask for that.
@@ -44,6 +50,8 @@ impl Faults {
 pub enum Kind {
     /// `get`.
     Get,
+    /// `head`.
+    Head,
     /// `put`.
     Put,
     /// `delete`.
@@ -81,7 +89,7 @@ impl Logged {
 
     /// Whether it would change the bucket.
     pub fn is_write(&self) -> bool {
-        !matches!(self.kind, Kind::Get | Kind::List)
+        !matches!(self.kind, Kind::Get | Kind::Head | Kind::List)
     }
 }
 

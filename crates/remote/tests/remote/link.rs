@@ -85,7 +85,8 @@ async fn a_merge_of_open_downloads_into_an_upload_finishes_with_every_limit_at_o
         let mut inputs =
             [(); 3].map(|()| owner.store.download(&input, 0..1000, Priority::Background));
         let (object, mut merged) = (owner.committer.names().next(), Vec::new());
-        let layer = describe(&object, &[0; 3000]);
+        let expected: Vec<_> = body.chunks(100).flat_map(|piece| piece.repeat(3)).collect();
+        let layer = describe(&object, &expected);
         let mut upload = owner.store.upload(object);
         for turn in 0..30 {
             let piece = inputs[turn % 3].next(100).await.unwrap();

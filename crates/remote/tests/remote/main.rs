@@ -3,6 +3,7 @@
 mod attach;
 mod commit;
 mod deletion;
+mod integrity;
 mod life;
 mod link;
 mod map;

@@ -5,12 +5,14 @@ use std::time::SystemTime;
 
 use tidewell_emulator::{Config, Control, Emulator, Faults, aws_variables};
 use tidewell_remote::{
-    Bucket, Condition, Failure, Priority, ProbeError, ReadError, S3Bucket, Store, StoreOptions,
+    Bucket, Checksums, Condition, Failure, Payload, Priority, ProbeError, ReadError, Receipt,
+    S3Bucket, Store, StoreOptions, read_index,
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::integrity::read_start;
 use crate::life::live;
-use crate::owner::Owner;
+use crate::owner::{Owner, tenant};
 use crate::transfer::{noise, upload};
 
 struct S3 {
@@ -75,7 +77,7 @@ async fn listings_go_past_their_first_page() {
     let owner = Owner::attach(s3.store("s3://tidewell/p"), 2).await;
     let bucket = s3.bucket("s3://tidewell/p");
     for key in (0..1100).map(|counter| format!("objects/t/1/1-{counter}")) {
-        bucket.put(&key, vec![noise(1)], Condition::None).await.unwrap();
+        bucket.put(&key, noise(1).into(), Condition::None).await.unwrap();
         bucket.begin_upload(&key).await.unwrap();
     }
     let swept = owner.committer.sweeper().sweep().await.unwrap();
@@ -89,7 +91,7 @@ async fn the_library_sends_each_request_once_and_its_replies_tell_the_time() {
     assert_eq!(bucket.clock_seconds(), None);
     let before = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     for _ in 0..20 {
-        let put = bucket.put("key", vec![noise(1)], Condition::None).await;
+        let put = bucket.put("key", noise(1).into(), Condition::None).await;
         assert!(matches!(put, Err(Failure::Unsettled(_))), "{put:?}");
     }
     assert_eq!(s3.control.stats().await.unwrap().clients["test"].puts, 20);
@@ -108,4 +110,63 @@ async fn a_store_that_ignores_conditions_or_lacks_the_bucket_is_refused() {
     assert!(
         ["tidewell", "s3://", "s3://a//b//c"].iter().all(|u| S3Bucket::open(u, [], 1).is_err())
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_garbled_put_or_part_is_refused_by_the_store_and_sent_again() {
+    let s3 = S3::start(Faults { corrupt_upload: 0.5, ..Faults::default() }).await;
+    let mut owner = Owner::attach(s3.store("s3://tidewell"), 1).await;
+    for body in [noise(100), noise(300), noise(1 << 20), noise(20 << 20)] {
+        let uploaded = upload(&owner.store, owner.committer.names().next(), &body).await.unwrap();
+        assert!(
+            s3.control.get(&uploaded.layer().object.to_string()).await.unwrap().unwrap() == body
+        );
+        owner.flush(1).await;
+        assert_eq!(
+            read_index(&owner.store, &tenant()).await.unwrap().durable().lsn.0,
+            owner.durable()
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_store_holds_each_part_and_the_completion_to_their_checksums() {
+    let s3 = S3::start(Faults::default()).await;
+    let (bucket, part) = (s3.bucket("s3://tidewell"), Payload::from(noise(100)));
+    let (upload, right) = (bucket.begin_upload("key").await.unwrap(), part.checksum);
+    let wrong_part = Payload { checksum: !right, ..part.clone() };
+    assert_eq!(bucket.put_part(&upload, 0, wrong_part).await, Err(Failure::ChecksumMismatch));
+
+    let receipts = [bucket.put_part(&upload, 0, part).await.unwrap()];
+    let wrong_receipts = [Receipt { checksum: !right, ..receipts[0].clone() }];
+    let complete = |receipts, checksum| bucket.complete_upload(&upload, receipts, checksum);
+    assert_eq!(complete(&wrong_receipts, right).await, Err(Failure::Missing));
+    assert_eq!(complete(&receipts, !right).await, Err(Failure::ChecksumMismatch));
+    assert_eq!(bucket.head("key").await, Err(Failure::Missing));
+    complete(&receipts, right).await.unwrap();
+    assert_eq!(bucket.head("key").await.unwrap().checksum, Some(right));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_probe_notices_a_store_that_ignores_checksums() {
+    for (ignore_checksums, expected) in [(false, Checksums::Verified), (true, Checksums::Ignored)] {
+        let s3 = S3::start(Faults { ignore_checksums, ..Faults::default() }).await;
+        assert_eq!(s3.store("s3://tidewell").probe().await, Ok(expected));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_stores_checksum_tells_a_garbled_range_from_a_damaged_one() {
+    let s3 = S3::start(Faults::default()).await;
+    let (owner, body) = (Owner::attach(s3.store("s3://tidewell"), 1).await, noise(100));
+    let uploaded = upload(&owner.store, owner.committer.names().next(), &body).await.unwrap();
+    // A range of ten bytes can be garbled in only ten ways, so equal bad replies are common.
+    s3.control.set_faults(&Faults { corrupt: 1.0, ..Faults::default() }).await.unwrap();
+    for _ in 0..100 {
+        let read = read_start(&owner.store, uploaded.layer(), &body).await;
+        assert!(matches!(read, Err(ReadError::Unavailable { .. })), "{read:?}");
+    }
+    s3.control.set_faults(&Faults::default()).await.unwrap();
+    s3.control.put(&uploaded.layer().object.to_string(), vec![0; 100]).await.unwrap();
+    assert!(matches!(read_start(&owner.store, uploaded.layer(), &body).await, Ok(Err(_))));
 }

@@ -115,6 +115,19 @@ async fn damage_on_the_way_is_never_served_and_never_called_corrupt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sound_layer_is_not_corrupt_even_if_every_reply_is_garbled_in_the_same_way() {
+    for pages in [TINY, SMALL, LARGE] {
+        let rig = Rig::with(|config| config.cache_bytes = 0);
+        let layer = rig.remote(1, pages);
+        rig.bucket.set_faults(Faults { corrupt: 1.0, corrupt_first_bit: true, ..faults() });
+        let outcome = rig.read(&layer, 0).await;
+        assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+        rig.bucket.set_faults(faults());
+        rig.read(&layer, 0).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_missing_object_is_an_error() {
     let rig = Rig::new();
     let layer = rig.remote(1, LARGE);

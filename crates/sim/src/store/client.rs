@@ -7,13 +7,16 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tidewell_remote::{Body, Bucket, Condition, Failure, Listed, UnfinishedUpload, Version, keys};
+use tidewell_remote::{
+    Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Receipt, UnfinishedUpload,
+    Version, keys,
+};
 use tokio::time::Instant;
 
-use super::contents::Contents;
+use super::contents::{Contents, verify};
 use super::{Kind, happens, injected, request, weather_of, with};
 use crate::dice;
-use crate::tally::demand;
+use crate::tally::{count, demand};
 use crate::world::{self, Life};
 
 pub fn bucket_of(life: &Life) -> Arc<dyn Bucket> {
@@ -37,6 +40,15 @@ impl Client {
         *self.date.lock() =
             Some((world::wall_seconds(with(|store| store.clock_skew)), Instant::now()));
         result
+    }
+
+    /// The body of a write as it reaches the store.
+    fn transmit(&self, payload: &Payload) -> Bytes {
+        let mut body = payload.pieces.concat();
+        if happens(weather_of(self.life.host).garbling, "fault: store: an upload garbled") {
+            dice::garble(&mut body);
+        }
+        body.into()
     }
 
     fn deliver(
@@ -80,13 +92,22 @@ impl Bucket for Client {
         Ok(Body { version, object_bytes, pieces: self.deliver(body).boxed() })
     }
 
+    async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {
+        count("reached: the store was asked for the checksum of a suspect object");
+        let key = key.to_owned();
+        let (version, body) =
+            self.ask(Kind::Read, 0, move |contents, _| contents.get(&key)).await?;
+        let checksum = Some(crc_fast::crc32_iscsi(&body));
+        Ok(ObjectInfo { version, bytes: body.len() as u64, checksum })
+    }
+
     async fn put(
         &self,
         key: &str,
-        pieces: Vec<Bytes>,
+        payload: Payload,
         condition: Condition,
     ) -> Result<Version, Failure> {
-        let (key, body) = (key.to_owned(), Bytes::from(pieces.concat()));
+        let (key, body) = (key.to_owned(), self.transmit(&payload));
         let kind = if key.starts_with(keys::INDEXES) { Kind::WriteIndex } else { Kind::Write };
         let is_ignored = with(|store| store.ignores_conditions);
         demand!(
@@ -95,8 +116,11 @@ impl Bucket for Client {
             "{key} was trusted to a store that ignores conditions"
         );
         let condition = if is_ignored { Condition::None } else { condition };
-        self.ask(kind, body.len(), move |contents, by| contents.put(by, key, body, &condition))
-            .await
+        self.ask(kind, body.len(), move |contents, by| {
+            verify(&body, payload.checksum)?;
+            contents.put(by, key, body, &condition)
+        })
+        .await
     }
 
     async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
@@ -126,12 +150,13 @@ impl Bucket for Client {
         &self,
         upload: &UnfinishedUpload,
         part: usize,
-        pieces: Vec<Bytes>,
-    ) -> Result<String, Failure> {
-        let (upload, body) = (upload.clone(), Bytes::from(pieces.concat()));
+        payload: Payload,
+    ) -> Result<Receipt, Failure> {
+        let (upload, body) = (upload.clone(), self.transmit(&payload));
         self.ask(Kind::Write, body.len(), move |contents, _| {
+            verify(&body, payload.checksum)?;
             contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body);
-            Ok(part.to_string())
+            Ok(Receipt { tag: part.to_string(), checksum: payload.checksum })
         })
         .await
     }
@@ -139,11 +164,12 @@ impl Bucket for Client {
     async fn complete_upload(
         &self,
         upload: &UnfinishedUpload,
-        receipts: &[String],
+        receipts: &[Receipt],
+        checksum: u32,
     ) -> Result<(), Failure> {
         let (upload, receipts) = (upload.clone(), receipts.to_vec());
         self.ask(Kind::Write, 0, move |contents, by| {
-            contents.complete_upload(by, upload, &receipts)
+            contents.complete_upload(by, upload, &receipts, checksum)
         })
         .await
     }

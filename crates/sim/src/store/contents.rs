@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use tidewell_remote::{
-    Condition, Failure, Listed, NamedObject, UnfinishedUpload, Version, keys, summarize_chunk,
-    summarize_root,
+    Condition, Failure, Listed, NamedObject, Receipt, UnfinishedUpload, Version, keys,
+    summarize_chunk, summarize_root,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -106,12 +106,14 @@ impl Contents {
         &mut self,
         by: &Life,
         upload: UnfinishedUpload,
-        receipts: &[String],
+        receipts: &[Receipt],
+        checksum: u32,
     ) -> Result<(), Failure> {
         let parts = self.uploads.remove(&upload).ok_or(Failure::Missing)?;
-        let part = |receipt: &String| receipt.parse().ok().and_then(|at| parts.get(&at)).cloned();
+        let part = |it: &Receipt| it.tag.parse().ok().and_then(|at| parts.get(&at)).cloned();
         let pieces = receipts.iter().map(part).collect::<Option<Vec<_>>>();
         let body = pieces.unwrap_or_else(|| fail("Bucket", "a receipt is for no part")).concat();
+        verify(&body, checksum)?;
         self.put(by, upload.key, body.into(), &Condition::None).map(drop)
     }
 
@@ -149,6 +151,11 @@ impl Contents {
         named.iter().for_each(|object| _ = bytes_of(object));
         self.needed.insert(key.to_owned(), named.into_iter().map(|object| object.key).collect());
     }
+}
+
+/// Refuses a body that does not have the CRC-32C that it was sent with, as S3 does.
+pub fn verify(body: &[u8], checksum: u32) -> Result<(), Failure> {
+    if crc_fast::crc32_iscsi(body) == checksum { Ok(()) } else { Err(Failure::ChecksumMismatch) }
 }
 
 fn page<T>(mut items: impl Iterator<Item = T>) -> (Vec<T>, bool) {

@@ -46,6 +46,7 @@ pub struct Weather {
     pub errors: f64,
     pub stalls: f64,
     pub longest_stall: u64,
+    /// One byte of its body, or of its reply's body, is changed in transit.
     pub garbling: f64,
     pub is_full: bool,
 }

@@ -249,3 +249,17 @@ fn layers_of_several_extents_are_exact_from_the_disk_and_from_the_store() {
         }));
     }
 }
+
+#[test]
+fn a_tenant_that_asks_for_tiny_layers_gets_a_bounded_number_of_them_in_a_stratum() {
+    simulate(async {
+        let server = Server::new(patient().layers_of(64 << 20).without_disk());
+        let mut checked = Checked::create(&server, "a").await;
+        let settings = TenantSettings { layer_bytes: Some(1), ..TenantSettings::default() };
+        checked.tenant.configure(settings).await.unwrap();
+        checked.fill(0..9000).await;
+        checked.flush().await;
+        let widest = checked.tenant.index().map().iter().map(|it| it.tiles().len()).max();
+        assert_eq!(widest, Some(4097));
+    });
+}

@@ -74,6 +74,16 @@ async fn in_an_outage_ingest_is_held_back_and_never_dropped() {
 }
 
 #[tokio::test]
+async fn what_is_reported_durable_is_exact_although_uploads_are_garbled() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    rig.store().set_faults(&Faults { corrupt_upload: 0.3, ..Faults::default() }).await.unwrap();
+    shop.save_layered().await;
+    rig.wipe(Node::Server(0)).await;
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
 async fn a_store_that_fails_cuts_and_garbles_alters_nothing() {
     let rig = Rig::start(1).await;
     let mut shop = rig.create("shop", 0).await;

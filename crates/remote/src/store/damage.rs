@@ -1,0 +1,137 @@
+//! Tells an object that is damaged in the store from one whose bytes are garbled in transit.
+//!
+//! The store verified each object's CRC-32C when it was written, and reports it on request. If that
+//! checksum shows that the store holds other bytes than those which arrived, the fault is in
+//! transit, however often it repeats. The read then fails as unavailable, and never as corrupt.
+//!
+//! The checksum alone cannot condemn a range of a layer, because the damage may lie in another
+//! range, and some stores report none. So the same bad bytes must also arrive several times.
+
+use bytes::Bytes;
+use tidewell_layer::{Layer, checksum};
+use tidewell_types::Malformed;
+
+use super::bucket::{Failure, ObjectInfo, Version};
+use super::client::{Request, Store, Tries};
+use super::link::Lane;
+use super::metrics::Operation;
+use super::read::{Priority, ReadError};
+
+/// How many equal bad replies make the reader ask the store for its checksum.
+const EQUAL_BAD_REPLIES: u32 = 3;
+/// How many bad replies a read takes before it fails as unavailable.
+const MOST_BAD_REPLIES: u32 = 4 * EQUAL_BAD_REPLIES;
+
+/// What a key was found to hold.
+pub(crate) enum Found<T> {
+    Missing,
+    Unreadable(Version, Malformed),
+    Whole(Version, T),
+}
+
+/// The checksums of the replies to one read that have failed their check.
+#[derive(Default)]
+struct BadReplies(Vec<u32>);
+
+impl BadReplies {
+    fn count(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    /// Counts a bad reply, and says whether it has now come often enough to suspect the object.
+    /// The equal replies need not be consecutive, since those of a damaged object get garbled too.
+    fn note(&mut self, reply: &[u8]) -> bool {
+        let checksum = checksum(reply);
+        self.0.push(checksum);
+        self.0.iter().filter(|&&earlier| earlier == checksum).count() as u32 >= EQUAL_BAD_REPLIES
+    }
+}
+
+impl Store {
+    /// Repeats `fetch`, which reads part of `layer` from the store, until `check` accepts a reply.
+    ///
+    /// The inner error means that the layer is damaged in the store. The outer error is one of
+    /// `fetch`, or a [`ReadError`] that `store_error` has converted.
+    pub async fn read_checked<T, E, F: Future<Output = Result<Bytes, E>>>(
+        &self,
+        layer: &Layer,
+        priority: Priority,
+        fetch: impl Fn() -> F,
+        check: impl Fn(&Bytes) -> Result<T, Malformed>,
+        store_error: impl Fn(ReadError) -> E,
+    ) -> Result<Result<T, Malformed>, E> {
+        let (key, mut bad) = (layer.object.to_string(), BadReplies::default());
+        let request = Request {
+            operation: Operation::Get,
+            lane: if priority == Priority::Reader { Lane::Read } else { Lane::Background },
+            tenant: Some(&layer.object.namespace.tenant),
+            key: &key,
+            bytes: 0,
+            tries: Tries::Few,
+        };
+        while bad.count() < MOST_BAD_REPLIES {
+            let reply = fetch().await?;
+            let why = match check(&reply) {
+                Ok(value) => return Ok(Ok(value)),
+                Err(why) => why,
+            };
+            if bad.note(&reply) {
+                let stored = self.head(request).await;
+                let stored = stored.map_err(|why| store_error(ReadError::new(&key, why)))?;
+                if stored.checksum != Some(layer.checksum) {
+                    return Ok(Err(why));
+                }
+            }
+        }
+        Err(store_error(garbled(&key)))
+    }
+
+    /// Reads and decodes a whole object. One of more than `most_bytes` is unreadable.
+    pub(crate) async fn get_decoded<T>(
+        &self,
+        request: Request<'_>,
+        most_bytes: u64,
+        decode: impl Fn(&[u8]) -> Result<T, Malformed>,
+    ) -> Result<Found<T>, ReadError> {
+        match self.decode_or_condemn(request, most_bytes, decode).await {
+            Ok(Some(found)) => Ok(found),
+            Ok(None) => Err(garbled(request.key)),
+            Err(Failure::Missing) => Ok(Found::Missing),
+            Err(failure) => Err(ReadError::new(request.key, failure)),
+        }
+    }
+
+    /// `None` means that every reply was garbled.
+    async fn decode_or_condemn<T>(
+        &self,
+        request: Request<'_>,
+        most_bytes: u64,
+        decode: impl Fn(&[u8]) -> Result<T, Malformed>,
+    ) -> Result<Option<Found<T>>, Failure> {
+        let mut bad = BadReplies::default();
+        while bad.count() < MOST_BAD_REPLIES {
+            let (version, body) = self.get(request, most_bytes).await?;
+            let why = match decode(&body) {
+                Ok(whole) => return Ok(Some(Found::Whole(version, whole))),
+                Err(why) => why,
+            };
+            if bad.note(&body) {
+                let stored = self.head(request).await?;
+                let arrived_intact = stored.checksum.is_none_or(|it| it == checksum(&body));
+                if stored.version == version && (arrived_intact || stored.bytes > most_bytes) {
+                    return Ok(Some(Found::Unreadable(version, why)));
+                }
+            }
+            self.pause(bad.count().min(3)).await;
+        }
+        Ok(None)
+    }
+
+    async fn head(&self, request: Request<'_>) -> Result<ObjectInfo, Failure> {
+        self.send(Request { bytes: 0, ..request }, || self.bucket().head(request.key)).await
+    }
+}
+
+fn garbled(key: &str) -> ReadError {
+    ReadError::unavailable(key, "it keeps arriving damaged")
+}

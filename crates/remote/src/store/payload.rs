@@ -1,0 +1,41 @@
+//! The bytes of a write, together with the checksum that the store must verify.
+
+use bytes::Bytes;
+use crc_fast::{CrcAlgorithm, Digest};
+
+/// What one PUT or one part of a multipart upload carries. Cloning does not copy the bytes.
+///
+/// The checksum is computed once, so every retry is held to the same bytes as the first attempt.
+#[derive(Clone, Debug)]
+pub struct Payload {
+    /// The bytes, which the store joins.
+    pub pieces: Vec<Bytes>,
+    /// Their CRC-32C. The store must refuse the write if what arrives has another.
+    pub checksum: u32,
+}
+
+impl Payload {
+    /// Computes the checksum of `pieces`.
+    pub fn new(pieces: Vec<Bytes>) -> Payload {
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        pieces.iter().for_each(|piece| digest.update(piece));
+        Payload { pieces, checksum: digest.finalize() as u32 }
+    }
+
+    /// The number of bytes.
+    pub fn bytes(&self) -> u64 {
+        self.pieces.iter().map(|piece| piece.len() as u64).sum()
+    }
+
+    /// The CRC-32C of some earlier bytes followed by this payload, given that of the earlier bytes.
+    pub(crate) fn checksum_after(&self, earlier: u32) -> u32 {
+        let (earlier, later) = (earlier.into(), self.checksum.into());
+        crc_fast::checksum_combine(CrcAlgorithm::Crc32Iscsi, earlier, later, self.bytes()) as u32
+    }
+}
+
+impl From<Bytes> for Payload {
+    fn from(body: Bytes) -> Payload {
+        Payload::new(vec![body])
+    }
+}
