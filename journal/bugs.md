@@ -250,3 +250,16 @@ None changes an answer.
 |---|---|---|
 | **Wrong bytes.** The Rust client skipped the route check for a bare position at or below the end of its own last append. That number outlived its generation and its incarnation, so a replaced owner's log was returned at a position that the new owner had made durable. Keeping the generation with the number would not have been enough: the client's own log can be the one that was replaced. | The exception is gone. Every answer above durable at a bare position is checked with the controller. | `a_client_that_wrote_…` (three tests in `promises/fencing.rs`) |
 | **Wrong bytes.** A new handle started from its client's cached route, and bound itself to a deleted tenant whose server had not heard of the deletion. | A handle has the controller confirm its incarnation before its first read at a bare position. | `a_new_handle_never_gets_a_deleted_tenants_pages…` |
+
+## From requests that are valid and slow
+
+None changes an answer, but each let one tenant stop the others. The tests are in `tenant`, and count work instead of
+timing it.
+
+| Bug | Now | Test |
+|---|---|---|
+| One append of 63 MiB to one page stopped every tenant's reads for 18 to 30 s. It was parsed, inserted and cut in one step under the log's lock, which a flush request takes on a reader's thread. | An append works in batches and yields between them. The log's lock is held only to begin it and to publish it. | `a_huge_append_of_any_shape…`, `an_append_that_is_half_inserted…` |
+| Each cut walked the page's versions from the newest, so the cuts of one append took quadratic time. | A page's versions form a skip list. | `finding_a_position_among_a_million_versions…` |
+| A small append could complete hundreds of long chains, and cut them all on a reader's thread. | It cuts for one time slice, and leaves the rest to the background job. | `a_small_append_that_completes_many_long_chains…` |
+| A read of 256 pages applied up to 28,000 records without yielding. | The pages of a read share one time slice. | `a_read_of_the_most_pages…` |
+| A chain that had not been cut, because it lay in one entry or its base was in the store, was applied in one step, and all its blocks were held at once. | It is applied in time slices, with about 128 blocks in memory. | `a_chain_that_was_saved_uncut…`, `a_page_that_is_kept_below_an_uncut_chain…` |

@@ -123,6 +123,11 @@ impl PageSet {
         });
     }
 
+    /// Drops a page, as an eviction would.
+    pub fn remove(&self, page: PageNo) {
+        self.place(page).remove();
+    }
+
     /// Notes the records that follow the page's last change, which was `after`. If this is false,
     /// nothing has changed: the page has too many already, or is no longer that one.
     #[must_use]

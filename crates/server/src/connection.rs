@@ -204,6 +204,10 @@ impl Connection {
             if !goes_on {
                 return Ok(None);
             }
+            // A fast sender never lets the socket run dry, and a frame can be 64 MiB.
+            if self.inbox.is_midway() {
+                tokio::task::yield_now().await;
+            }
         }
     }
 

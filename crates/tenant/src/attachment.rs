@@ -55,7 +55,10 @@ pub struct Attachment {
     pub sweeper: Sweeper,
     pub heat: Heat,
     pub view: ArcSwap<View>,
+    /// Readers' threads take this lock, so it is never held for work that grows with an append.
     pub log: Mutex<Log>,
+    /// Held by the one append that is adding records to the open layer.
+    pub appending: Arc<tokio::sync::Mutex<()>>,
     /// This tenant's share of [`Context::undurable`].
     pub undurable: Meter,
     /// Memory that its waiting reads hold.
@@ -110,6 +113,7 @@ impl Attachment {
             heat: Heat::new(&index, &ended),
             view: ArcSwap::from_pointee(View { kept, ..View::of_saved(index) }),
             log: Mutex::new(Log { ingested: durable, ..Log::default() }),
+            appending: Arc::default(),
             undurable: Meter::default(),
             waiting: Meter::default(),
             committer: tokio::sync::Mutex::new(committer),

@@ -5,35 +5,62 @@
 //! and, for ever after, in the past. It changes no answer, so it may fail or come late.
 //!
 //! The append itself makes every cut that needs only memory. A job that fell behind would make
-//! reads dearer, and they would leave it still less time.
+//! reads dearer, and they would leave it still less time. Only an append that must not yield leaves
+//! such cuts to the job, when it has more of them than fit one time slice.
 
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream};
+use itertools::Itertools;
 use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
 
 use crate::attachment::Attachment;
-use crate::open::OpenLayer;
+use crate::open::{LONG_CHAIN, OpenLayer};
 use crate::read::{peek_kept, read_from_layers};
+use crate::slice::TimeSlice;
 use crate::view::View;
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
 
-/// Makes those of `cuts` that need no waiting, and leaves the others to [`condense_when_woken`].
-pub fn cut_or_defer(attachment: &Attachment, layer: &OpenLayer, cuts: Vec<(PageNo, Lsn)>) {
-    for (page, lsn) in cuts {
-        let is_made = is_in_memory(&attachment.view.load(), page, lsn)
-            && cut(attachment, layer, page, lsn).now_or_never().is_some();
-        if !is_made {
-            layer.defer_cut(page, lsn);
-            attachment.wake.condenser.notify_one();
-        }
+/// Makes those of `cuts` that need no waiting, until one time slice is spent, and leaves the others
+/// to [`condense_when_woken`]. All the records at their positions must have been inserted.
+pub fn cut_within_one_slice(attachment: &Attachment, layer: &OpenLayer, cuts: Vec<(PageNo, Lsn)>) {
+    let slice = TimeSlice::default();
+    cuts.into_iter().for_each(|(page, lsn)| cut_or_defer(attachment, layer, page, lsn, &slice));
+}
+
+/// As [`cut_within_one_slice`], but takes as many time slices as the cuts need.
+pub async fn cut_in_slices(attachment: &Attachment, layer: &OpenLayer, cuts: Vec<(PageNo, Lsn)>) {
+    let slice = TimeSlice::default();
+    // A large entry makes a chain long many times over, and all those cuts are the same.
+    for (page, lsn) in cuts.into_iter().unique() {
+        slice.yield_if_spent().await;
+        cut_or_defer(attachment, layer, page, lsn, &slice);
+    }
+}
+
+fn cut_or_defer(
+    attachment: &Attachment,
+    layer: &OpenLayer,
+    page: PageNo,
+    lsn: Lsn,
+    slice: &TimeSlice,
+) {
+    // A cut that has begun gets a whole slice, so that it is not given up near its end.
+    let own_slice = TimeSlice::default();
+    let is_made = !slice.is_spent()
+        && is_in_memory(&attachment.view.load(), page, lsn)
+        && cut(attachment, layer, page, lsn, &own_slice).now_or_never().is_some();
+    slice.charge(own_slice.records().max(LONG_CHAIN.into()));
+    if !is_made {
+        layer.defer_cut(page, lsn);
+        attachment.wake.condenser.notify_one();
     }
 }
 
 fn is_in_memory(view: &View, page: PageNo, lsn: Lsn) -> bool {
-    let has_base = |layer: &OpenLayer| layer.chain(page, Lsn(0), lsn).is_some_and(|it| it.has_base);
+    let has_base = |layer: &OpenLayer| matches!(layer.short_chain(page, Lsn(0), lsn), Ok(Some(chain)) if chain.has_base);
     view.kept.as_ref().is_some_and(|kept| kept.changed_at(page).is_some())
         || view.open_layers().any(|layer| has_base(layer))
 }
@@ -60,7 +87,9 @@ pub async fn condense_layer(attachment: &Attachment, layer: &OpenLayer) {
     loop {
         let _turn = attachment.condensing.lock().await;
         let batch = std::iter::from_fn(|| layer.next_cut()).take(16 * CONCURRENT_CUTS);
-        let cuts: Vec<_> = batch.map(|(page, lsn)| cut(attachment, layer, page, lsn)).collect();
+        let slice = TimeSlice::default();
+        let cuts: Vec<_> =
+            batch.map(|(page, lsn)| cut(attachment, layer, page, lsn, &slice)).collect();
         if cuts.is_empty() {
             return;
         }
@@ -69,14 +98,21 @@ pub async fn condense_layer(attachment: &Attachment, layer: &OpenLayer) {
     }
 }
 
-async fn cut(attachment: &Attachment, layer: &OpenLayer, page: PageNo, lsn: Lsn) {
+async fn cut(
+    attachment: &Attachment,
+    layer: &OpenLayer,
+    page: PageNo,
+    lsn: Lsn,
+    slice: &TimeSlice,
+) {
+    slice.yield_if_spent().await;
     let (context, view) = (&attachment.context, attachment.view.load_full());
     let mut contents = Box::new([0; PAGE_BYTES]);
     // A view that has moved on from the layer may no longer reach back to `lsn`.
     if view.open_layers().any(|open| std::ptr::eq(&**open, layer))
         // A kept page must stay as it is. Readers are a little behind, and could not use it.
-        && (peek_kept(context, &view, page, lsn, &mut contents)
-            || Box::pin(read_from_layers(context, &view, page, lsn, &mut contents)).await.is_ok())
+        && (peek_kept(context, &view, page, lsn, &mut contents, slice)
+            || Box::pin(read_from_layers(context, &view, page, lsn, &mut contents, slice)).await.is_ok())
     {
         layer.cut(page, lsn, &context.redo.base_of(&contents));
         context.metrics.condensed_chains.inc();

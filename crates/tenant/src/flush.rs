@@ -31,9 +31,11 @@ const VERSIONS_A_STEP: usize = 64;
 /// Flushes that are asked for wait while this many are unfinished, and then go together.
 const MAX_UNSAVED: usize = 8;
 
-/// Closes the open layer, if there is one, and starts to flush it.
+/// Closes the open layer, if there is one, and starts to flush it. If an append is adding records
+/// to the layer, this happens when that append ends.
 pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
-    if let Some(stretch) = log.open.take() {
+    log.is_freeze_due = log.is_inserting;
+    if let Some(stretch) = log.open.take_if(|_| !log.is_inserting) {
         let end = log.ingested.lsn;
         stretch.layer.freeze(end);
         log.legacy = stretch.layer.legacy();
@@ -117,7 +119,7 @@ async fn flush(attachment: Arc<Attachment>, stretch: Stretch, end: Lsn) -> Resul
 
 async fn write(attachment: &Attachment, layer: &OpenLayer, end: Lsn) -> Written {
     let _turn = attachment.context.flush_turns.acquire().await;
-    let pages = layer.pages();
+    let pages = layer.pages().await;
     let mut output = Output::new(attachment, Destination::Disk, layer.memory_bytes());
     output.spare_the_disk_of(pages.iter().map(|&(page, _)| page));
     output.expect_misses(attachment.traffic.take_misses());
@@ -125,12 +127,14 @@ async fn write(attachment: &Attachment, layer: &OpenLayer, end: Lsn) -> Written 
     for (at, &(page, history)) in pages.iter().enumerate() {
         layer.expect_after(&pages[at..]);
         output.reach(page).await;
-        for step in layer.versions(history).chunks(VERSIONS_A_STEP) {
-            let Ok(()) = layer.visit::<Infallible>(page, step, |version| {
-                output.add(version);
-                Ok(())
-            });
-            output.drain().await;
+        for run in layer.runs(history).into_iter().rev() {
+            for step in layer.versions(run).chunks(VERSIONS_A_STEP) {
+                let Ok(()) = layer.visit::<Infallible>(page, step, |version| {
+                    output.add(version);
+                    Ok(())
+                });
+                output.drain().await;
+            }
         }
     }
     output.finish(layer.start(), end).await

@@ -1,16 +1,28 @@
 //! Appends to a tenant's log: all of an append or none of it, held back when there is no room.
+//!
+//! An append can have five million records, so it is parsed and inserted in batches, and yields
+//! between them. Readers see none of its records until the ingested position rises after the last.
+//! An append of one batch takes effect in one step. A longer one is inserted by a task of its own,
+//! which finishes even if the caller stops waiting.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_types::{Digest, Error, LogRecord, Lsn, Mark, Redo, scan_log};
+use tidewell_types::{Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Redo};
+use tokio::task::coop::unconstrained;
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::attachment::{Attachment, Progress};
 use crate::log::{Log, Stretch};
 use crate::open::{OpenLayer, Parcels};
+use crate::slice::RECORDS_PER_SLICE;
 use crate::{compact, condense, flush};
 
+/// A batch ends with this many records, so that the cuts which it causes usually fit a time slice.
+const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
+/// A batch also ends with this much log, which takes about half a millisecond to compress.
+const BATCH_BYTES: usize = 256 << 10;
 /// How often an append that waits for room looks again.
 const ROOM_POLL: Duration = Duration::from_millis(2);
 
@@ -26,13 +38,13 @@ pub async fn append(
 ) -> Result<Progress, Error> {
     let progress @ Progress { ingested, .. } = attachment.progress();
     let previous = Mark { lsn: after, digest: digest.unwrap_or(ingested.digest) };
-    let (reached, records) = parse(&*attachment.context.redo, previous, entries)?;
+    let (reached, batches) = parse(&*attachment.context.redo, previous, entries).await?;
     if reached.lsn > highest {
         let message = format!("this caller's append may reach {highest}, and not {}", reached.lsn);
         return Err(Error::invalid(message));
     }
     check_continues(attachment, previous, ingested)?;
-    if records.is_empty() {
+    if batches.is_empty() {
         return Ok(progress);
     }
     if !server_has_room(attachment) || !tenant_has_room(attachment) {
@@ -43,33 +55,104 @@ pub async fn append(
         })?;
     }
 
-    let mut log = attachment.log.lock();
-    check_continues(attachment, previous, log.ingested)?;
-    let stretch = open_stretch(attachment, &mut log);
-    let long_chains = stretch.layer.insert(&records);
-    condense::cut_or_defer(attachment, &stretch.layer, long_chains);
-    stretch.undurable.iter_mut().for_each(|charge| charge.add(entries.len() as u64));
-    let is_full = stretch.undurable[0].bytes() >= flush_bytes(attachment);
-    log.ingested = reached;
-    log.marks.push_back(reached);
-    attachment.publish_ingested(reached);
-    attachment.context.metrics.ingested_bytes.inc_by(entries.len() as u64);
-    attachment.traffic.note_log(entries.len());
-    if is_full {
-        flush::freeze(attachment, &mut log);
+    // The runtime's own budget must not turn an append that can be answered at once into a task.
+    let turn = unconstrained(attachment.appending.clone().lock_owned()).await;
+    let log_bytes = entries.len();
+    if let [batch] = &batches[..] {
+        let open = attachment.log.lock().open.as_ref().map(|open| open.layer.clone());
+        if let Some(layer) = open {
+            layer.reserve_pages(batch.len()).await;
+        }
+        let layer = begin_insert(attachment, previous)?;
+        condense::cut_within_one_slice(attachment, &layer, layer.insert(batch));
+        return Ok(finish_insert(attachment, reached, log_bytes));
     }
-    Ok(attachment.progress())
+    let (layer, attachment) = (begin_insert(attachment, previous)?, attachment.clone());
+    let insertion = tokio::spawn(async move {
+        let _turn = turn;
+        let long_chains = insert_in_slices(&attachment, &layer, batches).await?;
+        condense::cut_in_slices(&attachment, &layer, long_chains).await;
+        attachment.check_live()?;
+        Ok(finish_insert(&attachment, reached, log_bytes))
+    });
+    match insertion.await {
+        Ok(progress) => progress,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => Err(Error::unavailable("the server is stopping")),
+    }
 }
 
-fn parse(redo: &dyn Redo, previous: Mark, entries: &[u8]) -> Result<(Mark, Parcels), Error> {
-    let mut records = Parcels::for_log(entries.len());
-    let reached = scan_log(previous, entries, |LogRecord { lsn, page, record }| {
-        let invalid = |why| Error::invalid(format!("the change to page {page} at {lsn}: {why}"));
-        redo.check(record).map_err(invalid)?;
-        records.push(page, lsn, record, redo.is_base(record));
-        Ok(())
-    })?;
-    Ok((reached, records))
+/// Checks every record, and returns the mark that the entries reach with their records in batches.
+async fn parse(
+    redo: &dyn Redo,
+    previous: Mark,
+    entries: &[u8],
+) -> Result<(Mark, Vec<Parcels>), Error> {
+    let (mut scanner, mut batches) = (LogScanner::new(previous, entries), Vec::new());
+    let mut expected_bytes = BATCH_BYTES;
+    loop {
+        let bytes_before = scanner.bytes_left();
+        let mut batch = Parcels::for_log(expected_bytes.min(bytes_before));
+        while batch.len() < BATCH_RECORDS
+            && bytes_before - scanner.bytes_left() < BATCH_BYTES
+            && let Some(LogRecord { lsn, page, record }) = scanner.try_next()?
+        {
+            let invalid =
+                |why| Error::invalid(format!("the change to page {page} at {lsn}: {why}"));
+            redo.check(record).map_err(invalid)?;
+            batch.push(page, lsn, record, redo.is_base(record));
+        }
+        expected_bytes = bytes_before - scanner.bytes_left();
+        batches.extend((!batch.is_empty()).then_some(batch));
+        if scanner.bytes_left() == 0 {
+            // This fails if the last entry has fewer changes than it announced.
+            scanner.try_next()?;
+            return Ok((scanner.mark(), batches));
+        }
+        yield_now().await;
+    }
+}
+
+/// Returns the layer that the records go to, which stays open until [`finish_insert`].
+fn begin_insert(attachment: &Attachment, previous: Mark) -> Result<Arc<OpenLayer>, Error> {
+    let mut log = attachment.log.lock();
+    check_continues(attachment, previous, log.ingested)?;
+    log.is_inserting = true;
+    Ok(open_stretch(attachment, &mut log).layer.clone())
+}
+
+/// Returns where chains have grown long. It stops half way only if the attachment has ended, after
+/// which nothing reads or flushes the layer.
+async fn insert_in_slices(
+    attachment: &Attachment,
+    layer: &OpenLayer,
+    batches: Vec<Parcels>,
+) -> Result<Vec<(PageNo, Lsn)>, Error> {
+    let mut long_chains = Vec::new();
+    for batch in batches {
+        attachment.check_live()?;
+        layer.reserve_pages(batch.len()).await;
+        long_chains.extend(layer.insert(&batch));
+        yield_now().await;
+    }
+    Ok(long_chains)
+}
+
+/// Shows readers the records that have been inserted, which took `log_bytes` of log.
+fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, log_bytes: usize) -> Progress {
+    let mut log = attachment.log.lock();
+    let stretch = log.open.as_mut().expect("a layer is not frozen during an insertion");
+    stretch.undurable.iter_mut().for_each(|charge| charge.add(log_bytes as u64));
+    let is_full = stretch.undurable[0].bytes() >= flush_bytes(attachment);
+    (log.ingested, log.is_inserting) = (reached, false);
+    log.marks.push_back(reached);
+    attachment.publish_ingested(reached);
+    attachment.context.metrics.ingested_bytes.inc_by(log_bytes as u64);
+    attachment.traffic.note_log(log_bytes);
+    if is_full || log.is_freeze_due {
+        flush::freeze(attachment, &mut log);
+    }
+    attachment.progress()
 }
 
 fn check_continues(attachment: &Attachment, previous: Mark, ingested: Mark) -> Result<(), Error> {

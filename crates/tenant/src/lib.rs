@@ -28,6 +28,7 @@ mod pace;
 mod read;
 mod report;
 mod retention;
+mod slice;
 mod sweep;
 mod tally;
 mod tenant;

@@ -32,6 +32,11 @@ pub struct Log {
     pub marks: VecDeque<Mark>,
     /// The stretch that appends go to. There is none while the tenant is idle.
     pub open: Option<Stretch>,
+    /// Whether an append is adding records to `open`. The layer then has records above `ingested`,
+    /// and cannot be frozen.
+    pub is_inserting: bool,
+    /// Whether that append must freeze the layer when it ends, because a flush was asked for.
+    pub is_freeze_due: bool,
     /// When it was last flushed for want of memory, until the flush timer has taken note.
     pub squeezed_at: Option<Instant>,
     /// What the next open layer inherits.

@@ -19,27 +19,34 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
 use foldhash::HashMap;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidewell_layer::Version;
 use tidewell_residency::{Charge, Chunks, Meter};
 use tidewell_types::{Lsn, Page, PageNo, Redo};
+use tokio::task::yield_now;
 
 use self::arena::{Arena, Fill};
-use self::directory::Directory;
+use self::directory::{Directory, ENTRIES_PER_SLICE};
 pub use self::history::History;
 use self::history::Slot;
 pub use self::records::Parcels;
 use self::records::{Parcel, Place};
+use crate::slice::{RECORDS_PER_SLICE, TimeSlice};
 
 /// A chain of this many records is due to be cut by a base.
 pub const LONG_CHAIN: u8 = 112;
+/// A longer chain is not collected or applied in one step. There is such a chain only while its
+/// cuts are waiting, for the store or for the end of a very large entry.
+const MAX_SHORT_CHAIN: usize = RECORDS_PER_SLICE / 4;
+/// A layer is frozen and opened under the log's lock, so it leaves the next at most this many pages.
+const MAX_INHERITED_PAGES: usize = 1 << 18;
 /// Shorter chains are forgotten at a flush, because most pages have one.
 const REMEMBERED_CHAIN: u8 = 4;
 /// Waiting for memory would be most of the work, so it is asked for this far ahead.
 const RECORDS_AHEAD: usize = 8;
 const PAGES_AHEAD: usize = 2;
-const END: Lsn = Lsn(u64::MAX);
 
 /// What an open layer leaves to the next.
 #[derive(Default)]
@@ -75,6 +82,22 @@ pub type Versions = SmallVec<[Slot; 8]>;
 pub struct OpenChain {
     pub versions: Versions,
     pub has_base: bool,
+}
+
+/// A chain has more than [`MAX_SHORT_CHAIN`] versions in one layer.
+pub struct ChainTooLong;
+
+/// A chain of any length, which is applied one run of at most 256 versions at a time.
+pub struct LongChain {
+    /// Newest first. The oldest may begin before the base, which does no harm.
+    pub runs: Vec<History>,
+    pub has_base: bool,
+}
+
+impl LongChain {
+    pub fn records(&self) -> u32 {
+        self.runs.iter().map(|run| run.run_length() as u32).sum()
+    }
 }
 
 /// The steps of [`OpenLayer::expect`], in order.
@@ -142,32 +165,88 @@ impl OpenLayer {
         cuts
     }
 
-    /// What this layer has of `page` above `after` and up to `lsn`, from its last base on.
-    #[inline]
+    /// Makes room for `more` pages if the directory is too large for [`OpenLayer::insert`] to copy
+    /// it in one step. Only the layer's one writer may call this.
+    pub async fn reserve_pages(&self, more: usize) {
+        let (pages, directory) = (self.writer.lock().pages, self.directory.load_full());
+        if pages > ENTRIES_PER_SLICE && !directory.has_room_for(pages + more) {
+            let larger = directory.copy_in_slices(pages / 2 * 3 + more).await;
+            let added_bytes = larger.memory_bytes() - directory.memory_bytes();
+            self.writer.lock().memory.add(added_bytes as u64);
+            self.directory.store(Arc::new(larger));
+        }
+    }
+
+    /// What this layer has of `page` above `after` and up to `lsn`, from its last base on. This is
+    /// for layers whose chains no client can make long.
     pub fn chain(&self, page: PageNo, after: Lsn, lsn: Lsn) -> Option<OpenChain> {
-        self.chain_in(self.history(page), after, lsn)
+        self.chain_of_at_most(usize::MAX, self.history(page), after, lsn).ok()?
+    }
+
+    /// As [`OpenLayer::chain`], but gives up on a chain that needs [`OpenLayer::long_chain`].
+    #[inline]
+    pub fn short_chain(
+        &self,
+        page: PageNo,
+        after: Lsn,
+        lsn: Lsn,
+    ) -> Result<Option<OpenChain>, ChainTooLong> {
+        self.short_chain_in(self.history(page), after, lsn)
     }
 
     /// The same for one of its [pages](OpenLayer::pages).
     #[inline]
-    pub fn chain_in(&self, history: History, after: Lsn, lsn: Lsn) -> Option<OpenChain> {
+    pub fn short_chain_in(
+        &self,
+        history: History,
+        after: Lsn,
+        lsn: Lsn,
+    ) -> Result<Option<OpenChain>, ChainTooLong> {
+        self.chain_of_at_most(MAX_SHORT_CHAIN, history, after, lsn)
+    }
+
+    /// What this layer has of `page` up to `lsn`, from its last base on, however much that is.
+    pub async fn long_chain(&self, page: PageNo, lsn: Lsn, slice: &TimeSlice) -> LongChain {
+        let mut chain = LongChain { runs: Vec::new(), has_base: false };
+        let mut run = self.history(page).up_to(&self.arena, lsn);
+        while !chain.has_base && !run.is_empty() {
+            chain.has_base = run.newest_run(&self.arena).any(|slot| slot.place.is_base());
+            chain.runs.push(run);
+            // Looking at a version costs far less than applying it.
+            slice.spend(run.run_length() / 16).await;
+            run = run.older(&self.arena);
+        }
+        chain
+    }
+
+    #[inline]
+    fn chain_of_at_most(
+        &self,
+        most_versions: usize,
+        history: History,
+        after: Lsn,
+        lsn: Lsn,
+    ) -> Result<Option<OpenChain>, ChainTooLong> {
         let mut chain = OpenChain { versions: Versions::new(), has_base: false };
         let mut slots = history.down_from(&self.arena, lsn);
         while !chain.has_base
             && let Some(slot) = slots.next().filter(|slot| slot.lsn > after)
         {
+            if chain.versions.len() == most_versions {
+                return Err(ChainTooLong);
+            }
             chain.has_base = slot.place.is_base();
             chain.versions.push(slot);
         }
         chain.versions.reverse();
-        (!chain.versions.is_empty()).then_some(chain)
+        Ok((!chain.versions.is_empty()).then_some(chain))
     }
 
-    /// Applies a chain to `out`, and returns the position of its last record.
-    pub fn apply(&self, redo: &dyn Redo, page: PageNo, chain: &OpenChain, out: &mut Page) -> Lsn {
-        let applied = self.visit(page, &chain.versions, |version| redo.apply(version.record, out));
+    /// Applies some versions of `page` to `out`, and returns the position of the last.
+    pub fn apply(&self, redo: &dyn Redo, page: PageNo, versions: &[Slot], out: &mut Page) -> Lsn {
+        let applied = self.visit(page, versions, |version| redo.apply(version.record, out));
         applied.expect("ingest checked these records");
-        chain.versions.last().expect("a chain is not empty").lsn
+        versions.last().expect("a chain is not empty").lsn
     }
 
     /// Shows `visit` some versions of `page`.
@@ -185,20 +264,43 @@ impl OpenLayer {
         })
     }
 
-    /// Every page in order.
-    pub fn pages(&self) -> Vec<(PageNo, History)> {
-        let directory = self.directory.load();
-        let mut pages: Vec<_> =
-            directory.iter().map(|(page, word)| (page, History::from_word(word))).collect();
-        pages.sort_unstable_by_key(|&(page, _)| page);
+    /// Every page in order. There can be millions, so they are sorted in pieces and then merged.
+    pub async fn pages(&self) -> Vec<(PageNo, History)> {
+        let (directory, count) = (self.directory.load_full(), self.writer.lock().pages);
+        let (mut unsorted, mut pieces) = (directory.iter(), Vec::new());
+        loop {
+            let piece = unsorted.by_ref().take(ENTRIES_PER_SLICE);
+            let piece = piece.map(|(page, word)| (page, History::from_word(word)));
+            let mut piece: Vec<_> = piece.collect();
+            piece.sort_unstable_by_key(|&(page, _)| page);
+            let is_last = piece.len() < ENTRIES_PER_SLICE;
+            if is_last && pieces.is_empty() {
+                return piece;
+            }
+            pieces.push(piece);
+            yield_now().await;
+            if is_last {
+                break;
+            }
+        }
+        let mut merged = pieces.into_iter().kmerge_by(|a, b| a.0 < b.0).peekable();
+        let mut pages = Vec::with_capacity(count);
+        while merged.peek().is_some() {
+            pages.extend(merged.by_ref().take(ENTRIES_PER_SLICE));
+            yield_now().await;
+        }
         pages
     }
 
-    /// All the versions of one of its [pages](OpenLayer::pages).
-    pub fn versions(&self, history: History) -> Versions {
-        let mut versions: Versions = history.down_from(&self.arena, END).collect();
-        versions.reverse();
-        versions
+    /// The runs that hold the versions of one of its [pages](OpenLayer::pages), newest first.
+    pub fn runs(&self, history: History) -> SmallVec<[History; 8]> {
+        let runs = std::iter::successors(Some(history), |run| Some(run.older(&self.arena)));
+        runs.take_while(|run| !run.is_empty()).collect()
+    }
+
+    /// The versions of one run.
+    pub fn versions(&self, run: History) -> Versions {
+        run.newest_run(&self.arena).collect()
     }
 
     /// Hints at the records of the [pages](OpenLayer::pages) that follow the one that is about to be
@@ -223,9 +325,15 @@ impl OpenLayer {
 
     pub fn legacy(&self) -> Legacy {
         let directory = self.directory.load();
-        let chains = directory.iter().map(|(page, word)| (page, History::from_word(word).chain));
+        let chains = directory
+            .iter()
+            .take(MAX_INHERITED_PAGES)
+            .map(|(page, word)| (page, History::from_word(word).chain));
         let chains: Vec<_> = chains.filter(|&(_, chain)| chain >= REMEMBERED_CHAIN).collect();
-        Legacy { chains: chains.into_iter().collect(), pages: self.writer.lock().pages }
+        Legacy {
+            chains: chains.into_iter().collect(),
+            pages: self.writer.lock().pages.min(MAX_INHERITED_PAGES),
+        }
     }
 
     /// Leaves a version to be replaced by a base later.

@@ -7,7 +7,8 @@
 //! 3. Apply their records, oldest first.
 //!
 //! So a read that finds nothing on this machine waits twice for the store, however many layers it
-//! needs, and a read that finds everything in memory never yields.
+//! needs, and a read that finds everything in memory yields only when its [`TimeSlice`] is spent. The
+//! exception is a chain that could not be cut. Its blocks are loaded and applied a window at a time.
 
 mod trace;
 
@@ -24,11 +25,15 @@ use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
 
 pub use self::trace::{Contribution, Trace, trace_page};
 use crate::context::Context;
-use crate::open::{Hint, OpenChain, OpenLayer};
+use crate::open::{Hint, LongChain, OpenChain, OpenLayer};
+use crate::slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::view::{Source, View};
 
 /// How many tables one read loads at once.
 const CONCURRENT_TABLES: usize = 64;
+/// How many blocks one read holds at once, beside two for each layer.
+/// A chain that has been cut has at most 120 records.
+const WINDOW_BLOCKS: usize = 128;
 
 /// A read that applies this many records to a kept page keeps the result in its place.
 const REFRESH_RECORDS: u32 = 12;
@@ -38,6 +43,7 @@ const KEPT_SAMPLE: u32 = 251;
 /// What one layer contributes.
 enum Step<'a> {
     Open(&'a OpenLayer, OpenChain),
+    LongOpen(&'a OpenLayer, LongChain),
     File(FileStep<'a>),
 }
 
@@ -45,13 +51,14 @@ struct FileStep<'a> {
     layer: &'a Arc<Layer>,
     table: Arc<OpenTable>,
     chain: Chain,
-    /// The first blocks of the chain, and in the end all of them.
+    /// The first blocks of the chain: all of them, unless they do not fit the window.
     blocks: SmallVec<[Block; 2]>,
 }
 
 /// A read that knows which records it needs.
 pub struct Read<'a> {
     context: &'a Context,
+    slice: &'a TimeSlice,
     page: PageNo,
     lsn: Lsn,
     /// Newest first.
@@ -85,57 +92,73 @@ pub fn expect_reads(view: &View, pages: impl Iterator<Item = PageNo> + Clone) {
 }
 
 /// Builds `page` in `out` as of `lsn`, which `view` must cover, if it is kept and has no later change.
+/// It gives up on a page whose changes in memory do not fit a time slice.
 pub fn read_kept(
     context: &Context,
     view: &View,
     page: PageNo,
     lsn: Lsn,
     out: &mut Page,
+    slice: &TimeSlice,
 ) -> Option<Effort> {
     let (redo, kept) = (&*context.redo, view.kept.as_ref()?);
     let kept_at = kept.read(redo, page, lsn, out)?;
-    let (effort, changed_at, is_stale) = bring_forward(redo, view, page, kept_at..lsn, out);
+    let (effort, changed_at, is_stale) = bring_forward(redo, view, page, kept_at..lsn, out, slice)?;
     if is_stale && view.held_at.is_none_or(|held_at| changed_at <= held_at) {
         kept.offer(page, lsn, changed_at, out);
     }
     thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
     if READS.replace((READS.get() + 1) % KEPT_SAMPLE) == 0 {
-        Read::new(context, page, lsn).note_use_of_files(view);
+        Read::new(context, page, lsn, slice).note_use_of_files(view);
     }
     Some(effort)
 }
 
 /// As [`read_kept`], but leaves no trace in any cache. False if the page is of no use.
-pub fn peek_kept(context: &Context, view: &View, page: PageNo, lsn: Lsn, out: &mut Page) -> bool {
+pub fn peek_kept(
+    context: &Context,
+    view: &View,
+    page: PageNo,
+    lsn: Lsn,
+    out: &mut Page,
+    slice: &TimeSlice,
+) -> bool {
     let redo = &*context.redo;
     let kept_at = view.kept.as_ref().and_then(|kept| kept.peek(redo, page, out));
     let kept_at = kept_at.filter(|&kept_at| kept_at <= lsn);
-    kept_at.map(|kept_at| bring_forward(redo, view, page, kept_at..lsn, out)).is_some()
+    kept_at.and_then(|kept_at| bring_forward(redo, view, page, kept_at..lsn, out, slice)).is_some()
 }
 
 /// Applies what the recent layers have for a kept page. Also returns the position of its last change,
-/// and whether the result is worth keeping in its place.
+/// and whether the result is worth keeping in its place. `None` if there are too many records.
 fn bring_forward(
     redo: &dyn Redo,
     view: &View,
     page: PageNo,
     Range { start: mut changed_at, end: lsn }: Range<Lsn>,
     out: &mut Page,
-) -> (Effort, Lsn, bool) {
+    slice: &TimeSlice,
+) -> Option<(Effort, Lsn, bool)> {
+    let mut applied = 0;
     let (mut effort, mut is_stale) =
         (Effort { layers: 1, records: 1, waited_on_store: false }, false);
     for layer in view.recent.iter().take_while(|layer| layer.start() < lsn) {
-        if let Some(chain) = layer.chain(page, changed_at, lsn) {
+        if let Some(chain) = layer.short_chain(page, changed_at, lsn).ok()? {
+            if applied >= RECORDS_PER_SLICE {
+                return None;
+            }
+            applied += chain.versions.len();
+            slice.charge(chain.versions.len());
             if chain.has_base {
                 (effort.layers, effort.records, is_stale) = (0, 0, true);
             }
             effort.layers += 1;
             effort.records += chain.versions.len() as u32;
-            changed_at = layer.apply(redo, page, &chain, out);
+            changed_at = layer.apply(redo, page, &chain.versions, out);
         }
     }
     let is_stale = is_stale || effort.records >= REFRESH_RECORDS;
-    (effort, changed_at, is_stale)
+    Some((effort, changed_at, is_stale))
 }
 
 /// As [`read_kept`], for any page.
@@ -145,10 +168,11 @@ pub async fn read_from_layers(
     page: PageNo,
     lsn: Lsn,
     out: &mut Page,
+    slice: &TimeSlice,
 ) -> Result<Effort, Error> {
-    let mut read = Read::locate(context, view, page, lsn).await?;
+    let mut read = Read::locate(context, view, page, lsn, slice).await?;
     read.load_blocks(view.kept.as_ref().is_some_and(|kept| kept.takes(lsn))).await?;
-    let (effort, changed_at) = read.apply(out)?;
+    let (effort, changed_at) = read.apply(out).await?;
     keep(view, page, lsn, changed_at, out);
     Ok(effort)
 }
@@ -161,9 +185,9 @@ fn keep(view: &View, page: PageNo, lsn: Lsn, changed_at: Option<Lsn>, contents: 
 }
 
 impl<'a> Read<'a> {
-    fn new(context: &'a Context, page: PageNo, lsn: Lsn) -> Read<'a> {
+    fn new(context: &'a Context, page: PageNo, lsn: Lsn, slice: &'a TimeSlice) -> Read<'a> {
         let (steps, guards) = (Vec::with_capacity(4), Vec::new());
-        Read { context, page, lsn, steps, guards, found_base: false, waited_on_store: false }
+        Read { context, slice, page, lsn, steps, guards, found_base: false, waited_on_store: false }
     }
 
     /// Tells the disk cache which files a kept page rests on, as far as that takes no waiting.
@@ -185,15 +209,21 @@ impl<'a> Read<'a> {
         view: &'a View,
         page: PageNo,
         lsn: Lsn,
+        slice: &'a TimeSlice,
     ) -> Result<Read<'a>, Error> {
-        let mut read = Read::new(context, page, lsn);
+        let mut read = Read::new(context, page, lsn, slice);
         let mut sources = view.sources(page, lsn);
         while !read.found_base {
             let Some(source) = sources.next() else { break };
-            if !read.consult(source, None) {
+            slice.spend(1).await;
+            if read.consult(source, None) {
+                continue;
+            }
+            let Source::Open(layer) = source else {
                 Box::pin(read.consult_all([source].into_iter().chain(sources).collect())).await?;
                 break;
-            }
+            };
+            Box::pin(read.consult_long(layer)).await;
         }
         Ok(read)
     }
@@ -202,16 +232,21 @@ impl<'a> Read<'a> {
     pub fn records(&self) -> u32 {
         let records = self.steps.iter().map(|step| match step {
             Step::Open(_, chain) => chain.versions.len() as u32,
+            Step::LongOpen(_, chain) => chain.records(),
             Step::File(step) => step.chain.records,
         });
         records.sum()
     }
 
-    /// Notes what `source` contributes. False if its table is neither given nor at hand.
+    /// Notes what `source` contributes. False if its table is neither given nor at hand, or if it
+    /// is an open layer that needs [`Read::consult_long`].
     fn consult(&mut self, source: Source<'a>, table: Option<Arc<OpenTable>>) -> bool {
         match source {
             Source::Open(layer) => {
-                if let Some(chain) = layer.chain(self.page, Lsn(0), self.lsn) {
+                let Ok(chain) = layer.short_chain(self.page, Lsn(0), self.lsn) else {
+                    return false;
+                };
+                if let Some(chain) = chain {
                     self.found_base = chain.has_base;
                     self.steps.push(Step::Open(layer, chain));
                 }
@@ -227,6 +262,12 @@ impl<'a> Read<'a> {
             }
         }
         true
+    }
+
+    async fn consult_long(&mut self, layer: &'a OpenLayer) {
+        let chain = layer.long_chain(self.page, self.lsn, self.slice).await;
+        self.found_base = chain.has_base;
+        self.steps.push(Step::LongOpen(layer, chain));
     }
 
     /// Asks for every table at once, but neither waits for nor fails over one below the base.
@@ -248,7 +289,12 @@ impl<'a> Read<'a> {
         while !self.found_base {
             let Some((source, table)) = loads.next().await.transpose()? else { break };
             self.waited_on_store |= table.as_ref().is_some_and(|table| table.waited_on_store);
-            self.consult(source, table.map(|table| table.value));
+            if !self.consult(source, table.map(|table| table.value))
+                && let Source::Open(layer) = source
+            {
+                self.consult_long(layer).await;
+            }
+            self.slice.spend(1).await;
         }
         Ok(())
     }
@@ -256,12 +302,16 @@ impl<'a> Read<'a> {
     /// If the page `will_be_kept`, the block of its base is not, since that is the same bytes again.
     async fn load_blocks(&mut self, will_be_kept: bool) -> Result<(), Error> {
         let residency = &self.context.residency;
-        let mut loads = Vec::new();
+        self.slice.yield_if_spent().await;
+        let (mut loads, mut room) = (Vec::new(), WINDOW_BLOCKS + 2 * self.steps.len());
         for step in &mut self.steps {
             let Step::File(FileStep { layer, table, chain, blocks }) = step else { continue };
             let at_hand = |number| residency.block_at_hand(layer, table, number);
-            blocks.extend(chain.blocks.clone().map_while(at_hand));
-            let missing = chain.blocks.start + blocks.len() as u32..chain.blocks.end;
+            let wanted = first_blocks(chain.blocks.clone(), room);
+            room -= wanted.len();
+            self.slice.charge(wanted.len());
+            blocks.extend(wanted.clone().map_while(at_hand));
+            let missing = wanted.start + blocks.len() as u32..wanted.end;
             if !missing.is_empty() {
                 let first_kept =
                     chain.blocks.start + u32::from(will_be_kept && chain.base.is_some());
@@ -280,23 +330,47 @@ impl<'a> Read<'a> {
     }
 
     /// Also returns the position of the last record, if there was any.
-    fn apply(&self, out: &mut Page) -> Result<(Effort, Option<Lsn>), Error> {
+    async fn apply(&mut self, out: &mut Page) -> Result<(Effort, Option<Lsn>), Error> {
         if !self.found_base {
             *out = [0; PAGE_BYTES];
         }
-        let (redo, mut records, mut changed_at) = (&*self.context.redo, 0, None);
-        for step in self.steps.iter().rev() {
+        let Read { context, slice, page, lsn, .. } = *self;
+        let (redo, mut records, mut changed_at) = (&*context.redo, 0, None);
+        for step in self.steps.iter_mut().rev() {
             match step {
                 Step::Open(layer, chain) => {
-                    changed_at = Some(layer.apply(redo, self.page, chain, out));
+                    slice.yield_if_spent().await;
+                    changed_at = Some(layer.apply(redo, page, &chain.versions, out));
                     records += chain.versions.len() as u32;
+                    slice.charge(chain.versions.len());
+                }
+                Step::LongOpen(layer, chain) => {
+                    for &run in chain.runs.iter().rev() {
+                        slice.yield_if_spent().await;
+                        changed_at = Some(layer.apply(redo, page, &layer.versions(run), out));
+                        slice.charge(run.run_length());
+                    }
+                    records += chain.records();
                 }
                 Step::File(step) => {
-                    let applied = step.visit(self.page, self.lsn, |version| {
-                        (records, changed_at) = (records + 1, Some(version.lsn));
-                        apply_record(redo, version.record, out)
-                    });
-                    applied.map_err(|why| Error::Corrupt(step.layer.object.clone(), why))?;
+                    let mut unapplied = step.chain.blocks.clone();
+                    while !unapplied.is_empty() {
+                        if step.blocks.is_empty() {
+                            let load = step.load_window(context, unapplied.clone());
+                            self.waited_on_store |= Box::pin(load).await?;
+                        }
+                        for block in std::mem::take(&mut step.blocks) {
+                            slice.yield_if_spent().await;
+                            let applied = step.visit(&block, page, lsn, |version| {
+                                (records, changed_at) = (records + 1, Some(version.lsn));
+                                slice.charge(1);
+                                apply_record(redo, version.record, out)
+                            });
+                            let corrupt = |why| Error::Corrupt(step.layer.object.clone(), why);
+                            applied.map_err(corrupt)?;
+                            unapplied.start += 1;
+                        }
+                    }
                 }
             }
         }
@@ -305,9 +379,28 @@ impl<'a> Read<'a> {
     }
 }
 
+/// At most `most` of these blocks.
+fn first_blocks(blocks: Range<u32>, most: usize) -> Range<u32> {
+    blocks.start..blocks.start + blocks.len().min(most) as u32
+}
+
 impl FileStep<'_> {
+    /// Loads the first of the `unapplied` blocks, and tells whether that waited for the store.
+    async fn load_window(
+        &mut self,
+        context: &Context,
+        unapplied: Range<u32>,
+    ) -> Result<bool, Error> {
+        let window = first_blocks(unapplied, WINDOW_BLOCKS);
+        let load = context.residency.blocks_keeping(self.layer, &self.table, window, u32::MAX);
+        let loaded = load.await?;
+        self.blocks.extend(loaded.value);
+        Ok(loaded.waited_on_store)
+    }
+
     fn visit(
         &self,
+        block: &Block,
         page: PageNo,
         lsn: Lsn,
         mut visit: impl FnMut(Version) -> Result<(), Malformed>,
@@ -315,15 +408,13 @@ impl FileStep<'_> {
         thread_local!(static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
         let first = (page, self.chain.base.unwrap_or_default());
         SCRATCH.with_borrow_mut(|scratch| {
-            for block in &self.blocks {
-                let mut versions = block.versions(scratch)?;
-                while let Some(version) = versions.try_next()? {
-                    if (version.page, version.lsn) > (page, lsn) {
-                        break;
-                    }
-                    if (version.page, version.lsn) >= first {
-                        visit(version)?;
-                    }
+            let mut versions = block.versions(scratch)?;
+            while let Some(version) = versions.try_next()? {
+                if (version.page, version.lsn) > (page, lsn) {
+                    break;
+                }
+                if (version.page, version.lsn) >= first {
+                    visit(version)?;
                 }
             }
             Ok(())

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::attachment::{Attachment, Progress};
 use crate::read::{Trace, expect_reads, read_from_layers, read_kept, trace_page};
 use crate::report::{self, LayerReport};
+use crate::slice::TimeSlice;
 use crate::tally::with_wait;
 use crate::traffic::Traffic;
 use crate::view::View;
@@ -105,13 +106,15 @@ impl Tenant {
         let view = self.view_at(lsn)?;
         attachment.traffic.note_reads(pages.len());
         heat::note_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
+        let slice = &TimeSlice::default();
         let (context, mut missing) = (&attachment.context, Vec::new());
         for few in pages.chunks_mut(PAGES_AT_ONCE) {
             expect_reads(&view, few.iter().map(|page| page.0));
             for page in few {
-                match read_kept(context, &view, page.0, lsn, page.1) {
+                slice.yield_if_spent().await;
+                match read_kept(context, &view, page.0, lsn, page.1, slice) {
                     Some(effort) => context.metrics.reads.note_read(&effort, None),
-                    None => missing.push(Box::pin(self.read_missing(&view, lsn, page))),
+                    None => missing.push(Box::pin(self.read_missing(&view, lsn, page, slice))),
                 }
             }
         }
@@ -161,9 +164,10 @@ impl Tenant {
         view: &View,
         lsn: Lsn,
         (page, out, waited_on_store): &mut (PageNo, &mut Page, bool),
+        slice: &TimeSlice,
     ) -> Result<(), tidewell_residency::Error> {
         let (effort, wait) =
-            with_wait(pin!(read_from_layers(&self.0.context, view, *page, lsn, out))).await;
+            with_wait(pin!(read_from_layers(&self.0.context, view, *page, lsn, out, slice))).await;
         let effort = effort?;
         if wait.is_some() {
             self.0.traffic.note_miss(view.kept.as_ref().is_some_and(|kept| kept.takes(lsn)));

@@ -18,6 +18,7 @@ use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo, Redo};
 
 use crate::attachment::Attachment;
 use crate::open::{History, OpenLayer};
+use crate::slice::TimeSlice;
 
 /// Computes read a little behind the tip, where a page that has been brought forward is no use.
 const LINGER: Duration = Duration::from_millis(300);
@@ -58,11 +59,11 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
     // If an eviction begins a new set after this, all its pages will be from above the floor.
     let pages = pages();
     let (redo, mut scratch) = (&*attachment.context.redo, Box::new([0; PAGE_BYTES]));
-    let changed = layer.pages();
+    let (changed, slice) = (layer.pages().await, TimeSlice::default());
     for at in 0..changed.len() {
         changed.get(at + PAGES_AHEAD).inspect(|&&(page, _)| pages.expect(page));
         layer.expect_after(&changed[at..]);
-        advance(redo, &layer, &pages, changed[at], &mut scratch);
+        slice.spend(advance(redo, &layer, &pages, changed[at], &mut scratch)).await;
         if (at + 1) % PAGES_A_TURN == 0 {
             attachment.context.give_way().await;
         }
@@ -76,29 +77,36 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
     Ok(())
 }
 
-/// Gives `page`, if it is kept, the changes that `layer` has for it.
+/// Gives `page`, if it is kept, the changes that `layer` has for it, and returns how many those are.
+///
+/// A page with too many changes is dropped instead, and the next read builds it in time slices.
 fn advance(
     redo: &dyn Redo,
     layer: &OpenLayer,
     pages: &PageSet,
     (page, history): (PageNo, History),
     scratch: &mut Page,
-) {
-    const END: Lsn = Lsn(u64::MAX);
-    let Some(changed_at) = pages.changed_at(page) else { return };
-    let Some(chain) = layer.chain_in(history, changed_at, END) else { return };
+) -> usize {
+    let chain_after = |changed_at| {
+        let chain = layer.short_chain_in(history, changed_at, Lsn(u64::MAX));
+        chain.inspect_err(|_| pages.remove(page)).ok()?
+    };
+    let Some(changed_at) = pages.changed_at(page) else { return 0 };
+    let Some(chain) = chain_after(changed_at) else { return 0 };
     if chain.has_base {
-        return pages.replace(page, layer.apply(redo, page, &chain, scratch), scratch);
+        pages.replace(page, layer.apply(redo, page, &chain.versions, scratch), scratch);
+        return chain.versions.len();
     }
     let mut pending = Pending::default();
     let push = |version: Version| pending.push(version.lsn, version.record).ok_or(());
     if layer.visit(page, &chain.versions, push).is_ok() && pages.extend(page, changed_at, &pending)
     {
-        return;
+        return chain.versions.len();
     }
     if let Some(changed_at) = pages.peek(redo, page, scratch)
-        && let Some(chain) = layer.chain_in(history, changed_at, END)
+        && let Some(chain) = chain_after(changed_at)
     {
-        pages.replace(page, layer.apply(redo, page, &chain, scratch), scratch);
+        pages.replace(page, layer.apply(redo, page, &chain.versions, scratch), scratch);
     }
+    chain.versions.len()
 }

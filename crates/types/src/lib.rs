@@ -13,7 +13,7 @@ pub use change::{Change, SyntheticRedo};
 pub use cursor::{Cursor, Malformed, put_varint};
 pub use error::{Error, ErrorCode};
 pub use ids::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, ServerId, TenantName};
-pub use log::{Entry, LogRecord, scan_log};
+pub use log::{Entry, LogRecord, LogScanner, scan_log};
 pub use redo::{InvalidRecord, Redo};
 pub use settings::{Retention, TenantSettings};
 pub use time::unix_seconds;

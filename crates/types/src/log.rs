@@ -62,28 +62,71 @@ pub fn scan_log<'a>(
     encoded: &'a [u8],
     mut visit: impl FnMut(LogRecord<'a>) -> Result<(), Error>,
 ) -> Result<Mark, Error> {
-    let malformed = |why| Error::invalid(format!("an entry is malformed: {why}"));
-    let mut fields = Cursor::new(encoded);
-    let mut mark = previous;
-    while !fields.is_empty() {
-        let entry = fields.rest();
-        let lsn = Lsn(fields.u64().map_err(malformed)?);
-        if lsn <= mark.lsn {
-            return Err(Error::invalid(format!("entry {lsn} does not follow {}", mark.lsn)));
-        }
-        let count = fields.u32().map_err(malformed)?;
-        if count == 0 {
-            return Err(no_changes(lsn));
-        }
-        for _ in 0..count {
-            let page = PageNo(fields.u64().map_err(malformed)?);
-            let length = fields.u16().map_err(malformed)?;
-            let record = fields.take(length.into()).map_err(malformed)?;
-            visit(LogRecord { lsn, page, record })?;
-        }
-        mark = Mark { lsn, digest: mark.digest.then(&entry[..entry.len() - fields.rest().len()]) };
+    let mut scanner = LogScanner::new(previous, encoded);
+    while let Some(record) = scanner.try_next()? {
+        visit(record)?;
     }
-    Ok(mark)
+    Ok(scanner.mark())
+}
+
+/// Reads encoded entries one record at a time, so that its caller can pause inside an entry.
+#[derive(Debug)]
+pub struct LogScanner<'a> {
+    fields: Cursor<'a>,
+    mark: Mark,
+    /// The position of the current entry, and the log from the start of that entry on.
+    entry: (Lsn, &'a [u8]),
+    /// How many changes of the current entry have not been read.
+    changes_left: u32,
+}
+
+impl<'a> LogScanner<'a> {
+    /// Starts at the first of the `encoded` entries, which follow `previous`.
+    pub fn new(previous: Mark, encoded: &'a [u8]) -> Self {
+        let (fields, entry) = (Cursor::new(encoded), (previous.lsn, encoded));
+        LogScanner { fields, mark: previous, entry, changes_left: 0 }
+    }
+
+    /// The next record, or `None` at the end. Fails if an entry is malformed or its position does
+    /// not rise.
+    #[inline]
+    pub fn try_next(&mut self) -> Result<Option<LogRecord<'a>>, Error> {
+        let malformed = |why| Error::invalid(format!("an entry is malformed: {why}"));
+        let LogScanner { fields, mark, entry, changes_left } = self;
+        if *changes_left == 0 {
+            if fields.is_empty() {
+                return Ok(None);
+            }
+            let (encoded, lsn) = (fields.rest(), Lsn(fields.u64().map_err(malformed)?));
+            if lsn <= mark.lsn {
+                return Err(Error::invalid(format!("entry {lsn} does not follow {}", mark.lsn)));
+            }
+            (*entry, *changes_left) = ((lsn, encoded), fields.u32().map_err(malformed)?);
+            if *changes_left == 0 {
+                return Err(no_changes(lsn));
+            }
+        }
+        let (lsn, encoded) = *entry;
+        let page = PageNo(fields.u64().map_err(malformed)?);
+        let length = fields.u16().map_err(malformed)?;
+        let record = fields.take(length.into()).map_err(malformed)?;
+        *changes_left -= 1;
+        if *changes_left == 0 {
+            let whole_entry = &encoded[..encoded.len() - fields.rest().len()];
+            *mark = Mark { lsn, digest: mark.digest.then(whole_entry) };
+        }
+        Ok(Some(LogRecord { lsn, page, record }))
+    }
+
+    /// How many bytes have not been read.
+    pub fn bytes_left(&self) -> usize {
+        self.fields.rest().len()
+    }
+
+    /// The mark after the last entry that has been read in full.
+    pub fn mark(&self) -> Mark {
+        self.mark
+    }
 }
 
 fn no_changes(lsn: Lsn) -> Error {

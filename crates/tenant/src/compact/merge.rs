@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::open::LONG_CHAIN;
 use crate::output::{Destination, Output, Written};
 use crate::read::{Read, apply_record, read_from_layers};
+use crate::slice::TimeSlice;
 use crate::view::{Source, View};
 
 /// A little longer than ingest allows, so that a chain is not cut just before its next base.
@@ -29,7 +30,13 @@ pub async fn write_merged(
     let (start, end) = (deltas[0].start(), deltas[deltas.len() - 1].end());
     let mut scan = Scan::open(reading, layers_of(deltas.iter().copied())).await?;
     let mut output = Output::new(attachment, destination, deltas.iter().map(|it| it.bytes()).sum());
-    let mut beneath = Beneath { context: &attachment.context, view, start, damaged: Vec::new() };
+    let mut beneath = Beneath {
+        context: &attachment.context,
+        view,
+        start,
+        damaged: Vec::new(),
+        slice: TimeSlice::default(),
+    };
     output.reach(PageNo(0)).await;
     while let Some(page) = scan.next_page() {
         output.reach(page).await;
@@ -81,6 +88,7 @@ struct Beneath<'a> {
     start: Lsn,
     /// Each is asked for once, and not again for every page above it.
     damaged: Vec<ObjectName>,
+    slice: TimeSlice,
 }
 
 impl Beneath<'_> {
@@ -89,8 +97,9 @@ impl Beneath<'_> {
         if self.may_need_damaged(page) {
             return Ok(0);
         }
-        let read = Read::locate(self.context, self.view, page, self.start).await;
-        Ok(self.unless_damaged(read)?.map_or(0, |read| read.records()))
+        let read = Read::locate(self.context, self.view, page, self.start, &self.slice).await;
+        let records = read.map(|read| read.records());
+        Ok(self.unless_damaged(records)?.unwrap_or(0))
     }
 
     async fn contents(&mut self, page: PageNo) -> Result<Option<Box<Page>>, Error> {
@@ -98,7 +107,9 @@ impl Beneath<'_> {
             return Ok(None);
         }
         let mut contents = Box::new([0; PAGE_BYTES]);
-        let read = read_from_layers(self.context, self.view, page, self.start, &mut contents).await;
+        let read =
+            read_from_layers(self.context, self.view, page, self.start, &mut contents, &self.slice)
+                .await;
         Ok(self.unless_damaged(read)?.map(|_| contents))
     }
 

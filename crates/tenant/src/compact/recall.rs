@@ -19,6 +19,7 @@ use crate::flush::freeze;
 use crate::open::{Legacy, OpenLayer, Parcels};
 use crate::output::{Destination, Output, Written};
 use crate::read::{peek_kept, read_from_layers};
+use crate::slice::TimeSlice;
 use crate::view::View;
 
 /// Reading more than one page in this many from its layers costs more than scanning them all.
@@ -64,6 +65,7 @@ pub async fn kept_pages(
 pub async fn take_snapshot(attachment: &Arc<Attachment>, pages: &[PageNo]) -> Option<Snapshot> {
     let (context, _no_retiring) = (&attachment.context, attachment.retiring.lock().await);
     let (lsn, _hold) = {
+        let _no_appending = attachment.appending.lock().await;
         let mut log = attachment.log.lock();
         let lsn = log.ingested.lsn;
         attachment.view.rcu(|view| View { held_at: Some(lsn), ..View::clone(view) });
@@ -72,11 +74,13 @@ pub async fn take_snapshot(attachment: &Arc<Attachment>, pages: &[PageNo]) -> Op
     };
     let (chunks, mut contents) = (context.residency.chunks(), Box::new([0; PAGE_BYTES]));
     let copy = OpenLayer::new(Lsn(0), Legacy::default(), chunks, &context.layer_memory);
+    let slice = TimeSlice::default();
     for some in pages.chunks(PAGES_A_TURN) {
         let (view, mut parcels) =
             (attachment.view.load_full(), Parcels::for_log(some.len() * PAGE_BYTES));
         for &page in some {
-            if peek_kept(context, &view, page, lsn, &mut contents) {
+            slice.yield_if_spent().await;
+            if peek_kept(context, &view, page, lsn, &mut contents, &slice) {
                 parcels.push(page, lsn, &context.redo.base_of(&contents), true);
             }
         }
@@ -112,7 +116,8 @@ pub async fn write_snapshot(
             pages = table.pages().filter(|page| span.contains(page)).merge(pages).dedup().collect();
         }
         output.reach(*span.start()).await;
-        let reads = stream::iter(pages).map(|page| page_at(attachment, &snapshot, page));
+        let slice = TimeSlice::default();
+        let reads = stream::iter(pages).map(|page| page_at(attachment, &snapshot, page, &slice));
         let mut reads = reads.buffered(CONCURRENT_PAGES);
         while let Some((page, contents)) = reads.next().await.transpose()? {
             if *contents != [0; PAGE_BYTES] {
@@ -130,13 +135,15 @@ async fn page_at(
     attachment: &Attachment,
     Snapshot { lsn, pages }: &Snapshot,
     page: PageNo,
+    slice: &TimeSlice,
 ) -> Result<(PageNo, Box<Page>), Error> {
+    slice.yield_if_spent().await;
     let (context, mut contents) = (&attachment.context, Box::new([0; PAGE_BYTES]));
     if let Some(chain) = pages.chain(page, Lsn(0), *lsn) {
-        pages.apply(&*context.redo, page, &chain, &mut contents);
-    } else if !peek_kept(context, &attachment.view.load(), page, *lsn, &mut contents) {
+        pages.apply(&*context.redo, page, &chain.versions, &mut contents);
+    } else if !peek_kept(context, &attachment.view.load(), page, *lsn, &mut contents, slice) {
         let saved = View::of_saved(attachment.view.load().index.clone());
-        Box::pin(read_from_layers(context, &saved, page, *lsn, &mut contents)).await?;
+        Box::pin(read_from_layers(context, &saved, page, *lsn, &mut contents, slice)).await?;
     }
     Ok((page, contents))
 }

@@ -10,6 +10,10 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use foldhash::fast::RandomState;
 use tidewell_residency::will_need;
 use tidewell_types::PageNo;
+use tokio::task::yield_now;
+
+/// Clearing, copying or sorting this many entries takes about a millisecond.
+pub const ENTRIES_PER_SLICE: usize = 16 << 10;
 
 pub struct Directory {
     entries: Box<[Entry]>,
@@ -25,7 +29,7 @@ pub struct Entry {
 
 impl Directory {
     pub fn with_room_for(pages: usize) -> Directory {
-        let entries = (0..(pages + 2).div_ceil(2) * 3).map(|_| Entry::default()).collect();
+        let entries = (0..entries_for(pages)).map(|_| Entry::default()).collect();
         Directory { entries, hasher: RandomState::default() }
     }
 
@@ -40,6 +44,24 @@ impl Directory {
     pub fn copy_with_room_for(&self, pages: usize) -> Directory {
         let copy = Directory::with_room_for(pages);
         self.iter().for_each(|(page, value)| copy.find(page).0.set(page, value));
+        copy
+    }
+
+    /// As [`Directory::copy_with_room_for`], but yields now and then. Nothing may be set meanwhile.
+    pub async fn copy_in_slices(&self, pages: usize) -> Directory {
+        let length = entries_for(pages);
+        let mut entries = Vec::with_capacity(length);
+        while entries.len() < length {
+            entries.resize_with(length.min(entries.len() + ENTRIES_PER_SLICE), Entry::default);
+            yield_now().await;
+        }
+        let copy = Directory { entries: entries.into(), hasher: RandomState::default() };
+        for (copied, (page, value)) in self.iter().enumerate() {
+            copy.find(page).0.set(page, value);
+            if (copied + 1).is_multiple_of(ENTRIES_PER_SLICE) {
+                yield_now().await;
+            }
+        }
         copy
     }
 
@@ -73,6 +95,10 @@ impl Directory {
     fn home(&self, page: PageNo) -> usize {
         ((u128::from(self.hasher.hash_one(page)) * self.entries.len() as u128) >> 64) as usize
     }
+}
+
+fn entries_for(pages: usize) -> usize {
+    (pages + 2).div_ceil(2) * 3
 }
 
 impl Entry {

@@ -1,10 +1,13 @@
 //! The versions of one page in an open layer: a list of *runs* in its arena, newest first.
 //!
 //! ```text
-//! run = older:History (lsn:u64 place:Place){capacity}
+//! run = older:History (lsn:u64 place:Place){capacity} [number:u64 skip:History]
 //! ```
 //!
-//! Each run has twice the room of the one before, so few are needed and none has to move.
+//! Each run has twice the room of the one before, so few are needed and none has to move. Runs stop
+//! growing at 256 versions, and a page can have millions, so the runs of that size form a skip list.
+//! They are numbered from 0, and run `n` points to the run whose number is `n` without its lowest
+//! set bit, as in a Fenwick tree. Finding a position among `n` runs takes O(log² n) steps.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -17,6 +20,8 @@ use super::records::Place;
 
 /// The longest run has room for two to the power of this.
 const LAST_SIZE: u8 = 8;
+/// Where a run of that size has its number and its skip pointer.
+const SKIP_OFFSET: usize = 1 + (2 << LAST_SIZE);
 /// How many versions of a run are hinted at.
 const NEWEST: usize = 4;
 
@@ -56,7 +61,14 @@ impl History {
     pub fn push(&mut self, arena: &Arena, fill: &mut Fill, Slot { lsn, place }: Slot) {
         if self.is_empty() || self.used == 1 << self.size {
             let size = if self.is_empty() { 0 } else { LAST_SIZE.min(self.size + 1) };
-            let address = arena.allot(fill, 1 + (2 << size));
+            let skip_words = if size == LAST_SIZE { 2 } else { 0 };
+            let address = arena.allot(fill, 1 + (2 << size) + skip_words);
+            if size == LAST_SIZE {
+                let (number, skip) = self.next_skip(arena);
+                let words = &arena.words(address, SKIP_OFFSET + 2)[SKIP_OFFSET..];
+                words[0].store(number, Relaxed);
+                words[1].store(skip.to_word(), Relaxed);
+            }
             arena.words(address, 1)[0].store(self.to_word(), Relaxed);
             *self = History { address, used: 0, size, ..*self };
         }
@@ -69,10 +81,7 @@ impl History {
     /// The versions up to `lsn`, newest first.
     #[inline]
     pub fn down_from(self, arena: &Arena, lsn: Lsn) -> impl Iterator<Item = Slot> {
-        self.words_down_from(arena, lsn).map(|[lsn, place]| Slot {
-            lsn: Lsn(lsn.load(Relaxed)),
-            place: Place::from_word(place.load(Acquire)),
-        })
+        self.words_down_from(arena, lsn).map(load_slot)
     }
 
     /// Makes the last version at `lsn` the record at `place`.
@@ -114,23 +123,70 @@ impl History {
         if self.is_empty() { self } else { History::from_word(self.run(arena).0.load(Relaxed)) }
     }
 
+    /// How many versions its newest run has.
+    pub fn run_length(self) -> usize {
+        self.used.into()
+    }
+
+    /// The versions of its newest run, oldest first.
+    pub fn newest_run(self, arena: &Arena) -> impl Iterator<Item = Slot> {
+        let slots = if self.is_empty() { &[] } else { self.run(arena).1 };
+        slots.iter().map(load_slot)
+    }
+
+    /// Without its versions above `lsn`.
+    #[inline]
+    pub fn up_to(mut self, arena: &Arena, lsn: Lsn) -> History {
+        while let Some(earlier) = self.step_toward(arena, lsn) {
+            self = earlier;
+        }
+        self
+    }
+
+    /// Without some of its versions above `lsn`, or `None` if it has none.
+    #[inline]
+    pub fn step_toward(self, arena: &Arena, lsn: Lsn) -> Option<History> {
+        let is_wanted = |slot: &[AtomicU64; 2]| slot[0].load(Relaxed) <= lsn.0;
+        let is_all_later = |history: History| !is_wanted(&history.run(arena).1[0]);
+        if self.is_empty() || self.run(arena).1.last().is_some_and(is_wanted) {
+            return None;
+        }
+        if !is_all_later(self) {
+            let used = self.run(arena).1.partition_point(is_wanted) as u16;
+            return Some(History { used, ..self });
+        }
+        match self.skip(arena) {
+            Some((1.., skip)) if is_all_later(skip) => Some(skip),
+            _ => Some(self.older(arena)),
+        }
+    }
+
+    /// The number and the skip pointer of its newest run, if that run has them.
+    fn skip(self, arena: &Arena) -> Option<(u64, History)> {
+        (self.size == LAST_SIZE).then(|| {
+            let words = &arena.words(self.address, SKIP_OFFSET + 2)[SKIP_OFFSET..];
+            (words[0].load(Relaxed), History::from_word(words[1].load(Relaxed)))
+        })
+    }
+
+    /// The number and the skip pointer for the run that follows its newest, which is full.
+    fn next_skip(self, arena: &Arena) -> (u64, History) {
+        let Some((newest, _)) = self.skip(arena) else { return (0, self) };
+        let follow = |run: History, _| run.skip(arena).expect("skip pointers stay in the list").1;
+        (newest + 1, (0..newest.trailing_ones()).fold(self, follow))
+    }
+
     fn words_down_from(self, arena: &Arena, lsn: Lsn) -> impl Iterator<Item = &[AtomicU64; 2]> {
         let (mut next, mut slots): (Option<&AtomicU64>, &[_]) = (None, &[]);
-        let mut history = self;
+        let mut history = self.up_to(arena, lsn);
         std::iter::from_fn(move || {
-            while slots.is_empty() {
+            if slots.is_empty() {
                 history = next.map_or(history, |word| History::from_word(word.load(Relaxed)));
                 if history.is_empty() {
                     return None;
                 }
                 let (older, all) = history.run(arena);
-                let is_wanted = |slot: &[AtomicU64; 2]| slot[0].load(Relaxed) <= lsn.0;
-                let end = match (all.first(), all.last()) {
-                    (_, Some(last)) if is_wanted(last) => all.len(),
-                    (Some(first), _) if !is_wanted(first) => 0,
-                    _ => all.partition_point(is_wanted),
-                };
-                (next, slots) = (Some(older), &all[..end]);
+                (next, slots) = (Some(older), all);
             }
             slots.split_off_last()
         })
@@ -140,4 +196,9 @@ impl History {
         let words = arena.words(self.address, 1 + 2 * usize::from(self.used));
         (&words[0], words[1..].as_chunks().0)
     }
+}
+
+#[inline]
+fn load_slot([lsn, place]: &[AtomicU64; 2]) -> Slot {
+    Slot { lsn: Lsn(lsn.load(Relaxed)), place: Place::from_word(place.load(Acquire)) }
 }

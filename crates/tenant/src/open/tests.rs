@@ -75,8 +75,9 @@ fn a_reader_beside_the_writer_finds_exactly_the_chain_that_was_published() {
         }
     });
     assert_eq!(layer.page_count(), by_page.len() as u64);
-    for (page, history) in layer.pages() {
-        assert!(layer.versions(history).iter().map(|it| &it.lsn.0).eq(&by_page[&page]));
+    for (page, history) in futures::executor::block_on(layer.pages()) {
+        let versions = layer.runs(history).into_iter().rev().flat_map(|run| layer.versions(run));
+        assert!(versions.map(|it| it.lsn.0).eq(by_page[&page].iter().copied()));
     }
 }
 
@@ -93,4 +94,19 @@ fn a_cut_replaces_the_last_version_at_its_position_and_no_other() {
         all
     };
     assert_eq!((records(0, 39), records(36, 37)), (vec![255, 114, 115, 116], vec![108, 109, 110]));
+}
+
+#[test]
+fn finding_a_position_among_a_million_versions_of_a_page_takes_under_a_hundred_steps() {
+    const LAST: u64 = 1 << 20;
+    let (layer, mut parcels) = (layer(), Parcels::default());
+    (1..=LAST).for_each(|lsn| parcels.push(PageNo(0), Lsn(lsn), &[], false));
+    layer.insert(&parcels);
+    let (arena, history) = (&layer.arena, layer.history(PageNo(0)));
+    for lsn in (0..=LAST).step_by(251).chain(0..1000).map(Lsn) {
+        let steps = std::iter::successors(Some(history), |it| it.step_toward(arena, lsn)).count();
+        assert!(steps < 100, "{steps} steps to {lsn}");
+        let found = history.down_from(arena, lsn).next().map_or(Lsn(0), |slot| slot.lsn);
+        assert_eq!(found, lsn);
+    }
 }

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use super::{FileStep, Read, Step, keep, read_kept};
 use crate::context::Context;
+use crate::slice::TimeSlice;
 use crate::view::{Source, View};
 
 /// How one read was answered.
@@ -68,15 +69,16 @@ pub async fn trace_page(
     let tables: HashMap<_, _> = tables.collect();
 
     let began = Instant::now();
+    let slice = &TimeSlice::default();
     let kept = view.kept.as_ref().and_then(|kept| kept.changed_at(page));
     if let Some(changed_at) = kept
-        && let Some(effort) = read_kept(context, view, page, lsn, out)
+        && let Some(effort) = read_kept(context, view, page, lsn, out, slice)
     {
         let contributions = after_kept(view, page, changed_at, lsn);
         let (records, redo_time) = (effort.records, began.elapsed());
         return Ok(Trace { contributions, records, redo_time, ..trace });
     }
-    let mut read = Read::locate(context, view, page, lsn).await?;
+    let mut read = Read::locate(context, view, page, lsn, slice).await?;
     trace.tables_time = began.elapsed();
 
     let stratum_of = |layer: &Layer| {
@@ -87,6 +89,9 @@ pub async fn trace_page(
     let describe = |step: &Step| match step {
         Step::Open(layer, chain) => {
             Contribution::Open { start: layer.start(), records: chain.versions.len() as u32 }
+        }
+        Step::LongOpen(layer, chain) => {
+            Contribution::Open { start: layer.start(), records: chain.records() }
         }
         Step::File(FileStep { layer, table, chain, .. }) => {
             let stratum = stratum_of(layer);
@@ -108,7 +113,7 @@ pub async fn trace_page(
     trace.blocks_time = began.elapsed();
 
     let began = Instant::now();
-    let (effort, changed_at) = read.apply(out)?;
+    let (effort, changed_at) = read.apply(out).await?;
     (trace.redo_time, trace.records) = (began.elapsed(), effort.records);
     keep(view, page, lsn, changed_at, out);
     Ok(trace)
@@ -118,7 +123,7 @@ pub async fn trace_page(
 fn after_kept(view: &View, page: PageNo, changed_at: Lsn, lsn: Lsn) -> Vec<Contribution> {
     let mut contributions = Vec::new();
     for layer in view.recent.iter().rev() {
-        let Some(chain) = layer.chain(page, changed_at, lsn) else { continue };
+        let Ok(Some(chain)) = layer.short_chain(page, changed_at, lsn) else { continue };
         let records = chain.versions.len() as u32;
         contributions.push(Contribution::Open { start: layer.start(), records });
         if chain.has_base {

@@ -7,6 +7,7 @@ mod crash;
 mod damage;
 mod durability;
 mod horizon;
+mod large_requests;
 mod leaks;
 mod limits;
 mod memory;

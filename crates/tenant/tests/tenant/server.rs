@@ -1,7 +1,7 @@
 //! A host with the real residency on a temporary directory, which can crash and start again.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use tidewell_remote::testing::{Faults, Hold, Kind, Logged, TestBucket};
 use tidewell_remote::{Store, StoreOptions};
 use tidewell_residency::{self as residency, Residency};
 use tidewell_tenant::{Config, Host};
-use tidewell_types::SyntheticRedo;
+use tidewell_types::{InvalidRecord, Page, Redo, SyntheticRedo};
 use tokio::runtime::{Builder, Handle};
 use tokio::time::{sleep, timeout};
 
@@ -132,7 +132,41 @@ impl Setup {
     }
 }
 
+/// The real redo, which counts the records that it is asked about.
+#[derive(Default)]
+pub struct CountingRedo(AtomicU64);
+
+impl CountingRedo {
+    pub fn calls(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    fn counted(&self) -> SyntheticRedo {
+        self.0.fetch_add(1, Ordering::Relaxed);
+        SyntheticRedo
+    }
+}
+
+impl Redo for CountingRedo {
+    fn check(&self, record: &[u8]) -> Result<(), InvalidRecord> {
+        self.counted().check(record)
+    }
+
+    fn is_base(&self, record: &[u8]) -> bool {
+        self.counted().is_base(record)
+    }
+
+    fn apply(&self, record: &[u8], page: &mut Page) -> Result<(), InvalidRecord> {
+        self.counted().apply(record, page)
+    }
+
+    fn base_of(&self, page: &Page) -> Vec<u8> {
+        self.counted().base_of(page)
+    }
+}
+
 pub struct Server {
+    pub redo: Arc<CountingRedo>,
     pub host: Arc<Host>,
     pub residency: Arc<Residency>,
     /// This run's own view of the bucket.
@@ -183,10 +217,11 @@ impl Server {
             seed: setup.config.seed,
         };
         let residency = Residency::open(&cache, store.clone(), Handle::current()).unwrap();
-        let (config, redo) = (setup.config.clone(), Arc::new(SyntheticRedo));
-        let host = Host::start(config, store.clone(), residency.clone(), redo, Handle::current());
+        let (config, redo) = (setup.config.clone(), Arc::new(CountingRedo::default()));
+        let host =
+            Host::start(config, store.clone(), residency.clone(), redo.clone(), Handle::current());
         host.pause_compaction(!setup.compacts);
-        Server { host, residency, bucket, store, clock_skew, setup, directory }
+        Server { redo, host, residency, bucket, store, clock_skew, setup, directory }
     }
 
     /// Crashes, and starts again on the same disk. Requests that are in flight may land later.

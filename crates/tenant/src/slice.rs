@@ -1,0 +1,58 @@
+//! Time slices for work whose size a client chooses.
+//!
+//! Tenants share threads, and a task keeps its thread until it yields. Any loop over records or
+//! pages that a client can make long therefore counts its work in a [`TimeSlice`], and yields when
+//! the slice is spent. Work is counted in records and not by the clock, so that a simulation
+//! replays and a read from memory needs no clock.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// The records that a task handles before it yields. A small record takes about 50 ns, and one of
+/// 8 KB up to 3 µs, so a slice lasts between 0.1 and 6 ms.
+pub const RECORDS_PER_SLICE: usize = 2048;
+
+/// The work that one task has done since it last yielded.
+///
+/// Futures that the task runs concurrently share one `TimeSlice`, and all of them stop when it is
+/// spent. The counters are atomic only so that such a task can move between threads.
+#[derive(Default)]
+pub struct TimeSlice {
+    records: AtomicUsize,
+    /// How many slices have ended.
+    number: AtomicUsize,
+}
+
+impl TimeSlice {
+    /// Counts work that costs about as much as handling this many records.
+    pub fn charge(&self, records: usize) {
+        self.records.store(self.records() + records, Relaxed);
+    }
+
+    /// The work that has been counted in the current slice.
+    pub fn records(&self) -> usize {
+        self.records.load(Relaxed)
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.records() >= RECORDS_PER_SLICE
+    }
+
+    /// Lets the thread's other tasks run if the slice is spent, and then begins the next slice.
+    pub async fn yield_if_spent(&self) {
+        while self.is_spent() {
+            let number = self.number.load(Relaxed);
+            tokio::task::yield_now().await;
+            // Of the futures that yielded together, only the first to resume begins a slice.
+            if self.number.load(Relaxed) == number {
+                self.number.store(number + 1, Relaxed);
+                self.records.store(0, Relaxed);
+            }
+        }
+    }
+
+    /// Counts work that has just been done, and yields if that has spent the slice.
+    pub async fn spend(&self, records: usize) {
+        self.charge(records);
+        self.yield_if_spent().await;
+    }
+}
