@@ -3,6 +3,9 @@
 //! An item lies in *cells* of one size, anywhere in its shard's chunks. So any item's room suits any
 //! other, an item can grow where it is, and the cache can hand whole chunks back by moving a few cells.
 //! Items are copied in and out under their shard's lock, and nothing else ever points to them.
+//!
+//! An item can stay for days, and a cached page can become a durable image. So each item has a
+//! checksum, which is verified whenever the item is copied out. A damaged item is dropped.
 
 mod slots;
 #[cfg(test)]
@@ -12,8 +15,10 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use foldhash::quality::FixedState;
 use parking_lot::{Mutex, MutexGuard};
+use prometheus_client::metrics::counter::Counter;
 use smallvec::SmallVec;
 use tidewell_types::Lsn;
 
@@ -57,6 +62,8 @@ struct Entry {
     lsn: Lsn,
     first_bytes: u16,
     bytes: u16,
+    /// The CRC-32C of its bytes, XORed with [`Entry::salt`].
+    checksum: u32,
     cells: [u16; MAX_CELLS],
 }
 
@@ -67,6 +74,21 @@ impl Entry {
 
     fn label(&self) -> Label {
         Label { lsn: self.lsn, first_bytes: self.first_bytes }
+    }
+
+    /// Makes the checksum cover the label and the item's identity too.
+    fn salt(&self) -> u32 {
+        let Lsn(lsn) = self.lsn;
+        self.hash ^ (lsn >> 32) as u32 ^ lsn as u32 ^ u32::from(self.first_bytes)
+    }
+
+    /// Continues the checksum without reading the earlier bytes, so damage to those still shows.
+    fn note_appended(&mut self, lsn: Lsn, more: &[u8]) {
+        let state = !(self.checksum ^ self.salt());
+        let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, state.into());
+        digest.update(more);
+        self.lsn = lsn;
+        self.checksum = digest.finalize() as u32 ^ self.salt();
     }
 }
 
@@ -98,6 +120,8 @@ pub struct Cells {
     /// An epoch is about half as many uses as there is room for pages.
     uses_an_epoch: u64,
     clock: Clock,
+    /// Counts the items that failed their checksum.
+    pub damaged_items: Counter,
 }
 
 #[repr(align(128))]
@@ -126,6 +150,7 @@ impl Cells {
             limit_chunks: AtomicUsize::new(0),
             uses_an_epoch: (most_bytes >> 13).max(64),
             clock: Clock::default(),
+            damaged_items: Counter::default(),
         };
         cells.set_limit(most_bytes);
         cells
@@ -233,13 +258,21 @@ impl Place<'_> {
         Some((entry.label(), entry.bytes.into()))
     }
 
-    /// Copies the item, which must be there, to the start of `out`.
-    pub fn copy_to<'out>(&self, out: &'out mut [u8; MAX_ITEM_BYTES]) -> &'out [u8] {
+    /// Copies the item, which must be there, to the start of `out`. If the copy fails its checksum,
+    /// the item is removed and there is none.
+    pub fn copy_to<'out>(&mut self, out: &'out mut [u8; MAX_ITEM_BYTES]) -> Option<&'out [u8]> {
         let entry = &self.shard.entries[self.index.expect("the item is there")];
         let cells = entry.cells[..entry.cell_count()].iter().map(|&cell| self.shard.cell(cell));
         self.shard.expect_cells(entry);
         out.as_chunks_mut().0.iter_mut().zip(cells).for_each(|(out, cell)| *out = *cell);
-        &out[..entry.bytes.into()]
+        let copy = &out[..entry.bytes.into()];
+        if crc32_iscsi(copy) ^ entry.salt() == entry.checksum {
+            return Some(copy);
+        }
+        tracing::error!("dropping a page or a block that was damaged in memory");
+        self.cache.damaged_items.inc();
+        self.index.take().map(|index| self.shard.remove(index));
+        None
     }
 
     /// Counts a read of the item, which must be there.
@@ -258,7 +291,10 @@ impl Place<'_> {
             self.family.note_arrival();
             let (family, first_bytes) = (self.family.clone(), bytes.len() as u16);
             let (number, hash, cells) = (self.number, self.hash, [0; MAX_CELLS]);
-            let entry = Entry { family, number, hash, hits, lsn, first_bytes, bytes: 0, cells };
+            let checksum = crc32_iscsi(bytes);
+            let mut entry =
+                Entry { family, number, hash, hits, lsn, first_bytes, bytes: 0, checksum, cells };
+            entry.checksum ^= entry.salt();
             let index = self.shard.entries.insert(entry);
             self.shard.entries.show(&self.cache.outlines[self.shard_number]);
             self.shard.extend(index, bytes);
@@ -274,7 +310,7 @@ impl Place<'_> {
         let Some(index) = self.shard.find(self.family, self.number, self.hash) else { return };
         if fits {
             self.shard.extend(index, more);
-            self.shard.entries[index].lsn = lsn;
+            self.shard.entries[index].note_appended(lsn, more);
         } else {
             self.shard.remove(index);
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
+use prometheus_client::metrics::counter::Counter;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use tidewell_layer::{Block, LayerId, Table};
@@ -100,6 +101,11 @@ impl MemoryCache {
         self.tables.weight() + self.items.taken_bytes()
     }
 
+    /// Counts the pages and blocks that failed their checksum.
+    pub fn damaged_items(&self) -> Counter {
+        self.items.damaged_items.clone()
+    }
+
     pub fn table(&self, layer: LayerId) -> Option<Arc<OpenTable>> {
         self.tables.get(&layer)
     }
@@ -114,7 +120,7 @@ impl MemoryCache {
         let mut place = self.place(&table.owner, number.into());
         place.item()?;
         place.note_hit();
-        Some(Block::from_checked(place.copy_to(&mut [0; MAX_ITEM_BYTES])))
+        place.copy_to(&mut [0; MAX_ITEM_BYTES]).map(Block::from_checked)
     }
 
     pub fn insert_block(&self, table: &OpenTable, number: u32, block: &Block) {

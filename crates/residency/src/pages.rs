@@ -17,7 +17,7 @@ use crate::cells::{CELL_BYTES, MAX_ITEM_BYTES, Place};
 use crate::memory::{MemoryCache, Owner};
 use crate::pack::{pack, unpack};
 
-const INTACT: &str = "it has never left memory";
+const INTACT: &str = "it has passed its checksum";
 
 thread_local! {
     static SCRATCH: RefCell<Box<[u8; MAX_ITEM_BYTES]>> = RefCell::new(Box::new([0; _]));
@@ -158,18 +158,18 @@ fn with_packed(page: &Page, keep: impl FnOnce(&[u8])) {
     });
 }
 
-fn restore(place: Place, redo: &dyn Redo, out: &mut Page) -> Option<Lsn> {
+fn restore(mut place: Place, redo: &dyn Redo, out: &mut Page) -> Option<Lsn> {
     let (label, _) = place.item()?;
     SCRATCH.with_borrow_mut(|scratch| {
-        let (packed, pending) = place.copy_to(scratch).split_at(label.first_bytes.into());
+        let (packed, pending) = place.copy_to(scratch)?.split_at(label.first_bytes.into());
         drop(place);
         unpack(packed, out);
         let mut pending = Cursor::new(pending);
         while let Ok(length) = pending.u16() {
             redo.apply(pending.take(length.into()).expect(INTACT), out).expect(INTACT);
         }
-    });
-    Some(label.lsn)
+        Some(label.lsn)
+    })
 }
 
 impl Default for Pending {

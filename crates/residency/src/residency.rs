@@ -379,6 +379,8 @@ impl Residency {
     /// Adds the cache's counters to `registry`.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.metrics.register(registry);
+        let help = "Cached pages and blocks dropped as damaged";
+        registry.register("damaged_cache_items", help, self.memory.damaged_items());
     }
 
     async fn load_table(

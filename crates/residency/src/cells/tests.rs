@@ -33,7 +33,7 @@ fn an_item_is_what_was_last_written_or_missing_while_the_limit_moves() {
         if let Some((label, _)) = place.item() {
             let (expected_lsn, expected): &(Lsn, Vec<u8>) = &model[&number];
             assert_eq!(label.lsn, *expected_lsn);
-            assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]) == expected);
+            assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]) == Some(expected));
             place.note_hit();
             hits += 1;
         }
@@ -61,6 +61,38 @@ fn an_item_is_what_was_last_written_or_missing_while_the_limit_moves() {
     assert!(hits > 5000, "{hits}");
     cache.set_limit(0);
     assert_eq!((cache.used_bytes(), cache.taken_bytes(), family.items()), (0, 0, 0));
+}
+
+#[test]
+fn an_item_with_any_flipped_bit_is_dropped_and_counted_even_after_an_append() {
+    const BYTES: usize = CELL_BYTES + 100;
+    let (cache, family) = (Cells::new(Chunks::default(), 1 << 20), family(0));
+    let mut damaged = 0;
+    for (bit, appends) in (0..8 * BYTES + 64 + 16).flat_map(|bit| [(bit, false), (bit, true)]) {
+        cache.place(&family, 7).put(Lsn(1), &[3; BYTES - 50]);
+        cache.place(&family, 7).append(Lsn(2), &[4; 50]);
+        let mut place = cache.place(&family, 7);
+        assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]).is_some());
+
+        let Shard { entries, chunks, .. } = &mut *place.shard;
+        let entry = &mut entries[place.index.unwrap()];
+        match bit.checked_sub(8 * BYTES) {
+            None => {
+                let cell = cell_mut(chunks, entry.cells[bit / 8 / CELL_BYTES]);
+                cell[bit / 8 % CELL_BYTES] ^= 1 << (bit % 8);
+            }
+            Some(bit @ ..64) => entry.lsn.0 ^= 1 << bit,
+            Some(bit) => entry.first_bytes ^= 1 << (bit - 64),
+        }
+        if appends {
+            place.append(Lsn(3), &[5; 20]);
+            place = cache.place(&family, 7);
+        }
+        assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]).is_none(), "bit {bit} went unnoticed");
+        drop(place);
+        damaged += 1;
+        assert_eq!((cache.damaged_items.get(), cache.used_bytes()), (damaged, 0));
+    }
 }
 
 #[test]
