@@ -167,6 +167,7 @@ async fn server(
             false => one_of(&[0, 3, usual.busy_disk_reads, usual.busy_disk_reads]),
         },
         least_spared_bytes: one_of(&[0, 0, 20_000]),
+        cuts_per_verified_cut: one_of(&[1, usual.cuts_per_verified_cut]),
         ..usual
     };
     trace!("{config:?} {tenants:?}; {} connections to the store", options.connections);

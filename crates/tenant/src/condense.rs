@@ -18,7 +18,7 @@ use crate::attachment::Attachment;
 use crate::open::{LONG_CHAIN, OpenLayer};
 use crate::read::{peek_kept, read_from_layers};
 use crate::slice::TimeSlice;
-use crate::view::View;
+use crate::verify::{is_cut_sampled, matches_layers};
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
@@ -50,7 +50,7 @@ fn cut_or_defer(
     // A cut that has begun gets a whole slice, so that it is not given up near its end.
     let own_slice = TimeSlice::default();
     let is_made = !slice.is_spent()
-        && is_in_memory(&attachment.view.load(), page, lsn)
+        && is_in_memory(attachment, page, lsn)
         && cut(attachment, layer, page, lsn, &own_slice).now_or_never().is_some();
     slice.charge(own_slice.records().max(LONG_CHAIN.into()));
     if !is_made {
@@ -59,9 +59,12 @@ fn cut_or_defer(
     }
 }
 
-fn is_in_memory(view: &View, page: PageNo, lsn: Lsn) -> bool {
+/// A cut that is sampled needs the page's layers even if the page is cached.
+fn is_in_memory(attachment: &Attachment, page: PageNo, lsn: Lsn) -> bool {
+    let view = attachment.view.load();
     let has_base = |layer: &OpenLayer| matches!(layer.short_chain(page, Lsn(0), lsn), Ok(Some(chain)) if chain.has_base);
     view.kept.as_ref().is_some_and(|kept| kept.changed_at(page).is_some())
+        && !is_cut_sampled(&attachment.context, page, lsn)
         || view.open_layers().any(|layer| has_base(layer))
 }
 
@@ -109,11 +112,19 @@ async fn cut(
     let (context, view) = (&attachment.context, attachment.view.load_full());
     let mut contents = Box::new([0; PAGE_BYTES]);
     // A view that has moved on from the layer may no longer reach back to `lsn`.
-    if view.open_layers().any(|open| std::ptr::eq(&**open, layer))
-        // A kept page must stay as it is. Readers are a little behind, and could not use it.
-        && (peek_kept(context, &view, page, lsn, &mut contents, slice)
-            || Box::pin(read_from_layers(context, &view, page, lsn, &mut contents, slice)).await.is_ok())
-    {
+    if !view.open_layers().any(|open| std::ptr::eq(&**open, layer)) {
+        return;
+    }
+    // A kept page must stay as it is. Readers are a little behind, and could not use it.
+    let is_built = if peek_kept(context, &view, page, lsn, &mut contents, slice) {
+        !is_cut_sampled(context, page, lsn)
+            || Box::pin(matches_layers(attachment, &view, page, lsn, &mut contents, slice))
+                .await
+                .is_ok()
+    } else {
+        Box::pin(read_from_layers(context, &view, page, lsn, &mut contents, slice)).await.is_ok()
+    };
+    if is_built {
         layer.cut(page, lsn, &context.redo.base_of(&contents));
         context.metrics.condensed_chains.inc();
     }

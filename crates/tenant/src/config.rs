@@ -40,6 +40,10 @@ pub struct Config {
     pub busy_disk_reads: u64,
     /// A smaller stratum is written even to a busy disk.
     pub least_spared_bytes: u64,
+    /// How many pages of each snapshot are compared with the layers before its images are written.
+    pub verified_snapshot_pages: usize,
+    /// One in this many images that a cut makes from a cached page is compared with the layers.
+    pub cuts_per_verified_cut: u64,
     /// How many tenants that nobody has asked for yet are attached at once, and how many others.
     pub concurrent_attaches: usize,
     /// Seeds the jitter of timers.
@@ -67,6 +71,9 @@ impl Config {
             // About a fifth of what a cloud machine's disk can do.
             busy_disk_reads: 20_000,
             least_spared_bytes: EXTENT_BYTES,
+            // Few enough that these reads alone do not bring a layer that was left off the disk there.
+            verified_snapshot_pages: 16,
+            cuts_per_verified_cut: 256,
             concurrent_attaches: 512,
             seed,
         }

@@ -34,6 +34,7 @@ mod tally;
 mod tenant;
 mod tip;
 mod traffic;
+mod verify;
 mod view;
 
 pub use attachment::Progress;

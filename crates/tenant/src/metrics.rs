@@ -22,6 +22,8 @@ pub struct Metrics {
     pub queued_snapshots: Counter,
     pub compactions: Counter,
     pub recalled_images: Counter,
+    pub verified_cached_pages: Counter,
+    pub wrong_cached_pages: Counter,
     pub compacted_bytes: Counter,
 }
 
@@ -48,6 +50,16 @@ impl Metrics {
             ("queued_snapshots", "Snapshots that waited for another", &self.queued_snapshots),
             ("compactions", "Compactions committed", &self.compactions),
             ("recalled_images", "Image strata made from kept pages", &self.recalled_images),
+            (
+                "verified_cached_pages",
+                "Cached pages compared with layers",
+                &self.verified_cached_pages,
+            ),
+            (
+                "wrong_cached_pages",
+                "Cached pages that differed from layers",
+                &self.wrong_cached_pages,
+            ),
             ("compacted_bytes", "Bytes of layers made by compactions", &self.compacted_bytes),
         ] {
             registry.register(name, help, counter.clone());

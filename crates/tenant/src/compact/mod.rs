@@ -145,7 +145,7 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
         let plan = plan_images(index().map().iter(), snapshot.lsn)?;
         let Plan::Image { base, deltas } = &plan else { return None };
         deltas.last().filter(|last| last.end() == snapshot.lsn)?;
-        Some((write_snapshot(attachment, snapshot, base.as_ref(), deltas).await.ok()?, plan))
+        Some((write_snapshot(attachment, snapshot, base.as_ref(), deltas).await.ok()??, plan))
     };
     // The snapshot must not be what holds ingest back, least of all while the store is down.
     let deadline = Instant::now() + LONGEST_SNAPSHOT;

@@ -4,9 +4,12 @@
 //! and *holds* the pages at its end while it copies them: no layer retires, and no reader refreshes a
 //! page beyond it. That costs memory and slows reads, so the copy waits for nothing, and is written
 //! afterwards. A hold changes no answer. A page that the copy lacks is read from its layers.
+//!
+//! A sample of the copy is [compared with the layers](crate::verify) before anything is written.
 
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tidewell_layer::{Stratum, Version};
@@ -20,6 +23,7 @@ use crate::open::{Legacy, OpenLayer, Parcels};
 use crate::output::{Destination, Output, Written};
 use crate::read::{peek_kept, read_from_layers};
 use crate::slice::TimeSlice;
+use crate::verify::matches_layers;
 use crate::view::View;
 
 /// Reading more than one page in this many from its layers costs more than scanning them all.
@@ -92,14 +96,18 @@ pub async fn take_snapshot(attachment: &Arc<Attachment>, pages: &[PageNo]) -> Op
 }
 
 /// Writes every page as of the snapshot, where `deltas` must end. They follow `base`.
+/// `None` if the snapshot has proved wrong.
 pub async fn write_snapshot(
     attachment: &Attachment,
     snapshot: Snapshot,
     base: Option<&Stratum>,
     deltas: &[Stratum],
-) -> Result<Written, Error> {
+) -> Result<Option<Written>, Error> {
     let (redo, lsn) = (&*attachment.context.redo, snapshot.lsn);
     let changed = pages_of(attachment, None, deltas, usize::MAX).await?;
+    if !sample_matches_layers(attachment, &snapshot, &changed).await? {
+        return Ok(None);
+    }
     let expected_bytes = base.unwrap_or(&deltas[0]).bytes();
     let mut output = Output::new(attachment, Destination::DiskAndStore, expected_bytes);
     output.spare_the_disk_of(changed.iter().copied());
@@ -128,7 +136,27 @@ pub async fn write_snapshot(
         }
     }
     drop(snapshot);
-    Ok(output.finish(lsn, lsn).await)
+    Ok(Some(output.finish(lsn, lsn).await))
+}
+
+/// Compares random pages of the snapshot with the saved layers, which must reach its position. They are
+/// drawn from the `changed` pages, since the cache has had to keep those current.
+async fn sample_matches_layers(
+    attachment: &Attachment,
+    snapshot: &Snapshot,
+    changed: &[PageNo],
+) -> Result<bool, Error> {
+    let (context, slice) = (&attachment.context, &TimeSlice::default());
+    let saved = &View::of_saved(attachment.view.load().index.clone());
+    // One page is drawn from each of so many equal parts of the list.
+    let parts = context.config.verified_snapshot_pages;
+    let parts = changed.chunks(changed.len().div_ceil(parts.max(1)).max(1)).take(parts);
+    let sample = parts.map(|part| part[(context.jitter() * part.len() as f64) as usize]);
+    let verify = |page| async move {
+        let (_, mut contents) = page_at(attachment, snapshot, page, slice).await?;
+        matches_layers(attachment, saved, page, snapshot.lsn, &mut contents, slice).await
+    };
+    Ok(!try_join_all(Vec::from_iter(sample.map(verify))).await?.contains(&false))
 }
 
 async fn page_at(

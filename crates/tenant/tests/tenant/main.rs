@@ -19,4 +19,5 @@ mod server;
 mod sparing;
 mod threads;
 mod tip;
+mod verify;
 mod warming;

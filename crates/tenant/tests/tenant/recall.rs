@@ -16,7 +16,9 @@ async fn due_for_images() -> (Server, Checked) {
 }
 
 async fn due_for_images_keeping(kept: u64) -> (Server, Checked) {
-    let server = Server::new(Setup::manual().without_disk().layers_of(256 << 10));
+    // With no sample to verify, any read of a file is for a page that the snapshot lacks.
+    let setup = Setup::manual().with(|config| config.verified_snapshot_pages = 0);
+    let server = Server::new(setup.without_disk().layers_of(256 << 10));
     let mut checked = Checked::create(&server, "a").await;
     checked.fill(0..PAGES).await;
     checked.compact().await;

@@ -1,7 +1,7 @@
 //! A host with the real residency on a temporary directory, which can crash and start again.
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -134,15 +134,23 @@ impl Setup {
 
 /// The real redo, which counts the records that it is asked about.
 #[derive(Default)]
-pub struct CountingRedo(AtomicU64);
+pub struct CountingRedo {
+    calls: AtomicU64,
+    miscalculates: AtomicBool,
+}
 
 impl CountingRedo {
     pub fn calls(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+        self.calls.load(Ordering::Relaxed)
+    }
+
+    /// While this is set, every page that it builds is wrong, as on a faulty processor.
+    pub fn miscalculate(&self, does: bool) {
+        self.miscalculates.store(does, Ordering::Relaxed);
     }
 
     fn counted(&self) -> SyntheticRedo {
-        self.0.fetch_add(1, Ordering::Relaxed);
+        self.calls.fetch_add(1, Ordering::Relaxed);
         SyntheticRedo
     }
 }
@@ -157,7 +165,11 @@ impl Redo for CountingRedo {
     }
 
     fn apply(&self, record: &[u8], page: &mut Page) -> Result<(), InvalidRecord> {
-        self.counted().apply(record, page)
+        self.counted().apply(record, page)?;
+        if self.miscalculates.load(Ordering::Relaxed) {
+            page[5000..5005].copy_from_slice(b"wrong");
+        }
+        Ok(())
     }
 
     fn base_of(&self, page: &Page) -> Vec<u8> {
@@ -263,6 +275,7 @@ impl Server {
     pub fn metric(&self, name: &str) -> u64 {
         let (mut registry, mut text) = (Registry::default(), String::new());
         self.host.register_metrics(&mut registry);
+        self.residency.register_metrics(&mut registry);
         prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
         let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
         value.unwrap_or_else(|| panic!("{name} is not in {text}")).parse().unwrap()
