@@ -17,7 +17,6 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use foldhash::quality::FixedState;
-use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::counter::Counter;
 use smallvec::SmallVec;
 use tidewell_types::Lsn;
@@ -25,6 +24,7 @@ use tidewell_types::Lsn;
 use self::slots::{Hashed, Outline, Slots};
 use crate::chunks::{CHUNK_BYTES, Chunk, Chunks};
 use crate::hint::will_need;
+use crate::sync::{Mutex, MutexGuard};
 use crate::worth::{Epoch, Family, Hits};
 
 pub const CELL_BYTES: usize = 512;

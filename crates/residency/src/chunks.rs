@@ -10,11 +10,13 @@
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicPtr, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
 use rustix::mm::{Advice, madvise};
+
+use crate::sync::AtomicU64;
 
 /// The size of a chunk from the pool. It is a whole number of the system's pages.
 pub const CHUNK_BYTES: usize = 64 << 10;
@@ -155,6 +157,10 @@ impl Words {
 
 impl From<Chunk> for Words {
     fn from(mut chunk: Chunk) -> Words {
+        // The model checker's atomics are not plain words, so they cannot lie in a chunk.
+        if cfg!(feature = "loom") {
+            return Words::small(CHUNK_BYTES / size_of::<u64>());
+        }
         Words(Backing::Pooled { start: AtomicPtr::new(chunk.as_mut_ptr().cast()), _chunk: chunk })
     }
 }

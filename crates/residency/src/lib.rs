@@ -39,6 +39,7 @@ mod shelf;
 mod span;
 mod spares;
 mod stage;
+pub mod sync;
 mod turns;
 mod window;
 mod worth;

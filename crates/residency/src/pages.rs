@@ -10,12 +10,12 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
 use tidewell_types::{Cursor, Lsn, Page, PageNo, Redo};
 
 use crate::cells::{CELL_BYTES, MAX_ITEM_BYTES, Place};
 use crate::memory::{MemoryCache, Owner};
 use crate::pack::{pack, unpack};
+use crate::sync::{RwLock, thread_local};
 
 const INTACT: &str = "it has passed its checksum";
 
@@ -44,6 +44,12 @@ pub struct Pending {
 impl PageSet {
     pub(crate) fn new(memory: Arc<MemoryCache>, floor: Lsn) -> PageSet {
         PageSet { owner: Arc::new(memory.new_owner()), memory, floor: Arc::new(RwLock::new(floor)) }
+    }
+
+    /// An empty set in a small cache of its own, for a model.
+    #[cfg(feature = "loom")]
+    pub fn with_own_cache(floor: Lsn) -> PageSet {
+        PageSet::new(Arc::new(MemoryCache::new(crate::Chunks::default(), 1 << 20)), floor)
     }
 
     /// A set with no pages, whose floor moves with this one's.
@@ -150,8 +156,9 @@ impl PageSet {
 }
 
 fn with_packed(page: &Page, keep: impl FnOnce(&[u8])) {
-    thread_local!(static PACKED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
-    PACKED.with_borrow_mut(|packed| {
+    thread_local!(static PACKED: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(MAX_ITEM_BYTES)));
+    PACKED.with(|packed| {
+        let packed = &mut *packed.borrow_mut();
         packed.clear();
         pack(page, packed);
         keep(packed);
@@ -160,7 +167,8 @@ fn with_packed(page: &Page, keep: impl FnOnce(&[u8])) {
 
 fn restore(mut place: Place, redo: &dyn Redo, out: &mut Page) -> Option<Lsn> {
     let (label, _) = place.item()?;
-    SCRATCH.with_borrow_mut(|scratch| {
+    SCRATCH.with(|scratch| {
+        let scratch = &mut *scratch.borrow_mut();
         let (packed, pending) = place.copy_to(scratch)?.split_at(label.first_bytes.into());
         drop(place);
         unpack(packed, out);

@@ -7,7 +7,6 @@
 
 use std::sync::{Arc, OnceLock};
 
-use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tidewell_layer::{Layer, Namespace};
 use tidewell_remote::{
@@ -28,6 +27,7 @@ use crate::lag::Lag;
 use crate::log::Log;
 use crate::pace::Pool;
 use crate::report::{self, Leaving};
+use crate::sync::ArcSwap;
 use crate::traffic::TrafficCounter;
 use crate::view::View;
 

@@ -19,6 +19,8 @@ mod frontier;
 mod heat;
 mod host;
 mod ingest;
+#[cfg(all(test, feature = "loom"))]
+mod interleavings;
 mod lag;
 mod log;
 mod metrics;
@@ -30,6 +32,7 @@ mod report;
 mod retention;
 mod slice;
 mod sweep;
+mod sync;
 mod tally;
 mod tenant;
 mod tip;

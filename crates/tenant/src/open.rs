@@ -17,10 +17,8 @@ mod tests;
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 
-use arc_swap::ArcSwap;
 use foldhash::HashMap;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use smallvec::SmallVec;
 use tidewell_layer::Version;
 use tidewell_residency::{Charge, Chunks, Meter};
@@ -34,6 +32,7 @@ use self::history::Slot;
 pub use self::records::Parcels;
 use self::records::{Parcel, Place};
 use crate::slice::{RECORDS_PER_SLICE, TimeSlice};
+use crate::sync::{ArcSwap, Mutex};
 
 /// A chain of this many records is due to be cut by a base.
 pub const LONG_CHAIN: u8 = 112;

@@ -101,15 +101,28 @@ pub fn read_kept(
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Option<Effort> {
-    let (redo, kept) = (&*context.redo, view.kept.as_ref()?);
+    let effort = read_and_refresh(&*context.redo, view, page, lsn, out, slice)?;
+    thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
+    if READS.replace((READS.get() + 1) % KEPT_SAMPLE) == 0 {
+        Read::new(context, page, lsn, slice).note_use_of_files(view);
+    }
+    Some(effort)
+}
+
+/// The part of [`read_kept`] that uses the page cache. If it applied many records, it keeps the result.
+pub fn read_and_refresh(
+    redo: &dyn Redo,
+    view: &View,
+    page: PageNo,
+    lsn: Lsn,
+    out: &mut Page,
+    slice: &TimeSlice,
+) -> Option<Effort> {
+    let kept = view.kept.as_ref()?;
     let kept_at = kept.read(redo, page, lsn, out)?;
     let (effort, changed_at, is_stale) = bring_forward(redo, view, page, kept_at..lsn, out, slice)?;
     if is_stale && view.held_at.is_none_or(|held_at| changed_at <= held_at) {
         kept.offer(page, lsn, changed_at, out);
-    }
-    thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
-    if READS.replace((READS.get() + 1) % KEPT_SAMPLE) == 0 {
-        Read::new(context, page, lsn, slice).note_use_of_files(view);
     }
     Some(effort)
 }
@@ -178,7 +191,7 @@ pub async fn read_from_layers(
 }
 
 /// Keeps a page that was built at `lsn`. One that no record made has no known last change.
-fn keep(view: &View, page: PageNo, lsn: Lsn, changed_at: Option<Lsn>, contents: &Page) {
+pub fn keep(view: &View, page: PageNo, lsn: Lsn, changed_at: Option<Lsn>, contents: &Page) {
     if let (Some(kept), Some(changed_at)) = (&view.kept, changed_at) {
         kept.offer(page, lsn, changed_at, contents);
     }

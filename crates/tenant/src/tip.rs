@@ -19,6 +19,8 @@ use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo, Redo};
 use crate::attachment::Attachment;
 use crate::open::{History, OpenLayer};
 use crate::slice::TimeSlice;
+use crate::sync::ArcSwap;
+use crate::view::View;
 
 /// Computes read a little behind the tip, where a page that has been brought forward is no use.
 const LINGER: Duration = Duration::from_millis(300);
@@ -51,30 +53,41 @@ pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
         tokio::time::sleep(LINGER).await;
     }
     let alone = attachment.retiring.lock().await;
-    let layer = attachment.view.load().recent[0].clone();
-    let end = layer.end().expect("layers are frozen in order");
-    let pages = || attachment.view.load().kept.clone().expect("an attachment's view keeps pages");
-    pages().raise_floor(end);
-
-    // If an eviction begins a new set after this, all its pages will be from above the floor.
-    let pages = pages();
-    let (redo, mut scratch) = (&*attachment.context.redo, Box::new([0; PAGE_BYTES]));
-    let (changed, slice) = (layer.pages().await, TimeSlice::default());
-    for at in 0..changed.len() {
-        changed.get(at + PAGES_AHEAD).inspect(|&&(page, _)| pages.expect(page));
-        layer.expect_after(&changed[at..]);
-        slice.spend(advance(redo, &layer, &pages, changed[at], &mut scratch)).await;
-        if (at + 1) % PAGES_A_TURN == 0 {
-            attachment.context.give_way().await;
-        }
-    }
-    attachment.view.rcu(|view| view.without_oldest_recent());
+    let context = &attachment.context;
+    let layer = retire_oldest(&attachment.view, &*context.redo, || context.give_way()).await;
     drop(alone);
     // Freeing a large layer takes milliseconds, so a reader should not be the last to let go.
     if layer.memory_bytes() > LARGE_BYTES {
         tokio::time::sleep(READ_TIME).await;
     }
     Ok(())
+}
+
+/// Applies the oldest recent layer to the kept pages, and then takes it out of the `current` view.
+pub async fn retire_oldest<Pause: Future<Output = ()>>(
+    current: &ArcSwap<View>,
+    redo: &dyn Redo,
+    give_way: impl Fn() -> Pause,
+) -> Arc<OpenLayer> {
+    let layer = current.load().recent[0].clone();
+    let end = layer.end().expect("layers are frozen in order");
+    let pages = || current.load().kept.clone().expect("an attachment's view keeps pages");
+    pages().raise_floor(end);
+
+    // If an eviction begins a new set after this, all its pages will be from above the floor.
+    let pages = pages();
+    let mut scratch = Box::new([0; PAGE_BYTES]);
+    let (changed, slice) = (layer.pages().await, TimeSlice::default());
+    for at in 0..changed.len() {
+        changed.get(at + PAGES_AHEAD).inspect(|&&(page, _)| pages.expect(page));
+        layer.expect_after(&changed[at..]);
+        slice.spend(advance(redo, &layer, &pages, changed[at], &mut scratch)).await;
+        if (at + 1) % PAGES_A_TURN == 0 {
+            give_way().await;
+        }
+    }
+    current.rcu(|view| view.without_oldest_recent());
+    layer
 }
 
 /// Gives `page`, if it is kept, the changes that `layer` has for it, and returns how many those are.

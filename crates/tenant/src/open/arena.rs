@@ -3,9 +3,9 @@
 //! Nothing is ever moved or freed before the whole is. A reader may look at any word whose address it
 //! has been given.
 
-use std::sync::atomic::AtomicU64;
-
 use tidewell_residency::{CHUNK_BYTES, Chunks, Words};
+
+use crate::sync::AtomicU64;
 
 pub const WORD_BYTES: usize = 8;
 /// The most that can be allotted at once.

@@ -4,13 +4,13 @@
 //! and a reader that still has the old one sees all that was there when it took it.
 
 use std::hash::BuildHasher;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use foldhash::fast::RandomState;
 use tidewell_residency::will_need;
 use tidewell_types::PageNo;
 use tokio::task::yield_now;
+
+use crate::sync::{AtomicU64, RandomState};
 
 /// Clearing, copying or sorting this many entries takes about a millisecond.
 pub const ENTRIES_PER_SLICE: usize = 16 << 10;

@@ -9,7 +9,6 @@
 //! They are numbered from 0, and run `n` points to the run whose number is `n` without its lowest
 //! set bit, as in a Fenwick tree. Finding a position among `n` runs takes O(log² n) steps.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use tidewell_residency::will_need;
@@ -17,6 +16,7 @@ use tidewell_types::Lsn;
 
 use super::arena::{Address, Arena, Fill};
 use super::records::Place;
+use crate::sync::AtomicU64;
 
 /// The longest run has room for two to the power of this.
 const LAST_SIZE: u8 = 8;

@@ -5,12 +5,13 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewell_residency::{MAX_GROWTH_BYTES, pack, unpack, will_need};
 use tidewell_types::{Lsn, PageNo};
 
 use super::arena::{Address, Arena, Fill, WORD_BYTES};
+use crate::sync::{AtomicU64, thread_local};
 
 /// A shorter record gains too little from being compressed by itself.
 const PACKED_BYTES: Range<usize> = 1 << 10..u16::MAX as usize - MAX_GROWTH_BYTES;
@@ -114,7 +115,8 @@ impl Place {
     pub fn with<T>(self, arena: &Arena, look: impl FnOnce(&[u8]) -> T) -> T {
         type Scratch = (Vec<[u8; WORD_BYTES]>, Vec<u8>);
         thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::new((Vec::new(), vec![0; PACKED_BYTES.end])));
-        SCRATCH.with_borrow_mut(|(copy, unpacked)| {
+        SCRATCH.with(|scratch| {
+            let (copy, unpacked) = &mut *scratch.borrow_mut();
             copy.clear();
             copy.extend(self.words(arena).iter().map(|word| word.load(Relaxed).to_le_bytes()));
             let stored = &copy.as_flattened()[..self.length.into()];

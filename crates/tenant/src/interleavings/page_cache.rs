@@ -1,0 +1,134 @@
+//! A layer retires while other threads read, cache, refresh and evict the page that it changes.
+//!
+//! The page changes at every position. The saved layers end at [`SAVED`], the layer that retires ends at
+//! [`RETIRING`], and the open layer above it ends at [`INGESTED`]. Whatever the order, a read from the
+//! cache must be exact or miss, both during the race and after it.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use itertools::Itertools;
+use tidewell_remote::testing::TestBucket;
+use tidewell_remote::{Expect, Index, Store, attach};
+use tidewell_residency::PageSet;
+use tidewell_types::{Generation, Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo, TenantSettings};
+
+use super::{empty_layer, explore, increments, page_after, spawn};
+use crate::read::{keep, read_and_refresh};
+use crate::slice::TimeSlice;
+use crate::sync::ArcSwap;
+use crate::tip::retire_oldest;
+use crate::view::View;
+
+const PAGE: PageNo = PageNo(7);
+const SAVED: u64 = 1;
+const RETIRING: u64 = 3;
+/// A read from the cache at this position applies enough records to cache its result.
+const INGESTED: u64 = 15;
+
+#[derive(Clone, Copy, Debug)]
+enum Actor {
+    /// Builds the page from its layers at this position, and offers it to the cache.
+    Miss(u64),
+    /// Reads the page from the cache at this position.
+    Hit(u64),
+    /// Drops the tenant's cached pages.
+    Evict,
+}
+
+const ACTORS: [Actor; 6] = [
+    Actor::Miss(SAVED),
+    Actor::Miss(RETIRING - 1),
+    Actor::Miss(INGESTED),
+    Actor::Hit(RETIRING - 1),
+    Actor::Hit(INGESTED),
+    Actor::Evict,
+];
+
+impl Actor {
+    fn act(self, current: &ArcSwap<View>) {
+        match self {
+            Actor::Miss(lsn) => {
+                keep(&current.load(), PAGE, Lsn(lsn), Some(Lsn(lsn)), &page_after(1..=lsn));
+            }
+            Actor::Hit(lsn) => _ = is_cached_and_exact(&current.load(), lsn),
+            Actor::Evict => current.rcu(|view| view.without_kept_pages()),
+        }
+    }
+}
+
+/// Returns false for a miss, and panics at a wrong page.
+fn is_cached_and_exact(view: &View, lsn: u64) -> bool {
+    let (mut found, slice) = ([0; PAGE_BYTES], TimeSlice::default());
+    let read = read_and_refresh(&SyntheticRedo, view, PAGE, Lsn(lsn), &mut found, &slice);
+    let is_right = read.is_none() || found == page_after(1..=lsn);
+    assert!(is_right, "the cached page at {lsn} begins with {:?}", &found[..16]);
+    read.is_some()
+}
+
+/// A view needs an index, though nothing here looks at it.
+fn any_index() -> Arc<Index> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(async {
+        let (bucket, name) = (TestBucket::new(1), "a".parse().unwrap());
+        let store = Store::new(bucket.clone(), bucket.options());
+        let create = Expect::Create(TenantSettings::default());
+        attach(&store, &name, Generation(1), create).await.unwrap().index().clone()
+    })
+}
+
+fn view_before_the_race(index: Arc<Index>, ends_in_an_image: bool) -> View {
+    let (retiring, open) = (empty_layer(SAVED), empty_layer(RETIRING));
+    retiring.insert(&increments((SAVED + 1..=RETIRING).map(|lsn| (PAGE, lsn))));
+    if ends_in_an_image {
+        retiring.cut(PAGE, Lsn(RETIRING), &SyntheticRedo.base_of(&page_after(1..=RETIRING)));
+    }
+    retiring.freeze(Lsn(RETIRING));
+    open.insert(&increments((RETIRING + 1..=INGESTED).map(|lsn| (PAGE, lsn))));
+    let kept = Some(PageSet::with_own_cache(Lsn(SAVED)));
+    View { kept, recent: vec![retiring, open], ..View::of_saved(index) }
+}
+
+/// Retiring adds a layer's records to a cached page, or replaces the page if they end in an image.
+fn race_with_every_pair_of_actors(starts_cached: bool, ends_in_an_image: bool) {
+    let index = any_index();
+    for actors in ACTORS.into_iter().combinations_with_replacement(2) {
+        print!("{actors:?}: ");
+        let index = index.clone();
+        let orders = explore(move || {
+            let view = view_before_the_race(index.clone(), ends_in_an_image);
+            let view = Arc::new(ArcSwap::from_pointee(view));
+            if starts_cached {
+                Actor::Miss(SAVED).act(&view);
+            }
+            let start = |&actor: &Actor| {
+                let view = view.clone();
+                spawn(move || actor.act(&view))
+            };
+            let threads = Vec::from_iter(actors.iter().map(start));
+            retire_oldest(&view, &SyntheticRedo, async || {}).now_or_never().unwrap();
+            threads.into_iter().for_each(|thread| thread.join().unwrap());
+
+            let is_cached = is_cached_and_exact(&view.load(), INGESTED);
+            // A cache that kept nothing would pass every other check.
+            let evicts = actors.iter().any(|actor| matches!(actor, Actor::Evict));
+            assert!(is_cached || evicts || !starts_cached, "the page was lost");
+        });
+        println!("{orders} orders");
+    }
+}
+
+#[test]
+fn a_page_that_is_cached_while_its_layer_retires_lacks_no_change() {
+    race_with_every_pair_of_actors(false, false);
+}
+
+#[test]
+fn a_cached_page_gets_each_record_of_a_retiring_layer_once() {
+    race_with_every_pair_of_actors(true, false);
+}
+
+#[test]
+fn a_cached_page_that_a_retiring_layer_replaces_stays_exact() {
+    race_with_every_pair_of_actors(true, true);
+}
