@@ -24,6 +24,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Bounded chains](bounded-chains.md)
 - [Compaction: tiered merges, and old images thinned](compaction.md)
 - [Images from kept pages](images-from-memory.md)
+- [Checking the page cache: checksums, samples, a stress test and a model checker](checking-the-page-cache.md)
 - [When to flush](flush-policy.md)
 - [Who keeps the log that is not yet durable](who-keeps-the-log.md)
 

@@ -46,6 +46,16 @@ that fixed each. Bugs that were planted to try a test are not here.
 | 09574de | A client took an old route, to an earlier tenant of the name, for proof that its own was gone, and never looked again. |
 | 7a76a52 | A controller that had lost its records called a server `invalid` until that had registered again. |
 
+## Cached pages that nothing checked
+
+No wrong answer was seen. [Its own page](checking-the-page-cache.md) has the design.
+
+| Bug | Regression test |
+|---|---|
+| A cached page or block had no checksum, so a flipped bit was served, and could become a durable image. | `an_item_with_any_flipped_bit_is_dropped_and_counted_even_after_an_append` |
+| Snapshots and cuts made durable images from cached pages that were never compared with the layers. | `a_snapshot_of_wrong_pages_is_dropped…`, `a_sampled_cut_of_a_wrong_page…` |
+| Four races that were planted in the page cache passed every test. | `interleavings::page_cache`, as `scripts/plant-races` shows |
+
 ## From the stampede test on busy cores
 
 [Its own page](stampede-test.md) has the traces. Neither bug changes an answer.

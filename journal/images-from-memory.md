@@ -34,6 +34,7 @@ now waits unless they are twice what is retained.
 
 ## The price
 
-- An image now rests on memory that has no checksum, as cut chains already did. A scan would have checked its inputs.
+- An image now rests on memory, as cut chains already did. A scan would have checked its inputs. Kept pages have since
+  got [a checksum, and a sample of them is compared with the layers](checking-the-page-cache.md).
 - A snapshot costs one extra flush, so tenants with under 32 MB of deltas are still scanned.
 - A tenant that is larger than the log's memory, or has more than one page in 32 missing, is scanned too, and can still be held back.

@@ -133,6 +133,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} loses or refuses data"
           description: "No answer is affected. Drain the server, and replace the disk."
 
+      - alert: TidewellCacheIsWrong
+        expr: >-
+          increase(tidewell_damaged_cache_items_total[1h]) + increase(tidewell_wrong_cached_pages_total[1h]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has found wrong pages in its memory"
+          description: "Its hardware is faulty, or this is a bug. Others may have gone unnoticed. Drain the server, and keep its log."
+
       - alert: TidewellPassesItsMemory
         expr: tidewell_resident_bytes > tidewell_memory_budget_bytes
         for: 5m
