@@ -4,7 +4,6 @@
 //! controller's redirect would, so they work while the controller is down. Each is safe to repeat.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -14,11 +13,7 @@ use tokio::time::{timeout, timeout_at};
 
 use crate::http::Call;
 use crate::routes::Owner;
-use crate::tenant::{Setback, Tenant};
-
-/// How often the route is checked while a call waits. HTTP has no pings, so only the tenant's
-/// move shows that its server has frozen.
-const ROUTE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+use crate::tenant::{ROUTE_CHECK_INTERVAL, Setback, Tenant};
 
 impl Tenant {
     /// The tenant's state as its owner sees it.
@@ -111,14 +106,10 @@ impl Tenant {
         url.query_pairs_mut()
             .append_pair("incarnation", &owner.route.incarnation.to_string())
             .append_pair("generation", &generation.to_string());
+        // HTTP has no pings, so only the tenant's move shows that its server has frozen.
         let moved = async {
-            while timeout(ROUTE_CHECK_INTERVAL, self.whereabouts.superseded(generation))
-                .await
-                .is_err()
-            {
-                self.context.router.doubt(&self.whereabouts);
-            }
-            Err(Error::moved(format!("{} has left generation {generation}", self.name())))
+            _ = timeout(ROUTE_CHECK_INTERVAL, self.whereabouts.superseded(generation)).await;
+            Err(self.watch_route(generation).await)
         };
         tokio::select! {
             biased;

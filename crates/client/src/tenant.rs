@@ -19,7 +19,7 @@ use tidewell_types::{Error, ErrorCode, Generation, Incarnation, TenantName};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::backoff::Backoff;
-use crate::connection::ConnectionError;
+use crate::connection::{Connection, ConnectionError};
 use crate::http::Call;
 use crate::options::ClientOptions;
 use crate::routes::{Owner, Router, Whereabouts};
@@ -30,6 +30,9 @@ use crate::window::Place;
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// A server's wait ends this long before the deadline at most, so that its refusal arrives in time.
 const LONGEST_MARGIN: Duration = Duration::from_millis(50);
+/// How often the route is checked while a read or an HTTP call waits at a server. A replaced owner
+/// that is cut off from the store still answers pings, and may not know that it was replaced.
+pub(crate) const ROUTE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a tenant is looked up while it waits its turn at a server that does not answer.
 const LOST_DOUBT_INTERVAL: Duration = Duration::from_millis(200);
 /// Stands for any longer deadline, which could overflow the clock.
@@ -225,20 +228,23 @@ impl Tenant {
         deadline: Instant,
     ) -> Result<Response, Setback> {
         let (pool, _open) = owner.pool_for(&operation);
-        let target = Target {
-            tenant: self.name().clone(),
-            incarnation: owner.route.incarnation,
-            generation: self.whereabouts.generation().max(owner.route.generation),
-        };
+        let generation = self.whereabouts.generation().max(owner.route.generation);
+        let incarnation = owner.route.incarnation;
+        let target = Target { tenant: self.name().clone(), incarnation, generation };
         let wait_ms = u32::try_from(wait.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
         let request = Request::Tenant { target, wait_ms, operation };
         let connection = pool.connection()?;
-        let mut response = connection.call(&request, deadline).await?;
+        let mut response = self.call_owner(&connection, &request, generation, deadline).await?;
         if let Response::Refused { error, .. } = &response
             && error.code == ErrorCode::Unauthorized
             && let Some(token) = self.context.router.http.credentials.token(Some(self.name()))
         {
-            response = Box::pin(connection.call_with(token, &request, deadline)).await?;
+            response = match Box::pin(connection.call(&Request::Token(token), deadline)).await? {
+                Response::Pong => {
+                    Box::pin(self.call_owner(&connection, &request, generation, deadline)).await?
+                }
+                refusal => refusal,
+            };
         }
         match response {
             Response::Pages(ref pages) => self.accept(owner, pages.generation)?,
@@ -251,6 +257,39 @@ impl Tenant {
             Response::Pong => return Err(misfit(owner)),
         }
         Ok(response)
+    }
+
+    /// Makes a call that names `generation`. A slow read is given up once the tenant has moved on.
+    /// The server ends any other request after its `wait_ms`, and the route is checked then.
+    async fn call_owner(
+        &self,
+        connection: &Connection,
+        request: &Request,
+        generation: Generation,
+        deadline: Instant,
+    ) -> Result<Response, Setback> {
+        let is_read = matches!(request, Request::Tenant { operation: Operation::Read { .. }, .. });
+        let reminder = is_read.then(|| Instant::now() + ROUTE_CHECK_INTERVAL);
+        let mut ticket = connection.begin(request, deadline, reminder).await?;
+        if let Some(outcome) = ticket.response_unless_slow().await {
+            return Ok(outcome?);
+        }
+        tokio::select! {
+            biased;
+            outcome = ticket.response() => Ok(outcome?),
+            moved = Box::pin(self.watch_route(generation)) => Err(moved.into()),
+        }
+    }
+
+    /// Keeps having the route checked, and returns `moved` once a higher generation has begun.
+    pub(crate) async fn watch_route(&self, generation: Generation) -> Error {
+        loop {
+            self.context.router.doubt(&self.whereabouts);
+            let superseded = self.whereabouts.superseded(generation);
+            if timeout(ROUTE_CHECK_INTERVAL, superseded).await.is_ok() {
+                return Error::moved(format!("{} has left generation {generation}", self.name()));
+            }
+        }
     }
 
     /// Makes attempts until one succeeds, one is refused for good, or the deadline comes; the

@@ -9,7 +9,7 @@ use tidewell_layer::Namespace;
 use tidewell_remote::{Edit, Index, Swept};
 use tidewell_residency::Meter;
 use tidewell_types::{Digest, Error, Generation, Lsn, Mark, Page, PageNo, TenantSettings};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::attachment::{Attachment, Progress};
 use crate::read::{Trace, expect_reads, read_from_layers, read_kept, trace_page};
@@ -22,6 +22,12 @@ use crate::{compact, condense, flush, heat, ingest, retention, sweep};
 
 /// The processor cannot have the memory of more pages on its way.
 const PAGES_AT_ONCE: usize = 4;
+/// A read waits this long for the disk and the store, unless its caller allows longer. Its fetches
+/// go on after that, so a retry joins them or finds their bytes.
+const STORAGE_WAIT: Duration = Duration::from_secs(10);
+/// How often a read that waits for storage looks whether its attachment has ended. To be woken for
+/// that, every read of the disk would have to take a lock that all the tenant's readers share.
+const END_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An attached tenant. Once the attachment has ended, every request fails with `moved`.
 ///
@@ -92,7 +98,8 @@ impl Tenant {
     }
 
     /// Builds each page as of `lsn` in the buffer that comes with it, and sets the flag beside that
-    /// if it had to wait for the store. It waits up to `wait` for `lsn` to be ingested.
+    /// if it had to wait for the store. It waits up to `wait` for `lsn` to be ingested, and then
+    /// for the disk and the store for up to `wait` or 10 s, whichever is longer.
     pub async fn read(
         &self,
         lsn: Lsn,
@@ -118,14 +125,44 @@ impl Tenant {
                 }
             }
         }
-        let read = match &mut missing[..] {
+        match &mut missing[..] {
             [] => Ok(()),
-            [only] => only.await,
-            several => try_join_all(several).await.map(drop),
-        };
-        match read {
-            Ok(()) => Ok(()),
-            Err(error) => Err(Box::pin(attachment.explain(&view, error)).await),
+            [only] => Box::pin(self.wait_for_storage(&view, wait, only)).await,
+            several => {
+                let all = try_join_all(several);
+                Box::pin(self.wait_for_storage(&view, wait, all)).await.map(drop)
+            }
+        }
+    }
+
+    /// Runs a read of the layers of `view`, but not for long after the attachment has ended, nor
+    /// for longer than `wait` or [`STORAGE_WAIT`]. The store's own retries and queues can take minutes.
+    async fn wait_for_storage<T>(
+        &self,
+        view: &View,
+        wait: Duration,
+        read: impl Future<Output = Result<T, tidewell_residency::Error>>,
+    ) -> Result<T, Error> {
+        let mut read = pin!(async {
+            match read.await {
+                Ok(found) => Ok(found),
+                Err(error) => Err(Box::pin(self.0.explain(view, error)).await),
+            }
+        });
+        // Intervals are counted, so that storage is not blamed for a time when the read did not run.
+        let limit = wait.max(STORAGE_WAIT);
+        let mut waited = Duration::ZERO;
+        loop {
+            if let Ok(outcome) = timeout(END_CHECK_INTERVAL, &mut read).await {
+                return outcome;
+            }
+            self.0.check_live_for_read()?;
+            waited += END_CHECK_INTERVAL;
+            if waited >= limit {
+                let error = Error::unavailable(format!("storage did not answer within {limit:?}"));
+                self.0.context.metrics.note_failed_read(error.code);
+                return Err(error);
+            }
         }
     }
 
@@ -142,10 +179,8 @@ impl Tenant {
             self.wait_for_log(lsn, wait).await?;
         }
         let (log_time, view) = (began.elapsed(), self.view_at(lsn)?);
-        match trace_page(&self.0.context, &view, page, lsn, out).await {
-            Ok(trace) => Ok(Trace { log_time, ..trace }),
-            Err(error) => Err(self.0.explain(&view, error).await),
-        }
+        let trace = trace_page(&self.0.context, &view, page, lsn, out);
+        Ok(Trace { log_time, ..self.wait_for_storage(&view, wait, trace).await? })
     }
 
     /// The view for a read at `lsn`, which has been ingested.

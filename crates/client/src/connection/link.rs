@@ -4,6 +4,7 @@
 //! through its own [`Ticket`], and its id holds a serial number as well as its place in the table,
 //! so the late response to an abandoned call never reaches the next call in that place.
 
+use std::future::poll_fn;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -58,7 +59,7 @@ struct State {
     outbox: BytesMut,
     calls: Slab<Call>,
     serial: NonZeroU32,
-    /// No call's deadline is earlier. The call that set it may be gone.
+    /// No call's deadline or reminder is earlier. The call that set it may be gone.
     first_deadline: Option<Instant>,
     driver: Option<Waker>,
     /// The work that has been asked for in all, and up to the latest request that was answered.
@@ -72,11 +73,29 @@ struct Call {
     /// [`State::asked`] once this had been.
     asked: u64,
     deadline: Instant,
+    /// When the caller wants to hear that the call is slow, until it has been told.
+    reminder: Option<Instant>,
+    is_slow: bool,
     waker: Option<Waker>,
     outcome: Option<Result<Response, ConnectionError>>,
 }
 
 impl Call {
+    /// When the driver must next look at the call.
+    fn alarm(&self) -> Instant {
+        self.reminder.map_or(self.deadline, |reminder| reminder.min(self.deadline))
+    }
+
+    /// Fails the call if its deadline has passed, or else calls it slow if its reminder has.
+    fn keep_time(&mut self, now: Instant) -> Option<Waker> {
+        if self.deadline <= now {
+            return self.settle(Err(ConnectionError::TimedOut));
+        }
+        self.reminder.take_if(|reminder| *reminder <= now)?;
+        self.is_slow = true;
+        self.waker.take()
+    }
+
     fn settle(&mut self, outcome: Result<Response, ConnectionError>) -> Option<Waker> {
         self.outcome.get_or_insert(outcome);
         self.waker.take()
@@ -119,6 +138,7 @@ impl Link {
         &self,
         request: &Request,
         deadline: Instant,
+        reminder: Option<Instant>,
     ) -> Result<Option<Ticket<'_>>, ConnectionError> {
         let mut state = self.state.lock();
         let full = state.outbox.len() >= OUTBOX_BYTES;
@@ -130,8 +150,10 @@ impl Link {
         state.serial = state.serial.checked_add(1).unwrap_or(NonZeroU32::MIN);
         let id = u64::from(state.serial.get()) << 32 | state.calls.vacant_key() as u64;
         let asked = state.asked;
-        let key = state.calls.insert(Call { id, asked, deadline, waker: None, outcome: None });
-        state.first_deadline = state.first_deadline.into_iter().chain([deadline]).min();
+        let call =
+            Call { id, asked, deadline, reminder, is_slow: false, waker: None, outcome: None };
+        state.first_deadline = state.first_deadline.into_iter().chain([call.alarm()]).min();
+        let key = state.calls.insert(call);
         request.encode(id, &mut state.outbox);
         let driver = state.driver.take();
         drop(state);
@@ -187,14 +209,14 @@ impl Link {
         !self.state.lock().calls.is_empty()
     }
 
-    /// Fails the calls whose deadline has passed. Looks again no sooner than `next_look`.
+    /// Fails the calls whose deadline has passed, and tells the callers whose reminder has. Looks
+    /// again no sooner than `next_look`.
     pub fn expire(&self, now: Instant, next_look: Instant) {
         let mut state = self.state.lock();
-        let overdue = state.calls.iter_mut().filter(|(_, call)| call.deadline <= now);
         let wakers: Vec<_> =
-            overdue.filter_map(|(_, call)| call.settle(Err(ConnectionError::TimedOut))).collect();
+            state.calls.iter_mut().filter_map(|(_, call)| call.keep_time(now)).collect();
         let waiting = state.calls.iter().filter(|(_, call)| call.outcome.is_none());
-        state.first_deadline = waiting.map(|(_, call)| call.deadline.max(next_look)).min();
+        state.first_deadline = waiting.map(|(_, call)| call.alarm().max(next_look)).min();
         drop(state);
         wakers.into_iter().for_each(Waker::wake);
     }
@@ -233,22 +255,42 @@ fn work(request: &Request) -> u64 {
 }
 
 /// A call's place in the table, which it gives up when it is answered or dropped.
-pub(super) struct Ticket<'a> {
+pub(crate) struct Ticket<'a> {
     link: &'a Link,
     key: Option<usize>,
 }
 
 impl Ticket<'_> {
-    pub fn poll(&mut self, context: &Context) -> Poll<Result<Response, ConnectionError>> {
+    /// Waits for the call's response.
+    pub async fn response(&mut self) -> Result<Response, ConnectionError> {
+        loop {
+            if let Some(outcome) = self.response_unless_slow().await {
+                return outcome;
+            }
+        }
+    }
+
+    /// The same, but returns `None` once if the call's reminder comes first. The call then goes on.
+    pub fn response_unless_slow(
+        &mut self,
+    ) -> impl Future<Output = Option<Result<Response, ConnectionError>>> {
+        poll_fn(|context| self.poll(context))
+    }
+
+    fn poll(&mut self, context: &Context) -> Poll<Option<Result<Response, ConnectionError>>> {
         let key = self.key.expect("a call is not polled after it has ended");
         let mut state = self.link.state.lock();
-        let Some(outcome) = state.calls[key].outcome.take() else {
-            state.calls[key].waker = Some(context.waker().clone());
+        let call = &mut state.calls[key];
+        let Some(outcome) = call.outcome.take() else {
+            if std::mem::take(&mut call.is_slow) {
+                return Poll::Ready(None);
+            }
+            call.waker = Some(context.waker().clone());
             return Poll::Pending;
         };
         state.calls.remove(key);
         self.key = None;
-        Poll::Ready(outcome)
+        Poll::Ready(Some(outcome))
     }
 }
 

@@ -10,7 +10,6 @@ mod driver;
 mod link;
 mod liveness;
 
-use std::future::poll_fn;
 use std::sync::Arc;
 
 use tidewell_net::Network;
@@ -21,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use driver::Driver;
 pub use link::ConnectionError;
 pub(crate) use link::Health;
-use link::Link;
+use link::{Link, Ticket};
 
 /// A connection that carries any [`Request`], with no routing and no retries.
 ///
@@ -75,16 +74,25 @@ impl Connection {
         request: &Request,
         deadline: Instant,
     ) -> Result<Response, ConnectionError> {
+        self.begin(request, deadline, None).await?.response().await
+    }
+
+    /// Sends a request. Its ticket calls it slow if there is no response by `reminder`.
+    pub(crate) async fn begin(
+        &self,
+        request: &Request,
+        deadline: Instant,
+        reminder: Option<Instant>,
+    ) -> Result<Ticket<'_>, ConnectionError> {
         let link = &*self.0.0;
-        let mut ticket = loop {
-            match link.submit(request, deadline)? {
-                Some(ticket) => break ticket,
+        loop {
+            match link.submit(request, deadline, reminder)? {
+                Some(ticket) => return Ok(ticket),
                 None => Box::pin(timeout_at(deadline, link.room()))
                     .await
                     .map_err(|_| ConnectionError::TimedOut)?,
             }
-        };
-        poll_fn(|context| ticket.poll(context)).await
+        }
     }
 
     /// Presents a token, which holds on this connection until it expires, and then makes the call.

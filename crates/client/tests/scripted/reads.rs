@@ -372,3 +372,26 @@ async fn reads_leave_the_shared_connections_while_their_tenant_has_many_unanswer
     let _calm = read(&scene.tenant);
     assert_eq!(scene.server.next().await.connection, shared);
 }
+
+/// The old owner answers pings, as one does that is cut off from the store alone.
+#[tokio::test]
+async fn a_read_that_a_replaced_owner_never_answers_goes_to_the_new_owner() {
+    let mut scene = Scene::new().await;
+    warm(&mut scene).await;
+    let (stuck, _never_answered) = (read(&scene.tenant), scene.server.next().await);
+    let _cut_off = scene.replace_server(2).await;
+    scene.server.next().await.serve(2);
+    assert_eq!(retries(stuck).await, 1);
+}
+
+#[tokio::test]
+async fn a_slow_read_is_not_sent_again_while_its_route_stands() {
+    let mut scene = Scene::new().await;
+    warm(&mut scene).await;
+    let mut directory = scene.controller.directory.subscribe();
+    let lookups = directory.borrow().lookups;
+    let (slow, asked) = (read(&scene.tenant), scene.server.next().await);
+    soon(directory.wait_for(|directory| directory.lookups >= lookups + 2)).await.unwrap();
+    asked.serve(1);
+    assert_eq!(retries(slow).await, 0);
+}

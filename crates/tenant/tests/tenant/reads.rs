@@ -6,7 +6,7 @@ use std::pin::pin;
 use futures::poll;
 use tidewell_layer::StratumKind;
 use tidewell_remote::testing::{Kind, Logged};
-use tidewell_types::{Entry, ErrorCode, Lsn, PageNo, TenantSettings};
+use tidewell_types::{Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo, TenantSettings};
 use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT, read, refusal};
@@ -26,6 +26,47 @@ fn a_read_ahead_of_the_log_waits_for_it_and_is_then_refused() {
         assert!(poll!(&mut waiting).is_pending());
         checked.touch([0; 9]).await;
         assert!(waiting.await.unwrap()[0] == checked.model.page(PageNo(0), Lsn(5)));
+    });
+}
+
+/// A tenant whose only layer is in the store alone.
+async fn cold_tenant(server: &Server) -> Checked {
+    let mut checked = Checked::create(server, "a").await;
+    checked.fill(0..20).await;
+    checked.flush().await;
+    checked.tenant.evict().await;
+    checked
+}
+
+#[test]
+fn a_read_that_waits_for_a_silent_store_is_refused_after_ten_seconds_or_its_longer_wait() {
+    for (wait, limit) in [(0, 10), (15, 15)] {
+        simulate(async {
+            let server = Server::new(Setup::manual().without_cache().without_disk());
+            let checked = cold_tenant(&server).await;
+            let _held = server.bucket.hold(is_layer_read);
+            let (asked, mut page) = (Instant::now(), [0; PAGE_BYTES]);
+            let mut pages = [(PageNo(7), &mut page, false)];
+            let outcome = checked.tenant.read(checked.tip(), &mut pages, wait * SECOND).await;
+            assert_eq!(refusal(outcome), ErrorCode::Unavailable);
+            assert_eq!(asked.elapsed().as_secs(), limit);
+        });
+    }
+}
+
+#[test]
+fn a_read_that_waits_for_a_silent_store_is_sent_on_when_its_tenant_is_detached() {
+    simulate(async {
+        let server = Server::new(Setup::manual().without_cache().without_disk());
+        let checked = cold_tenant(&server).await;
+        let _held = server.bucket.hold(is_layer_read);
+        let mut waiting = pin!(read(&checked.tenant, &[PageNo(7)], checked.tip()));
+        assert!(poll!(&mut waiting).is_pending());
+
+        let (name, asked) = (&checked.tenant.namespace().tenant, Instant::now());
+        server.host.detach(name, checked.tenant.generation()).await;
+        assert_eq!(refusal(waiting.await), ErrorCode::Moved);
+        assert!(asked.elapsed() <= 2 * SECOND);
     });
 }
 
