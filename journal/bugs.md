@@ -261,6 +261,7 @@ None changes an answer.
 | **Wrong bytes.** The Rust client skipped the route check for a bare position at or below the end of its own last append. That number outlived its generation and its incarnation, so a replaced owner's log was returned at a position that the new owner had made durable. Keeping the generation with the number would not have been enough: the client's own log can be the one that was replaced. | The exception is gone. Every answer above durable at a bare position is checked with the controller. | `a_client_that_wrote_…` (three tests in `promises/fencing.rs`) |
 | **Wrong bytes.** A new handle started from its client's cached route, and bound itself to a deleted tenant whose server had not heard of the deletion. | A handle has the controller confirm its incarnation before its first read at a bare position. | `a_new_handle_never_gets_a_deleted_tenants_pages…` |
 | **A hang.** A read waited at a replaced owner that was cut off from the store. The server's fetch had four attempts of 2, 4, 8 and 16 s, after an unbounded wait for a connection, and the read did not notice the end of its attachment. The client looked the route up only after a refusal, and the server answered its pings. | The client checks the route every second while a read is unanswered. The server refuses a read after 10 s of waiting for storage (or `wait_ms`, if that is longer), and within a second of a detach. | `a_read_that_a_replaced_owner_never_answers…`, `a_read_that_waits_for_a_silent_store…` (two tests) |
+| The Python client started from an unconfirmed route, which may be a deleted tenant's. It read an earlier incarnation's position in the present one, skipped the route check for generation 0, and took a route to an earlier incarnation for proof that its own tenant was gone. | It follows rules 2 and 3 of the protocol in all four cases. | `it_takes_no_route_or_position_of_an_earlier_incarnation…` |
 
 ## From requests that are valid and slow
 

@@ -91,12 +91,14 @@ class Tenant:
 
     def read(self, lsn, *pages, generation=None):
         """Up to 256 pages at `lsn`. Pass the `generation` that the position came with, if any."""
+        if generation and generation < self.route["incarnation"]:
+            raise Refused("no_such_tenant", "the position is from an earlier tenant of this name")
         self.answered_in = max(self.answered_in, generation or 0)
 
         def attempt():
             body = self.call(READ, struct.pack(f"<{1 + len(pages)}Q", lsn, *pages))
             starts = range(8, len(body), 1 + PAGE_BYTES)
-            if generation is None and any(body[at] & ABOVE_DURABLE for at in starts):  # Rule 2.
+            if not generation and any(body[at] & ABOVE_DURABLE for at in starts):  # Rule 2.
                 self._look_up()
                 if self.route.get("unconfirmed") or self.route["generation"] > self.answered_in:
                     raise Refused("moved", "the server that answered may have been replaced")
@@ -161,10 +163,12 @@ class Tenant:
 
     def _look_up(self):
         route = self._http("GET", f"{self.url}/route")
-        if self.route and route["incarnation"] != self.route["incarnation"]:  # Rule 3.
-            if not route.get("unconfirmed"):
+        ours = self.route["incarnation"] if self.route else 0
+        if route["incarnation"] != ours:  # Rule 3.
+            if route.get("unconfirmed") or route["incarnation"] < ours:
+                raise Refused("unavailable", "the controller's records may be old")
+            if ours:
                 raise Refused("no_such_tenant", "the name is now another tenant's")
-            raise Refused("unavailable", "the controller has not checked its records yet")
         if self.route and route["address"] != self.route["address"]:
             self.close()
         self.route = route

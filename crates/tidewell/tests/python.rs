@@ -108,3 +108,44 @@ async fn its_writer_resends_lost_log_to_a_new_owner_and_stops_for_a_rival() {
     drop(child.stdin.take());
     assert!(child.wait().await.unwrap().success());
 }
+
+/// The controller's first answers are replaced by those that one with old records gives.
+const WITH_OLD_RECORDS: &str = r#"
+import sys
+from tidewell import *
+
+class Misled(Tenant):
+    old_routes = []
+
+    def _http(self, method, url):
+        return self.old_routes.pop() if self.old_routes else super()._http(method, url)
+
+deleted = Tenant(sys.argv[1], "shop", create=True)
+deleted._http("DELETE", deleted.url)
+writer = Writer(Tenant(sys.argv[1], "shop", create=True))
+lsn = writer.append(patch(0, 0, b"new"))
+
+Misled.old_routes = [{**deleted.route, "unconfirmed": True}]
+shop = Misled(sys.argv[1], "shop")
+assert shop.route == writer.tenant.route, "it started from an unconfirmed route"
+
+Misled.old_routes = [deleted.route]
+assert shop.read(lsn, 0)[0].startswith(b"new")
+
+Misled.old_routes = [shop.route]
+shop.read(lsn, 0, generation=0)
+assert not Misled.old_routes, "generation 0 spared it the route check"
+
+try:
+    shop.read(lsn, 0, generation=deleted.route["generation"])
+    sys.exit("a deleted tenant's position was read in its successor")
+except Refused as refusal:
+    assert refusal.code == "no_such_tenant"
+"#;
+
+#[tokio::test]
+async fn it_takes_no_route_or_position_of_an_earlier_incarnation_for_the_present_one() {
+    let (cluster, _dir) = launch(false).await;
+    let output = python().args(["-c", WITH_OLD_RECORDS, &cluster.url()]).output().await.unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+}
