@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::join_all;
-use tidewell_client::{LogWriter, Position, Progress, Tenant, WriterOptions};
+use tidewell_client::{Client, LogWriter, Position, Progress, Tenant, WriterOptions};
 use tidewell_protocol::http::RouteAnswer;
 use tidewell_protocol::wire::{MAX_READ_PAGES, Marks};
 use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PageNo, TenantName};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::api::{Api, parse};
 use crate::author::Author;
@@ -26,14 +27,24 @@ const FAULT: Duration = Duration::from_secs(10);
 const BURST: usize = 24;
 
 /// Starts all the clients of a tenant. They end after the calm has begun.
-pub(crate) fn start(stage: &Arc<Stage>, subject: &Arc<Subject>, rng: &mut Rng) -> JoinSet<()> {
+///
+/// `compute` is the one client that outlives the tenant. It writes and reads each tenant that plays
+/// the part, so whatever the library remembers of a generation or an incarnation meets the next.
+pub(crate) fn start(
+    stage: &Arc<Stage>,
+    subject: &Arc<Subject>,
+    compute: &Client,
+    rng: &mut Rng,
+) -> JoinSet<()> {
     let mut cast = Cast { stage, subject, rng, clients: JoinSet::new() };
     if subject.part.forks {
         cast.add(|actor| actor.write_as_rival(true));
         cast.add(|actor| actor.write_as_rival(false));
         cast.add(Actor::read_stubbornly);
+        cast.add_on(compute.clone(), Actor::write_then_read);
     } else {
-        cast.add(Actor::write);
+        cast.add_on(compute.clone(), Actor::write);
+        cast.add_on(compute.clone(), Actor::read_bare_positions);
         cast.add(Actor::read);
     }
     if subject.part.is_hot {
@@ -61,18 +72,34 @@ impl Cast<'_> {
         &mut self,
         act: impl FnOnce(Actor) -> F + Send + 'static,
     ) {
+        let client = new_client(self.stage, self.rng);
+        self.add_on(client, act);
+    }
+
+    fn add_on<F: Future<Output = ()> + Send>(
+        &mut self,
+        client: Client,
+        act: impl FnOnce(Actor) -> F + Send + 'static,
+    ) {
         let (stage, subject, mut rng) = (self.stage.clone(), self.subject.clone(), self.rng.fork());
         self.clients.spawn(async move {
-            let tenant = bind(&stage, &subject, &mut rng).await;
+            let tenant = bind_on(&client, &subject, &mut rng).await;
             let author = subject.author(rng.u64(..));
             act(Actor { stage, subject, tenant, author, rng }).await;
         });
     }
 }
 
+pub(crate) fn new_client(stage: &Stage, rng: &mut Rng) -> Client {
+    stage.client(rng.u64(..), DEADLINE)
+}
+
 /// A handle of a new client that means this very tenant, and no other of its name.
 pub(crate) async fn bind(stage: &Stage, subject: &Subject, rng: &mut Rng) -> Tenant {
-    let client = stage.client(rng.u64(..), DEADLINE);
+    bind_on(&new_client(stage, rng), subject, rng).await
+}
+
+async fn bind_on(client: &Client, subject: &Subject, rng: &mut Rng) -> Tenant {
     loop {
         let (asked, tenant) = (subject.now(), client.tenant(&subject.name));
         match tenant.route().await {
@@ -146,6 +173,38 @@ impl Actor {
         }
     }
 
+    /// Writes beside the rivals for a moment, as a compute does until it restarts, and then reads at
+    /// bare positions with the same handle. Its log is often lost, and replaced by a rival's.
+    async fn write_then_read(mut self) {
+        while self.goes_on(40).await {
+            let asked = self.subject.now();
+            match timeout(DEADLINE, self.write_and_read_back()).await {
+                Ok(Err(error)) if error.code != ErrorCode::Conflict => {
+                    self.subject.note(asked, Fact::Refused(Asked::Other, error));
+                }
+                _ => {}
+            }
+            for _ in 0..self.rng.usize(..400) {
+                if !self.goes_on(40).await {
+                    return;
+                }
+                self.read_a_bare_position().await;
+            }
+        }
+    }
+
+    async fn write_and_read_back(&mut self) -> Result<(), Error> {
+        let writer = self.open_writer().await?;
+        let tip = writer.progress().appended;
+        let entries = self.author.entries(tip.lsn, self.rng.usize(1..=8 * self.subject.part.batch));
+        self.subject.sending(tip, &entries);
+        writer.append_all(&entries).await?;
+        let written = writer.wait_ingested(writer.progress().appended.lsn).await?;
+        let pages = self.author.some_pages(1);
+        _ = read_patiently(&self.subject, &self.tenant, written.lsn.into(), &pages).await;
+        Ok(())
+    }
+
     /// Continues whatever log a server holds, with new entries every time. A `stubborn` writer
     /// stays with its server until that sends it away, and so writes to replaced owners.
     async fn write_as_rival(mut self, stubborn: bool) {
@@ -185,12 +244,16 @@ impl Actor {
     /// Reads through the library naming no generation, half of the time at durable positions.
     async fn read_bare_positions(mut self) {
         while self.goes_on(40).await {
-            let (Position { mut lsn, .. }, pages) = self.choose_read();
-            if self.rng.bool() {
-                lsn = lsn.min(self.subject.newest().durable.lsn);
-            }
-            _ = read_patiently(&self.subject, &self.tenant, lsn.into(), &pages).await;
+            self.read_a_bare_position().await;
         }
+    }
+
+    async fn read_a_bare_position(&mut self) {
+        let (Position { mut lsn, .. }, pages) = self.choose_read();
+        if self.rng.bool() {
+            lsn = lsn.min(self.subject.newest().durable.lsn);
+        }
+        _ = read_patiently(&self.subject, &self.tenant, lsn.into(), &pages).await;
     }
 
     /// Asks any controller for the route, or for a page.

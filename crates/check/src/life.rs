@@ -33,9 +33,9 @@ pub(crate) async fn play(stage: Arc<Stage>, part: Part, prefix: String, mut rng:
     let mut names = (0..).map(|take| format!("{prefix}-{}-{take}", part.number));
     let mut new_name = || names.next().unwrap_or_default().parse().expect("the prefix is valid");
     let mut subject = create(&stage, &part, new_name(), &mut rng).await;
-    let mut burials = JoinSet::new();
+    let (mut burials, compute) = (JoinSet::new(), clients::new_client(&stage, &mut rng));
     loop {
-        let clients = clients::start(&stage, &subject, &mut rng);
+        let clients = clients::start(&stage, &subject, &compute, &mut rng);
         let life = part.life_ms.clone().map_or(u64::MAX, |range| rng.u64(range));
         let until_due = async {
             sleep(Duration::from_millis(life)).await;

@@ -1,6 +1,7 @@
 //! The load: writers, readers and operators, who use the real client and tell the model everything.
 
 mod author;
+mod computes;
 mod observer;
 mod operator;
 mod readers;
@@ -73,6 +74,7 @@ pub fn start(cluster: &mut Cluster) {
             true => &[
                 |job| Box::pin(writers::rival(job, false)),
                 |job| Box::pin(writers::rival(job, true)),
+                |job| Box::pin(computes::write_then_read(job)),
             ],
             false => &[|job| Box::pin(writers::library(job))],
         };

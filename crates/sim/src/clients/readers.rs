@@ -39,7 +39,7 @@ async fn with_the_library(job: &Job, bare: f64) -> bool {
 }
 
 /// Returns whether the tenant may still be there.
-async fn read(job: &Job, position: Position, pages: &[PageNo]) -> bool {
+pub async fn read(job: &Job, position: Position, pages: &[PageNo]) -> bool {
     let question = Question::new(&job.id, position.generation, position.lsn, pages);
     // A reader that gives up early cancels whatever it had begun.
     let tenant = if chance(0.1) {
@@ -109,7 +109,7 @@ pub async fn at_any_old_address(job: Job) {
     }
 }
 
-fn any_position(job: &Job) -> Position {
+pub fn any_position(job: &Job) -> Position {
     model::tenant(&job.id, |tenant| {
         let (generation, Lsn(tip)) = tenant.reach(one_of(&[0, 0, 0, 1, 2]));
         let (horizon, durable) = (tenant.horizon().0, tenant.durable().lsn.0);
@@ -127,7 +127,7 @@ fn any_position(job: &Job) -> Position {
 }
 
 /// Now and then one that was never written.
-fn any_pages(job: &Job) -> Vec<PageNo> {
+pub fn any_pages(job: &Job) -> Vec<PageNo> {
     let page = |_| PageNo(one_of(&job.plan.pages).0.wrapping_add(chance(0.03).into()));
     (0..scale(6)).map(page).collect()
 }

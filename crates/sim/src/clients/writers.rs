@@ -3,31 +3,42 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_client::{Connection, Progress, WriterOptions};
+use tidewell_client::{Connection, LogWriter, Progress, WriterOptions};
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
 use tidewell_types::{Error, ErrorCode, Generation, Lsn};
 use tokio::time::Instant;
 
 use super::author::compose;
-use super::{Job, rest};
+use super::{Job, computes, rest};
 use crate::dice::{chance, one_of, scale};
 use crate::model;
 use crate::tally::{count, demand};
 
+/// Writes one history, and reads with the same handle meanwhile.
 pub async fn library(job: Job) {
-    if let Err(error) = write_and_save(&job).await {
+    let reads = async {
+        computes::keep_reading(&job).await;
+        std::future::pending().await
+    };
+    let outcome = tokio::select! { biased; outcome = write_and_save(&job) => outcome, never = reads => never };
+    if let Err(error) = outcome {
         job.id.refused(&error);
     }
 }
 
-async fn write_and_save(Job { plan, tenant, id, .. }: &Job) -> Result<(), Error> {
+/// Opens the library's writer, and has the model judge all its progress.
+pub async fn open_writer(Job { tenant, id, .. }: &Job) -> Result<LogWriter, Error> {
     let judged = id.clone();
     let judge = move |now: Progress| judged.acknowledged(now.generation, now.ingested, now.durable);
     let capacity_bytes = one_of(&[30_000, 1 << 20, 256 << 20]);
     let options =
         WriterOptions { capacity_bytes, on_progress: Some(Arc::new(judge)), ..Default::default() };
-    let writer = tenant.open_writer(options).await?;
+    tenant.open_writer(options).await
+}
+
+async fn write_and_save(job @ Job { plan, id, .. }: &Job) -> Result<(), Error> {
+    let writer = open_writer(job).await?;
     let mut end = writer.progress().appended;
     let saved = async {
         while rest(plan.pace).await {

@@ -1,0 +1,88 @@
+//! Computes: long-lived users of the library that write a tenant's log and read it back.
+//!
+//! One client serves a compute for the whole run, and one handle for a whole incarnation. So whatever
+//! the library remembers of a generation or an incarnation is still there in the next one.
+
+use std::time::Duration;
+
+use tidewell_types::{Error, ErrorCode, Generation, Lsn};
+use tokio::time::timeout;
+
+use super::author::compose;
+use super::readers::{any_pages, any_position, read};
+use super::writers::open_writer;
+use super::{Job, rest};
+use crate::dice::{chance, scale};
+use crate::model::{self, Id, Question};
+use crate::tally::count;
+
+/// A writer retries for ever, and a compute that restarts does not wait for that.
+const WRITING_LIMIT: Duration = Duration::from_secs(3);
+
+/// Writes beside the tenant's rivals for a while, as a compute does until it restarts, and then reads
+/// for a while. Its log is often lost, and replaced by a rival's.
+pub async fn write_then_read(job: Job) {
+    while rest(job.plan.pace).await {
+        if let Ok(Err(error)) = timeout(WRITING_LIMIT, write(&job)).await
+            && error.code != ErrorCode::Conflict
+            && !job.id.refused(&error)
+        {
+            return;
+        }
+        for _ in 0..scale(64) {
+            if !rest(job.plan.pace / 2).await || !read_once(&job).await {
+                return;
+            }
+        }
+    }
+}
+
+async fn write(job @ Job { plan, id, .. }: &Job) -> Result<(), Error> {
+    let writer = open_writer(job).await?;
+    let mut end = writer.progress().appended;
+    for _ in 0..scale(8) {
+        let entries = compose(plan, end.lsn);
+        end = model::tenant(id, |tenant| tenant.sending(end, &entries));
+        writer.append_all(&entries).await?;
+    }
+    let position = writer.wait_ingested(end.lsn).await?;
+    count("done: a compute read its own log back");
+    read(job, position, &any_pages(job)).await;
+    Ok(())
+}
+
+/// Reads beside the handle's own writer, until the load ends or the tenant is gone.
+pub async fn keep_reading(job: &Job) {
+    while rest(2 * job.plan.pace).await && read_once(job).await {}
+}
+
+/// Reads at a position without a generation, for which the client has only its own memory and the
+/// controller. Returns whether the tenant may still be there.
+async fn read_once(job: &Job) -> bool {
+    if chance(0.2) {
+        read_with_a_new_handle(job).await;
+    }
+    let durable = model::tenant(&job.id, |tenant| tenant.durable().lsn);
+    let lsn = if chance(0.5) { durable } else { any_position(job).lsn };
+    read(job, lsn.into(), &any_pages(job)).await
+}
+
+/// A new handle means the tenant that has the name now, whichever one its client has a route to.
+async fn read_with_a_new_handle(job @ Job { user, plan, .. }: &Job) {
+    let living = || model::name(&plan.name, |name| name.confirmed());
+    let Some(incarnation) = living() else { return };
+    let (id, pages) = (Id(plan.name.clone(), incarnation), any_pages(job));
+    let durable: Lsn = model::tenant(&id, |tenant| tenant.durable().lsn);
+    let question = Question::new(&id, Generation(0), durable, &pages);
+    let outcome = user.client.tenant(&plan.name).read(durable, &pages).await;
+    if living() != Some(incarnation) {
+        return;
+    }
+    if id != job.id {
+        count("reached: a new handle read beside one to an earlier incarnation");
+    }
+    match outcome {
+        Ok(batch) => question.answered(&Vec::from_iter(batch.pages.into_iter().map(|it| it.bytes))),
+        Err(failed) => _ = question.refused(&failed.error),
+    }
+}
