@@ -161,6 +161,15 @@ goes untold, so the controller now logs whom it displaces, and the simulation li
 A second review agreed that the check was wrong there, and not the system: the protocol says that the old owner is not told of a move
 by force, whenever its attach lands. But the excuse had come to rest on the controller's word alone. Now an operator must have asked too.
 
+## Clients that write and then read
+
+The simulation missed [a bug that gave wrong bytes](bugs.md#from-a-review-of-the-clients) in more than 100,000 seeds, because
+each of its clients either wrote or read, and the bug lay in what the library remembered of its own appends. Now every
+library writer also reads at bare positions with the same handle, and a tenant with rivals has a *compute*, which writes
+beside them through the library and then reads for a while. A compute keeps one client for the whole run, and sometimes
+makes a new handle on it. With the bug planted again (`trust-own-appends.patch`), *ExactReads* fails at seed 11. Without
+it, seeds 0 to 2,999 passed. The history check has the same kind of client.
+
 ## Images from kept pages
 
 The load needed no change to reach them. Seeds 400,000 to 429,999 pass, with 79,825 such images in 13,337 seeds, and 346,266 blocks that
