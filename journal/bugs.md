@@ -27,6 +27,8 @@ that fixed each. Bugs that were planted to try a test are not here.
 | Connections whose token had expired kept their places, and so locked out the tenant's other clients. | `connections_whose_token_has_expired_give_up_their_places` |
 | A valid token to read could take all of its tenant's connections, and lock out the writer. | `a_tenants_readers_cannot_take_the_places_of_its_writer` |
 | A token to read could spend its tenant's memory for waiting appends with watches, and have the writer's appends refused. | `a_tenants_readers_cannot_spend_its_writers_share_of_memory_by_watching` |
+| A token to read had a quiet, healthy server failed over, by reporting that it could not reach it. | `a_false_report_moves_its_own_tenant_and_leaves_the_server_and_the_others_alone` |
+| Such reports about the survivors kept a frozen server from being failed over. | `false_reports_about_every_survivor_do_not_hold_up_a_failover` |
 
 ## Work that stopped for good
 

@@ -36,7 +36,8 @@ clients alone. So a client that looks up a route names the owners that it cannot
 word, and the client may be the one that is cut off. It counts only against the owner of a tenant that it
 may read, only while that server's heartbeats say that no client at all has come, and only if another
 server does have clients. Inferring it from repeated lookups would have needed no change to clients, but
-a monitor that polls routes would then empty any idle server.
+a monitor that polls routes would then empty any idle server. Even so, one token to read could empty a quiet server, so
+[a report now needs confirming](clients-reports.md).
 
 **Load** is one number for each tenant: its shares of a server's design limits, added up. Each thread
 counts reads by itself and books 61 at a time to one tenant, so no cache line is shared on each read.

@@ -2,7 +2,8 @@
 //!
 //! Four things are watched apart, since each can fail alone: its heartbeats arrive, it answers the
 //! controller, it reaches the store, and clients reach it. Every verdict follows from when each last
-//! worked.
+//! worked. A client's report is never a verdict by itself, since any token can make one: a server is
+//! clientless only if the controller cannot connect to its port for clients either.
 //!
 //! A server whose link is full loses packets, and can seem to fail in any of those ways. Moving its
 //! load would only fill another link, so an answer that comes late puts every verdict off.
@@ -41,6 +42,12 @@ pub(crate) struct Signs {
     visited: Option<Instant>,
     /// From when until when, since then, clients have kept saying that they cannot reach it.
     missed: Option<(Instant, Instant)>,
+    /// Whether the controller's last probe of its port for clients failed.
+    is_client_port_shut: bool,
+    /// Whether such a probe bears out the latest report. This outlasts the reports.
+    is_miss_confirmed: bool,
+    /// When that port last greeted the controller.
+    greeted: Option<Instant>,
     store: StoreReach,
     /// Since when heartbeats have said `store`.
     store_since: Instant,
@@ -60,6 +67,9 @@ impl Signs {
             answered_late: None,
             visited: None,
             missed: None,
+            is_client_port_shut: false,
+            is_miss_confirmed: false,
+            greeted: None,
             store: StoreReach::Untested,
             store_since: now,
             well_since: now,
@@ -92,7 +102,30 @@ impl Signs {
 
     /// A client says that it cannot reach it.
     pub(crate) fn note_miss(&mut self, now: Instant) {
+        self.is_miss_confirmed &= self.is_reported(now) && self.is_client_port_shut;
         self.missed = Some((self.missed_since(now).unwrap_or(now), now));
+    }
+
+    /// Notes whether the controller could itself connect to the port for clients.
+    pub(crate) fn probe_client_port(&mut self, has_greeted: bool, now: Instant) {
+        self.note_any_gap(now);
+        self.is_client_port_shut = !has_greeted;
+        self.is_miss_confirmed |= !has_greeted;
+        self.greeted = has_greeted.then_some(now).or(self.greeted);
+    }
+
+    pub(crate) fn has_greeted_lately(&self, now: Instant) -> bool {
+        self.greeted.is_some_and(|at| now - at < self.silence)
+    }
+
+    /// Whether some client is saying that it cannot reach the server.
+    pub(crate) fn is_reported(&self, now: Instant) -> bool {
+        self.missed_since(now).is_some()
+    }
+
+    /// Whether such reports have gone on for as long as a failover takes, with no visit meanwhile.
+    pub(crate) fn is_reported_for_long(&self, now: Instant) -> bool {
+        self.is_missed(now) && self.missed_since(now).is_some_and(|at| now - at >= self.failover)
     }
 
     pub(crate) fn forget_misses(&mut self, now: Instant) {
@@ -105,8 +138,9 @@ impl Signs {
         self.missed.filter(|&(_, last)| now - last < self.silence).map(|(first, _)| first)
     }
 
-    /// It takes heartbeats from well after the first miss to show that nobody else gets through.
-    fn is_clientless(&self, now: Instant) -> bool {
+    /// Whether clients have reported the server, now or at length in the last minutes, and no visit
+    /// has refuted them. It takes heartbeats from well after the first report to show that.
+    pub(crate) fn is_missed(&self, now: Instant) -> bool {
         self.missed.is_some_and(|(first, last)| {
             let lasts = if last - first >= self.silence { CLIENTLESS_REST } else { self.silence };
             self.heard >= first + self.silence / 2 && now - last < lasts
@@ -127,7 +161,7 @@ impl Signs {
             Health::Unreachable
         } else if self.store == StoreReach::Lost {
             Health::Storeless
-        } else if self.is_clientless(now) {
+        } else if self.is_missed(now) && self.is_miss_confirmed {
             Health::Clientless
         } else {
             Health::Well
@@ -143,7 +177,10 @@ impl Signs {
             // It is running, and may only be very busy.
             Health::Unreachable => (now - self.answered) / 2,
             Health::Storeless => now - self.store_since,
-            Health::Clientless => now - self.missed_since(now)?,
+            Health::Clientless => {
+                let reported = self.missed_since(now)?;
+                now - self.greeted.map_or(reported, |greeted| greeted.max(reported))
+            }
         };
         let is_crowded = self.probed != Probed::Refused
             && self.answered_late.is_some_and(|at| now - at < 2 * self.failover);

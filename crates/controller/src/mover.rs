@@ -67,9 +67,12 @@ impl Mover {
         loop {
             let moves = self.ledger.with(|placement| {
                 let now = Instant::now();
-                let ordered = Balancer::ordered_moves(placement, now);
-                if !ordered.is_empty() || now < rebalance_at {
-                    return ordered;
+                let mut urgent = balancer.moves_for_clients(placement, now);
+                if urgent.is_empty() {
+                    urgent = Balancer::ordered_moves(placement, now);
+                }
+                if !urgent.is_empty() || now < rebalance_at {
+                    return urgent;
                 }
                 rebalance_at = now + REBALANCE_PAUSE;
                 balancer.rebalancing_moves(placement, now)

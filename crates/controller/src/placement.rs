@@ -50,6 +50,8 @@ pub(crate) struct Placement {
     has_census: bool,
     /// The tenants whose index may have a higher generation than their record.
     unconfirmed: HashSet<TenantName>,
+    /// The tenants whose clients cannot reach their owner: which server, and when they last said so.
+    reports: BTreeMap<TenantName, (ServerId, Instant)>,
 }
 
 impl Placement {
@@ -64,6 +66,7 @@ impl Placement {
             resting: BTreeMap::new(),
             unsaved: BTreeSet::new(),
             has_census: false,
+            reports: BTreeMap::new(),
             unconfirmed: saved.tenants.iter().map(|(name, _)| name.clone()).collect(),
         };
         for (name, mut record) in saved.tenants {
@@ -228,6 +231,10 @@ impl Placement {
         self.roster.probed(run, probed, now);
     }
 
+    pub(crate) fn probed_client_port(&mut self, run: &Run, has_greeted: bool, now: Instant) {
+        self.roster.probed_client_port(run, has_greeted, now);
+    }
+
     /// Notes that a client cannot reach these servers, if they own any of the tenants that it wants.
     pub(crate) fn note_misses(
         &mut self,
@@ -235,9 +242,13 @@ impl Placement {
         wanted: &[TenantName],
         now: Instant,
     ) {
-        let records = wanted.iter().filter_map(|name| self.tenants.get(name));
-        let owners = records.filter(|record| record.life.is_wanted()).map(|record| record.server);
-        owners.filter(|id| missed.contains(id)).for_each(|id| self.roster.note_miss(id, now));
+        for name in wanted {
+            let record = self.tenants.get(name).filter(|record| record.life.is_wanted());
+            if let Some(owner) = record.map(|it| it.server).filter(|id| missed.contains(id)) {
+                self.roster.note_miss(owner, now);
+                self.reports.insert(name.clone(), (owner, now));
+            }
+        }
     }
 
     /// Says what a name is waiting for.

@@ -1,6 +1,7 @@
 //! Asks every server each second whether it is there.
 //!
 //! Heartbeats show only that a server can open connections, and clients need it to accept them.
+//! While clients report that they cannot reach some server, the ports for clients are probed too.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ pub(crate) async fn keep_probing(
     patience: Duration,
 ) -> Result<(), Error> {
     let mut open: HashMap<ServerId, AbortOnDropHandle<_>> = HashMap::new();
+    let mut connecting: HashMap<ServerId, AbortOnDropHandle<_>> = HashMap::new();
     loop {
         let runs = ledger.with(|placement| placement.roster().runs()).await?;
         open.retain(|_, question| !question.is_finished());
@@ -32,6 +34,16 @@ pub(crate) async fn keep_probing(
                 ledger.with(|placement| placement.probed(&run, probed, Instant::now())).await
             };
             open.entry(id).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(question)));
+        }
+        let ports = ledger.with(|it| it.roster().client_ports_to_probe(Instant::now())).await?;
+        connecting.retain(|_, probe| !probe.is_finished());
+        for (run, address) in ports {
+            let (id, ledger, servers) = (run.server, ledger.clone(), servers.clone());
+            let probe = async move {
+                let has_greeted = servers.probe_client_port(&address, patience).await;
+                ledger.with(|it| it.probed_client_port(&run, has_greeted, Instant::now())).await
+            };
+            connecting.entry(id).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(probe)));
         }
         sleep(PERIOD).await;
     }

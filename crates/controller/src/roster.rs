@@ -124,6 +124,46 @@ impl Roster {
         }
     }
 
+    /// The servers' ports for clients, if it is time to probe them: while any server is reported.
+    pub(crate) fn client_ports_to_probe(&self, now: Instant) -> Vec<(Run, String)> {
+        if !self.members().any(|(_, server)| server.signs.is_reported(now)) {
+            return Vec::new();
+        }
+        let port =
+            |(id, server): (_, &Server)| Some((self.run(id)?, server.record.address.clone()));
+        self.members().filter_map(port).collect()
+    }
+
+    /// A failure counts only if another server has greeted, since a firewall may keep the
+    /// controller from all of these ports.
+    pub(crate) fn probed_client_port(&mut self, run: &Run, has_greeted: bool, now: Instant) {
+        let mut others = self.members().filter(|&(id, _)| id != run.server);
+        let counts = has_greeted || others.any(|(_, it)| it.signs.has_greeted_lately(now));
+        drop(others);
+        let server = self.servers.get_mut(&run.server).filter(|it| it.record.boot == run.boot);
+        if let Some(server) = server.filter(|_| counts) {
+            server.signs.probe_client_port(has_greeted, now);
+        }
+    }
+
+    /// Whether clients have lately reported the server, and no client has reached it since.
+    pub(crate) fn is_missed(&self, id: ServerId, now: Instant) -> bool {
+        self.servers.get(&id).is_some_and(|server| server.signs.is_missed(now))
+    }
+
+    /// Whether the server is well as far as the controller can see, though clients have reported it
+    /// for as long as a failover takes.
+    pub(crate) fn is_well_but_reported(&self, id: ServerId, now: Instant) -> bool {
+        self.is_well(id, now) && self.servers[&id].signs.is_reported_for_long(now)
+    }
+
+    /// The servers that may be given tenants, and that clients are reaching.
+    pub(crate) fn visited_takers(&self, now: Instant) -> impl Iterator<Item = ServerId> {
+        let is_visited =
+            move |id: &_| self.servers[id].signs.is_witness_to(Health::Clientless, now);
+        self.takers(now).filter(is_visited)
+    }
+
     /// Notes that a client cannot reach the server.
     pub(crate) fn note_miss(&mut self, id: ServerId, now: Instant) {
         self.servers.entry(id).and_modify(|server| server.signs.note_miss(now));

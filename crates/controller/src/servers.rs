@@ -12,8 +12,10 @@ use tidewell_protocol::control::{
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
+use tidewell_protocol::wire::GREETING;
 use tidewell_types::{Error, ServerId};
-use tokio::time::Instant;
+use tokio::io::AsyncReadExt;
+use tokio::time::{Instant, timeout};
 
 use crate::health::Probed;
 use crate::placement::{Action, Call};
@@ -30,6 +32,7 @@ pub(crate) struct Servers {
     /// Keeps one connection to each server. A machine that loses power closes none of the many that
     /// `http` keeps, and each would fail a probe of the server that has come back.
     prober: Http,
+    network: Network,
     credentials: Credentials,
 }
 
@@ -38,6 +41,7 @@ impl Servers {
         Ok(Servers {
             http: network.http(&HttpOptions::default())?,
             prober: network.http(&HttpOptions { idle_connections: 1, ..Default::default() })?,
+            network: network.clone(),
             credentials,
         })
     }
@@ -91,6 +95,13 @@ impl Servers {
             Err(why) if HttpError::is_refusal(&why) => Probed::Refused,
             Err(_) => Probed::Unanswered,
         }
+    }
+
+    /// Connects to a server as a client does, and tells whether the server greets.
+    pub(crate) async fn probe_client_port(&self, address: &str, patience: Duration) -> bool {
+        let mut greeting = [0; GREETING.len()];
+        let read = async { self.network.connect(address).await?.read_exact(&mut greeting).await };
+        matches!(timeout(patience, read).await, Ok(Ok(_))) && greeting == GREETING
     }
 
     pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {

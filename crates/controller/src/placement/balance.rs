@@ -1,4 +1,5 @@
-//! Chooses the moves that drain a server, fill one, or even out the load.
+//! Chooses the moves that drain a server, fill one, even out the load, or bring a tenant within
+//! reach of its clients.
 //!
 //! A move costs a tenant a pause and its cache, so rebalancing is reluctant. It begins only after a
 //! large gap has lasted, then goes on until the gap is small. It moves a few tenants at a time, none
@@ -7,13 +8,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
 
 use tidewell_protocol::http::Duty;
 use tidewell_types::{Generation, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::Placement;
-use crate::records::Life;
+use crate::records::{Life, TenantRecord};
 use crate::weight::{IDLE, Weight};
 
 const MOVES_FOR_AN_OPERATOR: usize = 64;
@@ -25,6 +27,9 @@ const SMALL_GAP: Weight = 10;
 const LEAST_LARGE_GAP: Weight = 4 * IDLE;
 /// A tenant rests after a move for this many times as long as a gap must last.
 const REST_FACTOR: u32 = 20;
+const MOVES_FOR_CLIENTS: usize = 256;
+/// A tenant's clients can have it moved at most once in this time, whether or not they are honest.
+const REST_AFTER_A_REPORT: Duration = Duration::from_secs(60);
 
 /// A move, and the record that it was chosen for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +45,7 @@ pub(crate) struct Move {
 pub(crate) struct Balancer {
     uneven_since: Option<Instant>,
     moved_at: HashMap<TenantName, Instant>,
+    moved_for_clients_at: HashMap<TenantName, Instant>,
 }
 
 /// Moves that have been chosen, and the weights of the servers that take tenants once they are made.
@@ -62,10 +68,45 @@ impl Balancer {
         moves
     }
 
+    /// Moves the tenants whose own clients cannot reach their owner, to servers that clients do reach.
+    ///
+    /// The controller cannot confirm these reports, so they fail no server over. They only move the
+    /// tenant that they were made for, with a flush first, as any planned move does.
+    pub(crate) fn moves_for_clients(
+        &mut self,
+        placement: &mut Placement,
+        now: Instant,
+    ) -> Vec<Move> {
+        let silence = placement.timing.silence;
+        placement.reports.retain(|_, &mut (_, at)| now - at < silence);
+        self.moved_for_clients_at.retain(|_, &mut at| now - at < REST_AFTER_A_REPORT);
+        let mut plan = Plan::new(placement, placement.roster.visited_takers(now));
+        for (name, &(reported, _)) in &placement.reports {
+            let is_there =
+                |it: &TenantRecord| it.server == reported && matches!(it.life, Life::Attached(_));
+            if placement.tenants.get(name).is_some_and(is_there)
+                && placement.roster.is_well_but_reported(reported, now)
+                && !self.moved_for_clients_at.contains_key(name)
+                && plan.moves.len() < MOVES_FOR_CLIENTS
+                && let Some(lightest) = plan.lightest()
+            {
+                plan.choose(name, lightest);
+                self.moved_for_clients_at.insert(name.clone(), now);
+            }
+        }
+        if !plan.moves.is_empty() {
+            let tenants = plan.moves.len();
+            tracing::warn!(tenants, "moving tenants whose clients say that they cannot reach them");
+        }
+        plan.moves
+    }
+
     /// The moves that even out the load, if it is time for any.
     pub(crate) fn rebalancing_moves(&mut self, placement: &Placement, now: Instant) -> Vec<Move> {
         let (roster, patience) = (&placement.roster, placement.timing.rebalance);
         let settled = roster.takers(now).filter(|&id| roster.has_been_well(id, patience, now));
+        // Otherwise it would refill a server that tenants have just left for their clients' sake.
+        let settled = settled.filter(|&id| !roster.is_missed(id, now));
         let mut plan = Plan::new(placement, settled);
         let has_lasted = self.uneven_since.is_some_and(|since| now - since >= patience);
         let is_large = plan.gap() >= plan.share_of_mean(LARGE_GAP).max(LEAST_LARGE_GAP);

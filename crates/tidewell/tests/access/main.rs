@@ -5,6 +5,7 @@ mod expiry;
 mod floods;
 mod frames;
 mod positions;
+mod reports;
 mod rig;
 mod routes;
 mod secrets;

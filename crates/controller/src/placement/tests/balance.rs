@@ -1,6 +1,6 @@
 use tidewell_protocol::http::Duty;
 
-use super::failover::Seems::{self, Dead, Well};
+use super::failover::Seems::{self, Dead, MissedBySome, Reported, Visited, Well};
 use super::*;
 
 impl World {
@@ -9,6 +9,7 @@ impl World {
         let round = |_| {
             self.pass(1, servers);
             let mut moves = Balancer::ordered_moves(&mut self.placement, self.now);
+            moves.extend(balancer.moves_for_clients(&mut self.placement, self.now));
             moves.extend(balancer.rebalancing_moves(&self.placement, self.now));
             for planned in &moves {
                 assert!(self.placement.make(planned, self.now));
@@ -147,4 +148,36 @@ fn a_drained_server_takes_over_only_once_filled_and_a_removed_one_leaves_nothing
     assert_eq!((world.counts(), world.placement.unfinished().len()), (vec![2], 0));
     world.register(0, 7).unwrap();
     assert_eq!(world.placement.roster.duty(dead), Some(Duty::Serving));
+}
+
+#[test]
+fn a_tenant_whose_clients_cannot_reach_its_owner_moves_alone_and_is_not_balanced_back() {
+    let (mut world, mut balancer) = (World::with_tenants(&[2, 30], false), Balancer::default());
+    world.pass(10, &[Visited; 2]);
+    assert_eq!(world.balance(&mut balancer, 7, &[Reported, Visited]), [0, 0, 0, 0, 1, 0, 0]);
+    assert_eq!([world.owner("0-0"), world.owner("0-1")], [1, 0]);
+    world.balance(&mut balancer, 120, &[Well, Visited]);
+    assert_eq!(world.counts(), [1, 31]);
+}
+
+#[test]
+fn no_tenant_moves_for_a_client_that_may_itself_be_cut_off() {
+    for seems in [[MissedBySome, Visited], [Reported, Reported], [Reported, Well]] {
+        let mut world = World::with_tenants(&[2, 2], false);
+        world.pass(10, &[Visited; 2]);
+        assert_eq!(world.moves_in(60, &seems), 0);
+    }
+}
+
+#[test]
+fn clients_can_have_their_tenant_moved_only_once_a_minute() {
+    let (mut world, mut balancer) = (World::with_tenants(&[2, 2], false), Balancer::default());
+    let mut moves = 0;
+    for _ in 0..100 {
+        let owner = world.owner("0-0");
+        world.placement.note_misses(&[ServerId(owner)].into(), &[name("0-0")], world.now);
+        let seems = if owner == 0 { [Well, Visited] } else { [Visited, Well] };
+        moves += world.balance(&mut balancer, 1, &seems)[0];
+    }
+    assert_eq!(moves, 2);
 }

@@ -19,10 +19,14 @@ pub(super) enum Seems {
     Crowded,
     /// Clients reach it.
     Visited,
-    /// Clients try to reach it, and none does.
+    /// Clients try to reach it, and none does. Nor does the controller, on their port.
     Missed,
-    /// Some clients reach it and others cannot.
+    /// Some clients reach it. Others cannot, and nor can the controller, on their port.
     MissedBySome,
+    /// A client of its first tenant says that it cannot reach it, but the controller can.
+    Reported,
+    /// Clients reach it, but the controller is kept from their port.
+    VisitedBehindFirewall,
 }
 use Seems::*;
 
@@ -57,19 +61,24 @@ impl World {
             Crowded => Probed::Late,
             _ => Probed::Answered,
         };
-        if matches!(seems, Missed | MissedBySome) {
+        if matches!(seems, Missed | MissedBySome | Reported) {
             let wanted = name(&format!("{server}-0"));
             self.placement.note_misses(&[ServerId(server)].into(), &[wanted], self.now);
         }
         let run = self.placement.roster.run(ServerId(server)).unwrap();
         self.placement.probed(&run, probed, self.now);
+        if self.placement.roster.client_ports_to_probe(self.now).iter().any(|it| it.0 == run) {
+            let is_shut =
+                matches!(seems, Dead | Frozen | Missed | MissedBySome | VisitedBehindFirewall);
+            self.placement.probed_client_port(&run, !is_shut, self.now);
+        }
         let store = match (seems, self.placement.roster.wants_store_tried(self.now)) {
             (Dead | Frozen | Mute | Crowded, _) => return,
             (Storeless, _) | (IdleWithoutStore, true) => StoreReach::Lost,
             (_, true) => StoreReach::Proved,
             (_, false) => StoreReach::Untested,
         };
-        let has_clients = matches!(seems, Visited | MissedBySome);
+        let has_clients = matches!(seems, Visited | MissedBySome | VisitedBehindFirewall);
         let heartbeat = Heartbeat { store, has_clients, ..self.plain_heartbeat(server) };
         self.placement.heartbeat(&heartbeat, self.now);
     }
@@ -232,6 +241,38 @@ fn a_client_that_may_itself_be_cut_off_moves_nothing() {
         world.pass(20, &[Well, Visited]);
         assert_eq!(world.counts(), [2, 2]);
     }
+}
+
+#[test]
+fn a_report_that_the_controller_cannot_confirm_fails_no_server_over() {
+    for seems in [[Reported, Visited], [Missed, VisitedBehindFirewall]] {
+        let mut world = World::with_tenants(&[2, 2], false);
+        world.pass(10, &[Visited; 2]);
+        world.pass(60, &seems);
+        assert_eq!(world.counts(), [2, 2]);
+        assert!(world.placement.roster.is_well(ServerId(0), world.now));
+    }
+}
+
+#[test]
+fn one_failed_probe_does_not_confirm_the_reports_that_follow_it() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    world.pass(10, &[Visited; 2]);
+    for _ in 0..10 {
+        world.pass(5, &[Reported, Visited]);
+        world.pass(1, &[Missed, Visited]);
+    }
+    world.pass(2, &[Reported, Visited]);
+    assert_eq!(world.counts(), [2, 2]);
+    assert!(world.placement.roster.is_well(ServerId(0), world.now));
+}
+
+#[test]
+fn false_reports_about_every_survivor_do_not_hold_up_a_failover() {
+    let mut world = World::with_tenants(&[2, 2, 2], false);
+    world.pass(10, &[Reported, Reported, Well]);
+    world.pass(6, &[Reported, Reported, Frozen]);
+    assert_eq!(world.counts(), [3, 3, 0]);
 }
 
 #[test]
