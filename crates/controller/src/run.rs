@@ -54,7 +54,8 @@ pub async fn run(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
-    let (guard, network) = Guard::open(&config.access, &[config.listen])?;
+    let (guard, network) =
+        Guard::open(&config.access, &[config.listen], config.advertise_url.as_deref())?;
     guard.check_urls(&config.advertise_url)?;
     let storage: Box<dyn Storage> = match (config.etcd, &config.dir) {
         (Some(members), None) => {

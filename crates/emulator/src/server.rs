@@ -11,13 +11,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::response::IntoResponse;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
-use hyper::{Request, Response};
+use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use s3s::service::S3Service;
+use tidewell_protocol::serving::{check_host, check_same_origin};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -107,12 +109,13 @@ impl Emulator {
 
     /// Serves until `shutdown` fires. Requests that are open then, held ones too, are dropped.
     pub async fn serve(self, shutdown: CancellationToken) {
-        let Self { listener, bucket, lock, store, traffic, .. } = self;
+        let Self { listener, address, bucket, lock, store, traffic, .. } = self;
         let tasks = TaskTracker::new();
         let front = Arc::new(Front {
             routes: TowerToHyperService::new(routes::router(store.clone(), traffic.clone())),
             s3: Backend { bucket, store, traffic, tasks: tasks.clone() }.into_service(),
             tasks: tasks.clone(),
+            is_on_loopback: address.ip().to_canonical().is_loopback(),
         });
         while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
             match accepted {
@@ -140,6 +143,8 @@ struct Front {
     routes: TowerToHyperService<axum::Router>,
     s3: S3Service,
     tasks: TaskTracker,
+    /// Elsewhere it may go by any name, and its operator has accepted that nothing protects it.
+    is_on_loopback: bool,
 }
 
 impl Front {
@@ -160,6 +165,10 @@ impl Front {
         request: Request<Incoming>,
         shutdown: CancellationToken,
     ) -> Result<Response<Body>, ConnectionCut> {
+        let host = if self.is_on_loopback { check_host(request.headers(), &[]) } else { Ok(()) };
+        if let Err(refusal) = host.and_then(|()| check_same_origin(request.headers())) {
+            return Ok((StatusCode::FORBIDDEN, refusal.message).into_response());
+        }
         if routes::claims(&request) {
             let Ok(response) = self.routes.call(request).await;
             return Ok(response);

@@ -43,7 +43,7 @@ fn guard(directory: &Path) -> Guard {
     std::fs::write(&token, ADMINISTRATOR.expose()).unwrap();
     let config =
         AccessConfig { token_keys: Some(keys), token_file: Some(token), ..CONFIG.access.clone() };
-    Guard::open(&config, &[]).unwrap().0
+    Guard::open(&config, &[], None).unwrap().0
 }
 
 fn parse<T: Args + FromArgMatches>(flags: &str) -> T {

@@ -1,12 +1,15 @@
 //! What the controller's and the servers' HTTP handlers share, so that both refuse alike.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 
 use axum::Json;
 use axum::body::{Body, to_bytes};
 use axum::extract::{FromRequestParts, Path};
-use axum::http::StatusCode;
+use axum::http::header::{HOST, ORIGIN};
 use axum::http::request::Parts;
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use prometheus_client::registry::Registry;
 use serde::de::DeserializeOwned;
@@ -44,6 +47,44 @@ impl<S: Send + Sync> FromRequestParts<S> for Named {
         let path = Path::<HashMap<String, String>>::from_request_parts(parts, state).await;
         let path = path.map_err(Error::invalid)?;
         Ok(Named(path.get("tenant").map_or("", String::as_str).parse()?))
+    }
+}
+
+/// Fails if a browser sent the request for a page of another site.
+///
+/// A process without keys obeys whoever can reach it, and a browser on the same machine or network
+/// would lend that reach to any page. Other clients send neither of these headers.
+pub fn check_same_origin(headers: &HeaderMap) -> Result<(), Error> {
+    let text = |name| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
+    let is_own = |origin: &str| {
+        let both = origin.split_once("://").zip(text(HOST.as_str()));
+        both.is_some_and(|((_, origin), host)| origin.eq_ignore_ascii_case(host))
+    };
+    // A GET for an image or a link has no `Origin`. "none" is an address that the user entered.
+    let is_own_site = matches!(text("sec-fetch-site"), None | Some("same-origin" | "none"));
+    match is_own_site && text(ORIGIN.as_str()).is_none_or(is_own) {
+        true => Ok(()),
+        false => Err(Error::unauthorized("a page of another site may not make this request")),
+    }
+}
+
+/// Fails if the request's `Host` is a name that a stranger could own, and not one of `allowed`.
+///
+/// A page can make its own name resolve to this process (DNS rebinding), and is then of the same
+/// origin. No stranger can do that with an IP address, a name under `localhost`, or a name without
+/// a dot.
+pub fn check_host(headers: &HeaderMap, allowed: &[String]) -> Result<(), Error> {
+    let Some(header) = headers.get(HOST) else { return Ok(()) };
+    let is_safe = |authority: Authority| {
+        let host = authority.host().to_ascii_lowercase();
+        host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+            || !host.contains('.')
+            || host.ends_with(".localhost")
+            || allowed.iter().any(|name| name.eq_ignore_ascii_case(&host))
+    };
+    match Authority::try_from(header.as_bytes()).is_ok_and(is_safe) {
+        true => Ok(()),
+        false => Err(Error::unauthorized(format!("{header:?} is not one of the allowed hosts"))),
     }
 }
 

@@ -119,7 +119,11 @@ fn this_machine(
     threads: Threads,
     open_files: u64,
 ) -> Result<Surroundings, StartError> {
-    let (guard, network) = Guard::open(&config.access, &[config.listen, config.http_listen])?;
+    let (guard, network) = Guard::open(
+        &config.access,
+        &[config.listen, config.http_listen],
+        config.advertise_url.as_deref(),
+    )?;
     guard.check_urls(config.controller.urls().iter().chain(&config.advertise_url))?;
     let boot = RandomState::new().hash_one(std::process::id());
     // A connection to the store can keep 400 KB of buffer, so little memory means few of them.

@@ -27,6 +27,9 @@ pub struct AccessConfig {
     /// Listen beyond loopback even without tokens or without TLS
     #[arg(long)]
     pub insecure: bool,
+    /// Without tokens, also answer HTTP requests for these host names, with commas between them
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    pub allowed_hosts: Vec<String>,
 }
 
 /// Why a process will not start as it was told to.
@@ -55,7 +58,7 @@ pub enum AccessError {
 impl AccessConfig {
     /// Fails unless the flags fit together, and are enough for listening on these addresses.
     pub(crate) fn check(&self, addresses: &[SocketAddr]) -> Result<(), AccessError> {
-        let AccessConfig { token_keys, token_file, tls_cert, tls_key, tls_ca, insecure } = self;
+        let AccessConfig { token_keys, token_file, tls_cert, tls_key, tls_ca, insecure, .. } = self;
         for (flag, given, other, needed) in [
             ("--token-keys", token_keys, "--token-file", token_file),
             ("--tls-cert", tls_cert, "--tls-key", tls_key),

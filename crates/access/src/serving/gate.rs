@@ -21,7 +21,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tidewell_net::{Listener, Stream};
-use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES};
+use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, check_host, check_same_origin};
 use tidewell_types::Error;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -129,6 +129,12 @@ impl Gate {
         seat: &Mutex<Seat>,
     ) -> Result<Option<(Scope, Duration)>, Box<Response>> {
         let need = need(request.method(), request.uri().path());
+        // A browser adds no token by itself, so only a process without keys can be misled by one.
+        // What needs no token tells nothing, and a link from another site may lead to the console.
+        if self.guard.verifier.is_none() && need != Need::Nothing {
+            check_host(request.headers(), &self.guard.allowed_hosts).map_err(forbidden)?;
+            check_same_origin(request.headers()).map_err(forbidden)?;
+        }
         let (scope, time_left) = match (self.identify(request.headers(), &need), &need) {
             (Ok(identity), _) => identity,
             (Err(_), Need::Nothing) => return Ok(None),

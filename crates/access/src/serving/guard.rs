@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::Uri;
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
 use tidewell_net::{Network, Stream};
@@ -31,19 +32,26 @@ pub struct Guard {
     /// Its own token, for its calls to the others.
     pub credentials: Credentials,
     pub(crate) verifier: Option<Arc<Verifier>>,
+    /// The names that HTTP requests may be addressed to, if there is no verifier.
+    pub(crate) allowed_hosts: Vec<String>,
     token_file: Option<PathBuf>,
     tls: Option<(Arc<Certificate>, Arc<ServerConfig>)>,
 }
 
 impl Guard {
     /// Reads the keys of a process that is about to listen on `addresses`, unless they are too few.
-    /// Also returns the network on which it is to call the others.
+    /// HTTP requests may name the host of `advertised_url`. Also returns the network on which the
+    /// process is to call the others.
     pub fn open(
         config: &AccessConfig,
         addresses: &[SocketAddr],
+        advertised_url: Option<&str>,
     ) -> Result<(Guard, Network), AccessError> {
         config.check(addresses)?;
         let mut guard = Guard { token_file: config.token_file.clone(), ..Guard::default() };
+        let advertised =
+            advertised_url.and_then(|url| Some(url.parse::<Uri>().ok()?.host()?.into()));
+        guard.allowed_hosts = config.allowed_hosts.iter().cloned().chain(advertised).collect();
         if let Some(path) = &config.token_keys {
             guard.verifier = Some(Arc::new(Verifier::read(path, system_clock)?));
         }

@@ -4,6 +4,7 @@ mod browser;
 mod bucket;
 mod commands;
 mod console;
+mod cross_site;
 mod demo;
 mod launcher;
 mod monitoring;
