@@ -30,6 +30,7 @@ that fixed each. Bugs that were planted to try a test are not here.
 | A token to read had a quiet, healthy server failed over, by reporting that it could not reach it. | `a_false_report_moves_its_own_tenant_and_leaves_the_server_and_the_others_alone` |
 | Such reports about the survivors kept a frozen server from being failed over. | `false_reports_about_every_survivor_do_not_hold_up_a_failover` |
 | A controller, a server or an emulator without keys obeyed cross-site requests and rebound host names, so a web page could raise a horizon or delete a tenant. | `no_role_obeys_a_page_of_another_site_or_a_rebound_name` |
+| A process that was restarted at once after `kill -9` could exit, because its predecessor still held the port or the directory. | `a_role_waits_for_the_directory_and_the_port_of_a_process_that_is_ending` |
 
 ## Work that stopped for good
 

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use tidewell_access::serving::{AccessError, Budget, Gate, Guard, Lobby};
-use tidewell_net::{HttpError, Listener, Network};
+use tidewell_net::{HttpError, Listener, Network, acquire_when_released};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -64,11 +65,14 @@ pub async fn run(
                 Etcd::new(&Network::default(), members, &config.etcd_prefix, config.lease_seconds);
             Box::new(etcd.map_err(RunError::Http)?)
         }
-        (None, Some(dir)) => Box::new(Embedded::open(dir)?),
+        (None, Some(dir)) => {
+            let is_in_use = |why: &_| matches!(why, StorageError::InUse(_));
+            Box::new(acquire_when_released(|| async { Embedded::open(dir) }, is_in_use).await?)
+        }
         _ => return Err(RunError::NoStorage),
     };
-    let listener =
-        network.listen(config.listen).map_err(|why| RunError::Listen(config.listen, why))?;
+    let listener = network.listen_when_released(config.listen, &Handle::current()).await;
+    let listener = listener.map_err(|why| RunError::Listen(config.listen, why))?;
     let url = config.advertise_url.unwrap_or_else(|| guard.url_of(listener.address()));
     on_ready(&url);
     serve(storage, network, guard, listener, url, config.timing, shutdown).await

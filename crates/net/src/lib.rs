@@ -6,6 +6,7 @@
 mod http;
 mod listener;
 mod network;
+mod restart;
 pub mod simulated;
 mod stream;
 mod tls;
@@ -13,5 +14,6 @@ mod tls;
 pub use http::{Http, HttpError, HttpOptions};
 pub use listener::Listener;
 pub use network::Network;
+pub use restart::acquire_when_released;
 pub use stream::{Detached, Stream};
 pub use tls::Session;

@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use rustls::{ClientConfig, RootCertStore};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 
 use crate::http::{Http, HttpError, HttpOptions};
 use crate::listener::{Listener, Source};
+use crate::restart::acquire_when_released;
 use crate::simulated::Interface;
 use crate::stream::Stream;
 use crate::tls::{Session, client_config};
@@ -51,6 +53,19 @@ impl Network {
         socket.bind(address)?;
         let address = socket.local_addr()?;
         Ok(Listener::new(Source::Tcp(socket.listen(BACKLOG)?), address))
+    }
+
+    /// Listens with `runtime`, after waiting a while for a process that is ending to free the port.
+    pub async fn listen_when_released(
+        &self,
+        address: SocketAddr,
+        runtime: &Handle,
+    ) -> io::Result<Listener> {
+        let listen = || async {
+            let _inside = runtime.enter();
+            self.listen(address)
+        };
+        acquire_when_released(listen, |why| why.kind() == io::ErrorKind::AddrInUse).await
     }
 
     /// Connects to `HOST:PORT`.

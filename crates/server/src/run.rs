@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tidewell_access::serving::{AccessError, Gate, Guard, Lobby};
-use tidewell_net::{HttpError, HttpOptions, Listener, Network};
+use tidewell_net::{HttpError, HttpOptions, Listener, Network, acquire_when_released};
 use tidewell_protocol::control::Register;
 use tidewell_remote::{OpenError, ProbeError, Store, StoreOptions};
 use tidewell_residency::{FileSystem, LocalFiles, Meter, Residency};
@@ -98,13 +98,16 @@ pub fn run(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
-    let lock = lock_directory(&config.dir)?;
+    // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
+    let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
+    let lock = own.block_on(acquire_when_released(
+        || async { lock_directory(&config.dir) },
+        |why| matches!(why, StartError::DirectoryInUse(_)),
+    ))?;
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
     make_room_for_descriptors(&lock, open_files);
     let (threads, running) =
         Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
-    // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
-    let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
     let served = own.block_on(async {
         let surroundings = this_machine(&config, threads, open_files)?;
         serve(config, surroundings, on_ready, shutdown).await
@@ -155,8 +158,8 @@ pub async fn serve(
     let Surroundings { boot, threads, network, guard, store, open_files, resident_bytes, .. } =
         &surroundings;
     let Threads { ingest, background, .. } = threads;
-    let binary = listen(network, config.listen, ingest)?;
-    let http = listen(network, config.http_listen, background)?;
+    let binary = listen(network, config.listen, ingest).await?;
+    let http = listen(network, config.http_listen, background).await?;
     let identity = Register {
         server: config.id,
         boot: *boot,
@@ -270,11 +273,13 @@ fn make_room_for_descriptors(any: &File, open_files: u64) {
     let _ = fcntl_dupfd_cloexec(any, highest as i32);
 }
 
-fn listen(
+async fn listen(
     network: &Network,
     address: SocketAddr,
     runtime: &Handle,
 ) -> Result<Listener, StartError> {
-    let _inside = runtime.enter();
-    network.listen(address).map_err(|why| StartError::Listen(address, why))
+    network
+        .listen_when_released(address, runtime)
+        .await
+        .map_err(|why| StartError::Listen(address, why))
 }

@@ -1,7 +1,10 @@
 //! Runs one role until it is told to stop. Each prints `ready URL` once it listens.
 
+use std::io::ErrorKind;
+
 use anyhow::Result;
-use tidewell_emulator::Emulator;
+use tidewell_emulator::{Emulator, StartError};
+use tidewell_net::acquire_when_released;
 
 use crate::output::announce_ready;
 use crate::panics::abort_on_panic;
@@ -21,7 +24,11 @@ pub async fn controller(config: tidewell_controller::Config) -> Result<()> {
 pub async fn emulator(config: tidewell_emulator::Config) -> Result<()> {
     abort_on_panic();
     let shutdown = shutdown_token()?;
-    let emulator = Emulator::bind(config).await?;
+    let is_in_use = |why: &StartError| match why {
+        StartError::Listen(_, why) => why.kind() == ErrorKind::AddrInUse,
+        other => matches!(other, StartError::DirectoryInUse(_)),
+    };
+    let emulator = acquire_when_released(|| Emulator::bind(config.clone()), is_in_use).await?;
     announce_ready(emulator.url());
     emulator.serve(shutdown).await;
     Ok(())

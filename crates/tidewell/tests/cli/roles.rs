@@ -6,7 +6,8 @@ use std::process::Stdio;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewell_local::{Cluster, Node};
+use tidewell_emulator::aws_variables;
+use tidewell_local::{Cluster, Node, Port};
 
 use crate::shell::{
     Shell, Site, TIDEWELL, eventually, http, lines, next_line, signal, small_cluster,
@@ -92,6 +93,34 @@ async fn a_second_controller_on_one_directory_is_refused() {
     let dir = site.cluster.dir_of(Node::Controller);
     let line = format!("controller --listen 127.0.0.1:0 --dir {}", dir.display());
     site.shell.fails(&line, "another controller is using").await;
+}
+
+#[tokio::test]
+async fn a_role_waits_for_the_directory_and_the_port_of_a_process_that_is_ending() {
+    let mut shell = Shell(vec![("RUST_LOG".into(), "tidewell_net=debug".into())]);
+    let store = aws_variables("http://127.0.0.1:1", "server");
+    shell.0.extend(store.into_iter().map(|(name, value)| (name.into(), value)));
+    let server = "server --id 0 --store s3://b --controller http://127.0.0.1:1 --shared-cores";
+    for role in [server, "controller", "emulator"] {
+        for shares_the_port in [false, true] {
+            let (dir, ports) = (TempDir::new().unwrap(), [0; 2].map(|_| Port::reserve(0).unwrap()));
+            let start = |name: &str, port: &Port| {
+                let dir = dir.path().join(name);
+                shell.spawn(&format!("{role} --dir {} --listen {}", dir.display(), port.address))
+            };
+            let mut old = start("old", &ports[0]);
+            next_line(&mut lines(old.stdout.take()), "ready ").await;
+            let mut new =
+                if shares_the_port { start("new", &ports[0]) } else { start("old", &ports[1]) };
+            let mut log = lines(new.stderr.take());
+            let said = next_line(&mut log, "").await;
+            assert!(said.contains("waiting for an earlier process"), "{role}: {said}");
+            drop(log);
+            old.kill().await.unwrap();
+            next_line(&mut lines(new.stdout.take()), "ready ").await;
+            new.kill().await.unwrap();
+        }
+    }
 }
 
 #[tokio::test]
