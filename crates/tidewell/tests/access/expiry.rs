@@ -86,21 +86,28 @@ async fn a_connection_that_outlives_its_first_token_is_charged_to_the_token_that
     let rig = Rig::start_with(1, |options| options.servers[0].open_files = Some(256)).await;
     let (bank, read) = (rig.token(Scope::Read(name("bank"))), rig.read("bank", 1, 1).await);
     let start = async |token| {
-        let mut wire = Wire::open(&rig).await;
-        wire.present(&token).await.or(wire.present(&bank).await).is_none().then_some(wire)
+        let mut wires = Vec::new();
+        for _ in 0..4 {
+            let mut wire = Wire::open(&rig).await;
+            wire.present(&token)
+                .await
+                .or(wire.present(&bank).await)
+                .is_none()
+                .then(|| wires.push(wire))?;
+        }
+        Some(wires)
     };
-    let (mut wire, claims) = start_briefly(&rig, Scope::Read(name("shop")), start).await;
+    let (mut wires, claims) = start_briefly(&rig, Scope::Read(name("shop")), start).await;
     expired(&claims).await;
-    assert_eq!(code(&wire.ask(&read).await), None);
-    // Without a claim it would be closed for these, once they have filled the port.
-    let mut others = Vec::new();
-    for _ in 0..90 {
-        others.push(Wire::with(&rig, &rig.token(Scope::Admin)).await);
+    assert_eq!(code(&wires[0].ask(&read).await), None);
+
+    let _all_of_the_banks = take_every_place(&rig, &bank).await.unwrap();
+    assert_eq!(code(&wires[0].ask(&read).await), None);
+    let mut last = None;
+    for wire in &mut wires[1..] {
+        last = code(&wire.ask(&read).await);
     }
-    for _ in 0..10 {
-        others.push(Wire::open(&rig).await);
-    }
-    assert_eq!(code(&wire.ask(&read).await), None);
+    assert_eq!(last, Some(ErrorCode::Overloaded));
 }
 
 #[tokio::test]
