@@ -5,8 +5,8 @@
 //!
 //! | Way in | Checked by | Bounded by |
 //! |---|---|---|
-//! | The binary protocol | [`Grants`], one for each connection | `serving::Lobby` for connections, `serving::Budget` for frames |
-//! | HTTP | `serving::Gate`, which stands before every route | the same, for connections and bodies |
+//! | The binary protocol | [`Grants`], one for each connection | `serving::ConnectionLimiter` for connections, `serving::Budget` for frames |
+//! | HTTP | `serving::AuthMiddleware`, which stands before every route | the same, for connections and bodies |
 
 mod credentials;
 mod files;

@@ -3,7 +3,7 @@
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tidewell_access::serving::Guard;
+use tidewell_access::serving::ServerKeys;
 use tidewell_protocol::http::Health;
 use tidewell_protocol::serving::exposition;
 use tidewell_types::Error;
@@ -14,7 +14,7 @@ use crate::placement::Placement;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
-    pub(crate) guard: Guard,
+    pub(crate) keys: ServerKeys,
     pub(crate) calls: Counter,
     pub(crate) failed_calls: Counter,
     pub(crate) failed_over: Counter,
@@ -65,7 +65,7 @@ impl Metrics {
         ] {
             registry.register(name, help, ConstCounter::new(value));
         }
-        if let Some(seconds) = self.guard.token_seconds_left() {
+        if let Some(seconds) = self.keys.token_seconds_left() {
             let help = "How much longer its own token is good, whether it leads or not";
             registry.register("token_seconds_left", help, ConstGauge::new(seconds as i64));
         }

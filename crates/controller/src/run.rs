@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
-use tidewell_access::serving::{AccessError, Budget, Gate, Guard, Lobby};
+use tidewell_access::serving::{
+    AccessError, AuthMiddleware, Budget, ConnectionLimiter, ServerKeys,
+};
 use tidewell_net::{HttpError, Listener, Network, acquire_when_released};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -55,9 +57,9 @@ pub async fn run(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
-    let (guard, network) =
-        Guard::open(&config.access, &[config.listen], config.advertise_url.as_deref())?;
-    guard.check_urls(&config.advertise_url)?;
+    let (keys, network) =
+        ServerKeys::open(&config.access, &[config.listen], config.advertise_url.as_deref())?;
+    keys.check_urls(&config.advertise_url)?;
     let storage: Box<dyn Storage> = match (config.etcd, &config.dir) {
         (Some(members), None) => {
             // Its certificates, if it has any, are not the cluster's.
@@ -73,35 +75,40 @@ pub async fn run(
     };
     let listener = network.listen_when_released(config.listen, &Handle::current()).await;
     let listener = listener.map_err(|why| RunError::Listen(config.listen, why))?;
-    let url = config.advertise_url.unwrap_or_else(|| guard.url_of(listener.address()));
+    let url = config.advertise_url.unwrap_or_else(|| keys.url_of(listener.address()));
     on_ready(&url);
-    serve(storage, network, guard, listener, url, config.timing, shutdown).await
+    serve(storage, network, keys, listener, url, config.timing, shutdown).await
 }
 
 /// Runs a controller, which others reach at `url`, until `shutdown` or until the storage fails.
 pub async fn serve(
     mut storage: Box<dyn Storage>,
     network: Network,
-    guard: Guard,
+    keys: ServerKeys,
     listener: Listener,
     url: String,
     timing: Timing,
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
     let role = watch::Sender::new(Role::Undecided("it is starting".into()));
-    let metrics = Arc::new(Metrics { guard: guard.clone(), ..Metrics::default() });
+    let metrics = Arc::new(Metrics { keys: keys.clone(), ..Metrics::default() });
     let front = Front { role: role.subscribe(), metrics: Arc::clone(&metrics) };
-    let servers = Servers::new(&network, guard.credentials.clone()).map_err(RunError::Http)?;
+    let servers = Servers::new(&network, keys.credentials.clone()).map_err(RunError::Http)?;
     let stopped = shutdown.child_token();
     let url = url.trim_end_matches('/').to_owned();
     let candidate = Candidate { url, timing, servers, metrics, role, stopped: stopped.clone() };
 
     // The other half is for its calls to servers, and for its records.
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let lobby = Lobby::new(MOST_CONNECTIONS.min(open_files / 2) as usize);
-    let _renewing = AbortOnDropHandle::new(tokio::spawn(guard.clone().keep_renewing()));
-    let gate = Gate { router: router(front), guard, lobby, arriving: Budget::new(ARRIVING_BYTES) };
-    let http = gate.serve(listener, stopped.clone());
+    let limiter = ConnectionLimiter::new(MOST_CONNECTIONS.min(open_files / 2) as usize);
+    let _renewing = AbortOnDropHandle::new(tokio::spawn(keys.clone().keep_renewing()));
+    let middleware = AuthMiddleware {
+        router: router(front),
+        keys,
+        limiter,
+        arriving: Budget::new(ARRIVING_BYTES),
+    };
+    let http = middleware.serve(listener, stopped.clone());
     let answering = async {
         tokio::select! {
             _ = http => {}

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use clap::{Args, Command, FromArgMatches};
 use http::header::AUTHORIZATION;
-use tidewell_access::serving::{AccessConfig, Guard};
+use tidewell_access::serving::{AccessConfig, ServerKeys};
 use tidewell_access::{Scope, Token};
 use tidewell_controller::{Lease, Records, Standing, Storage, StorageError, Timing};
 use tidewell_net::Network;
@@ -38,12 +38,12 @@ static CONFIG: LazyLock<Config> = LazyLock::new(|| {
 static TIMING: LazyLock<Timing> = LazyLock::new(|| parse(""));
 pub static ADMINISTRATOR: LazyLock<Token> = LazyLock::new(|| token::issue(Scope::Admin));
 
-fn guard(directory: &Path) -> Guard {
+fn keys(directory: &Path) -> ServerKeys {
     let (keys, token) = (token::write_public_key(directory), directory.join("token"));
     std::fs::write(&token, ADMINISTRATOR.expose()).unwrap();
     let config =
         AccessConfig { token_keys: Some(keys), token_file: Some(token), ..CONFIG.access.clone() };
-    Guard::open(&config, &[], None).unwrap().0
+    ServerKeys::open(&config, &[], None).unwrap().0
 }
 
 fn parse<T: Args + FromArgMatches>(flags: &str) -> T {
@@ -67,14 +67,14 @@ impl Cluster {
         let (bucket, disk) = (bucket::plant(state), Disk::plant(state));
         let cluster = Cluster { network: Loopback::default(), bucket, disk };
         let network = Network::simulated(Arc::new(cluster.network.clone()));
-        let guard = guard(cluster.disk.path());
+        let keys = keys(cluster.disk.path());
         let listener = network.listen(CONTROLLER.parse().unwrap()).unwrap();
         let (url, never) = (format!("http://{CONTROLLER}"), CancellationToken::new());
         let (storage, its_network) = (Box::new(NeverRestarts), network.clone());
         let controller = tidewell_controller::serve(
             storage,
             its_network,
-            guard.clone(),
+            keys.clone(),
             listener,
             url,
             *TIMING,
@@ -84,7 +84,7 @@ impl Cluster {
 
         let config = Config { dir: cluster.disk.path().into(), ..CONFIG.clone() };
         let surroundings = Surroundings {
-            guard,
+            keys,
             boot: BOOT,
             threads: Threads::only(Handle::current()),
             network,

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tidewell_access::serving::{Budget, Guard, Lease, Seat};
+use tidewell_access::serving::{Budget, ConnectionPermit, Lease, ServerKeys};
 use tidewell_access::{Claims, Grants, Scope, Token, highest_lsn_for_writer, system_clock};
 use tidewell_protocol::wire::Operation;
 use tidewell_residency::Meter;
@@ -22,15 +22,15 @@ pub type Share = [Meter; 2];
 
 /// What all callers are checked by and charged to.
 pub struct Admission {
-    pub guard: Guard,
+    pub keys: ServerKeys,
     /// Memory for frames and HTTP bodies that are still arriving.
     pub arriving: Budget,
     shares: Mutex<HashMap<Scope, Weak<Share>>>,
 }
 
 impl Admission {
-    pub fn new(guard: Guard, arriving_bytes: u64) -> Admission {
-        Admission { guard, arriving: Budget::new(arriving_bytes), shares: Mutex::default() }
+    pub fn new(keys: ServerKeys, arriving_bytes: u64) -> Admission {
+        Admission { keys, arriving: Budget::new(arriving_bytes), shares: Mutex::default() }
     }
 
     fn share_of(&self, scope: &Scope) -> Arc<Share> {
@@ -60,7 +60,7 @@ pub struct Caller {
 struct Account {
     /// The token that pays for the connection, which may have expired.
     payer: Option<Claims>,
-    seat: Seat,
+    permit: ConnectionPermit,
     waiting: Arc<Share>,
 }
 
@@ -71,7 +71,7 @@ impl Account {
     }
 
     fn charge_to(&mut self, admission: &Admission, claims: Claims) -> Result<(), Error> {
-        self.seat.claim(&claims.scope, claims.time_left(system_clock())?)?;
+        self.permit.claim(&claims.scope, claims.time_left(system_clock())?)?;
         if self.payer.as_ref().is_none_or(|payer| payer.scope != claims.scope) {
             self.waiting = admission.share_of(&claims.scope);
         }
@@ -81,12 +81,12 @@ impl Account {
 }
 
 impl Caller {
-    pub fn new(admission: &Admission, mut seat: Seat) -> Caller {
-        let grants = admission.guard.grants();
+    pub fn new(admission: &Admission, mut permit: ConnectionPermit) -> Caller {
+        let grants = admission.keys.grants();
         if grants.is_none() {
-            _ = seat.claim(&Scope::Admin, Duration::MAX);
+            _ = permit.claim(&Scope::Admin, Duration::MAX);
         }
-        Caller { grants, account: Account { payer: None, seat, waiting: Arc::default() } }
+        Caller { grants, account: Account { payer: None, permit, waiting: Arc::default() } }
     }
 
     /// Its share of the memory for requests that wait.

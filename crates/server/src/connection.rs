@@ -17,7 +17,7 @@ use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use tidewell_access::serving::Lobby;
+use tidewell_access::serving::ConnectionLimiter;
 use tidewell_net::{Listener, Stream};
 use tidewell_protocol::wire::{
     CONNECTION_ID, Frame, GREETING, Operation, Pages, Request, Response,
@@ -55,17 +55,17 @@ const TASK_BYTES: usize = 2 << 10;
 
 /// At most `limit` connections are served, so that the disk and the store keep their descriptors.
 pub async fn accept_connections(server: Arc<Server>, mut listener: Listener, limit: usize) {
-    let lobby = Lobby::new(limit);
+    let limiter = ConnectionLimiter::new(limit);
     loop {
         let (stream, _) = listener.accept().await;
-        let seat = lobby.seat().await;
-        let (eviction, caller) = (seat.eviction(), Caller::new(&server.admission, seat));
+        let permit = limiter.acquire().await;
+        let (eviction, caller) = (permit.eviction(), Caller::new(&server.admission, permit));
         tokio::spawn(eviction.run_until_cancelled_owned(serve(server.clone(), stream, caller)));
     }
 }
 
 async fn serve(server: Arc<Server>, stream: Stream, caller: Caller) -> io::Result<()> {
-    let mut stream = server.admission.guard.secure(stream).await?;
+    let mut stream = server.admission.keys.secure(stream).await?;
     stream.write_all(&GREETING).await?;
     stream.flush().await?;
     let mut greeting = [0; GREETING.len()];

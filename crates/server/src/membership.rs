@@ -197,7 +197,7 @@ impl Membership {
         let (url, deadline) = (format!("{controller}{path}"), Instant::now() + limit);
         let request = |url: &str| {
             let request = self.http.post(url).json(body).timeout(deadline - Instant::now());
-            self.server.admission.guard.credentials.authorize(request, None)
+            self.server.admission.keys.credentials.authorize(request, None)
         };
         let reply = async {
             // One that does not lead redirects to the one that does. On a crowded link every packet

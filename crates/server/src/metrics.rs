@@ -8,7 +8,7 @@ use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tidewell_access::serving::{Budget, Guard};
+use tidewell_access::serving::{Budget, ServerKeys};
 use tidewell_residency::Meter;
 use tidewell_tenant::Host;
 
@@ -33,7 +33,13 @@ pub fn register_limits(config: &Config, registry: &mut Registry) {
 
 /// The host, the memory of requests that wait, that of those still arriving, the keys, and what
 /// tells the memory of the process.
-pub struct Gauges(pub Arc<Host>, pub [Meter; 2], pub Budget, pub Guard, pub fn() -> Option<u64>);
+pub struct Gauges(
+    pub Arc<Host>,
+    pub [Meter; 2],
+    pub Budget,
+    pub ServerKeys,
+    pub fn() -> Option<u64>,
+);
 
 impl fmt::Debug for Gauges {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

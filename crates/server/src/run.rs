@@ -12,7 +12,7 @@ use futures::future::join_all;
 use prometheus_client::registry::Registry;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
-use tidewell_access::serving::{AccessError, Gate, Guard, Lobby};
+use tidewell_access::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
 use tidewell_net::{HttpError, HttpOptions, Listener, Network, acquire_when_released};
 use tidewell_protocol::control::Register;
 use tidewell_remote::{OpenError, ProbeError, Store, StoreOptions};
@@ -79,7 +79,7 @@ pub struct Surroundings {
     /// How it is reached, and reaches the controller.
     pub network: Network,
     /// Its keys.
-    pub guard: Guard,
+    pub keys: ServerKeys,
     /// What its directory is on.
     pub files: Arc<dyn FileSystem>,
     /// The bucket, and with it the wall clock.
@@ -122,12 +122,12 @@ fn this_machine(
     threads: Threads,
     open_files: u64,
 ) -> Result<Surroundings, StartError> {
-    let (guard, network) = Guard::open(
+    let (keys, network) = ServerKeys::open(
         &config.access,
         &[config.listen, config.http_listen],
         config.advertise_url.as_deref(),
     )?;
-    guard.check_urls(config.controller.urls().iter().chain(&config.advertise_url))?;
+    keys.check_urls(config.controller.urls().iter().chain(&config.advertise_url))?;
     let boot = RandomState::new().hash_one(std::process::id());
     // A connection to the store can keep 400 KB of buffer, so little memory means few of them.
     let affordable = open_files.min(u64::from(config.memory_mb).max(512));
@@ -138,7 +138,7 @@ fn this_machine(
     Ok(Surroundings {
         boot,
         network,
-        guard,
+        keys,
         files: LocalFiles::under(&layers).map_err(|why| StartError::Directory(layers, why))?,
         store: Store::open(&config.store, options)?,
         tenants: config.tenants(threads.background.metrics().num_workers(), boot),
@@ -155,7 +155,7 @@ pub async fn serve(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
-    let Surroundings { boot, threads, network, guard, store, open_files, resident_bytes, .. } =
+    let Surroundings { boot, threads, network, keys, store, open_files, resident_bytes, .. } =
         &surroundings;
     let Threads { ingest, background, .. } = threads;
     let binary = listen(network, config.listen, ingest).await?;
@@ -165,7 +165,7 @@ pub async fn serve(
         boot: *boot,
         attempt: 0,
         address: config.advertise.clone().unwrap_or_else(|| binary.address().to_string()),
-        url: config.advertise_url.clone().unwrap_or_else(|| guard.url_of(http.address())),
+        url: config.advertise_url.clone().unwrap_or_else(|| keys.url_of(http.address())),
         holding: Vec::new(),
     };
     // The store is tried out while the directory is listed.
@@ -181,14 +181,14 @@ pub async fn serve(
     // The cache and the store have a quarter each, which leaves an eighth for HTTP.
     let connections = (open_files / 8 * 3) as usize;
     ingest.spawn(accept_connections(server.clone(), binary, connections));
-    let gate = Gate {
+    let middleware = AuthMiddleware {
         router: router(server.clone()),
-        guard: guard.clone(),
-        lobby: Lobby::new(MOST_HTTP_CONNECTIONS.min(open_files / 8) as usize),
+        keys: keys.clone(),
+        limiter: ConnectionLimiter::new(MOST_HTTP_CONNECTIONS.min(open_files / 8) as usize),
         arriving: server.admission.arriving.clone(),
     };
-    background.spawn(gate.serve(http, CancellationToken::new()));
-    background.spawn(guard.clone().keep_renewing());
+    background.spawn(middleware.serve(http, CancellationToken::new()));
+    background.spawn(keys.clone().keep_renewing());
     background.spawn(watch_memory(
         server.host.clone(),
         server.config.memory_bytes(),
@@ -227,12 +227,12 @@ fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, 
     host.keep_publishing_heat();
     host.register_metrics(&mut metrics);
     let (waiting_reads, waiting_log) = (Meter::default(), Meter::default());
-    let admission = Admission::new(surroundings.guard.clone(), config.arriving_bytes());
+    let admission = Admission::new(surroundings.keys.clone(), config.arriving_bytes());
     metrics.register_collector(Box::new(Gauges(
         host.clone(),
         [waiting_reads.clone(), waiting_log.clone()],
         admission.arriving.clone(),
-        admission.guard.clone(),
+        admission.keys.clone(),
         surroundings.resident_bytes,
     )));
     let registered = SetOnce::new();

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use clap::{Args, Command, FromArgMatches};
-use tidewell_access::serving::Guard;
+use tidewell_access::serving::ServerKeys;
 use tidewell_controller::{Etcd, Timing};
 use tidewell_remote::{Store, StoreOptions};
 use tidewell_server::{StartError, Surroundings, Threads};
@@ -173,7 +173,7 @@ async fn server(
     trace!("{config:?} {tenants:?}; {} connections to the store", options.connections);
     let surroundings = Surroundings {
         boot,
-        guard: Guard::default(),
+        keys: ServerKeys::default(),
         threads: Threads::only(Handle::current()),
         network: network_of(&life),
         files: disk.mount(&life, u64::from(config.disk_mb) * 1_000_000),
@@ -206,7 +206,7 @@ async fn controller(life: Life, shutdown: CancellationToken) {
     match tidewell_controller::serve(
         storage,
         network,
-        Guard::default(),
+        ServerKeys::default(),
         listener,
         url,
         timing,

@@ -1,15 +1,15 @@
 //! What stands between the network and a server or a controller.
 
+mod auth_middleware;
 mod budget;
 mod certificate;
 mod config;
-mod gate;
-mod guard;
-mod lobby;
+mod connection_limiter;
 mod rules;
+mod server_keys;
 
+pub use auth_middleware::{AuthMiddleware, forbidden};
 pub use budget::{Budget, Lease};
 pub use config::{AccessConfig, AccessError};
-pub use gate::{Gate, forbidden};
-pub use guard::Guard;
-pub use lobby::{Lobby, Seat};
+pub use connection_limiter::{ConnectionLimiter, ConnectionPermit};
+pub use server_keys::ServerKeys;

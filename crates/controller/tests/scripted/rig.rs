@@ -10,7 +10,7 @@ use axum::http::{StatusCode, Uri};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use tidewell_access::serving::Guard;
+use tidewell_access::serving::ServerKeys;
 use tidewell_controller::{Records, RunError, Standing, Storage, StorageError, Timing, serve};
 use tidewell_net::Network;
 use tidewell_protocol::control::{ATTACH_PATH, CENSUS_PATH, Census, REGISTER_PATH};
@@ -111,7 +111,7 @@ impl Rig {
         let task = tokio::spawn(serve(
             storage,
             Network::default(),
-            Guard::default(),
+            ServerKeys::default(),
             listener,
             url,
             self.timing,

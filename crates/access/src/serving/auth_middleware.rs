@@ -1,7 +1,7 @@
 //! Serves HTTP. Every request passes here before any router sees it, so no route can be left open.
 //!
 //! A request without the token that it needs has none of its body kept. A request that is let in
-//! claims its connection's seat, is charged for its body, and ends when its token does.
+//! claims its connection's permit, is charged for its body, and ends when its token does.
 
 use std::convert::Infallible;
 use std::io;
@@ -29,9 +29,9 @@ use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use super::budget::{Budget, Lease};
-use super::guard::Guard;
-use super::lobby::{Lobby, Seat};
+use super::connection_limiter::{ConnectionLimiter, ConnectionPermit};
 use super::rules::{Need, need};
+use super::server_keys::ServerKeys;
 use crate::scope::Scope;
 
 /// Bounds a request's head, and with it what a connection holds that no budget counts.
@@ -42,13 +42,13 @@ const STALL_LIMIT: Duration = Duration::from_secs(10);
 const DISCARD_LIMIT: Duration = Duration::from_secs(2);
 
 /// A router, and all that protects it.
-pub struct Gate {
+pub struct AuthMiddleware {
     /// Its handlers find the caller's [`Scope`] among the request's extensions.
     pub router: Router,
     /// The keys.
-    pub guard: Guard,
+    pub keys: ServerKeys,
     /// The bound on connections.
-    pub lobby: Lobby,
+    pub limiter: ConnectionLimiter,
     /// The bound on bodies.
     pub arriving: Budget,
 }
@@ -62,16 +62,16 @@ fn unauthenticated(error: Error) -> Response {
     ([(WWW_AUTHENTICATE, "Bearer")], Refusal::from(error)).into_response()
 }
 
-impl Gate {
+impl AuthMiddleware {
     /// Serves until `stop`, and then until the requests that have begun are answered.
     pub async fn serve(self, mut listener: Listener, stop: CancellationToken) {
-        let (gate, mut connections) = (Arc::new(self), JoinSet::new());
+        let (middleware, mut connections) = (Arc::new(self), JoinSet::new());
         let accept = async {
             loop {
                 let (stream, _) = listener.accept().await;
-                let seat = gate.lobby.seat().await;
-                let eviction = seat.eviction();
-                let conversation = gate.clone().converse(stream, seat, stop.clone());
+                let permit = middleware.limiter.acquire().await;
+                let eviction = permit.eviction();
+                let conversation = middleware.clone().converse(stream, permit, stop.clone());
                 connections.spawn(eviction.run_until_cancelled_owned(conversation));
                 while connections.try_join_next().is_some() {}
             }
@@ -84,12 +84,12 @@ impl Gate {
     async fn converse(
         self: Arc<Self>,
         stream: Stream,
-        seat: Seat,
+        permit: ConnectionPermit,
         stop: CancellationToken,
     ) -> io::Result<()> {
-        let (stream, seat) = (self.guard.secure(stream).await?, Mutex::new(seat));
+        let (stream, permit) = (self.keys.secure(stream).await?, Mutex::new(permit));
         let service = service_fn(|request: Request<_>| {
-            self.answer(request.map(Body::new), &seat).map(Ok::<_, Infallible>)
+            self.answer(request.map(Body::new), &permit).map(Ok::<_, Infallible>)
         });
         let mut http = http1::Builder::new();
         let http = http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service);
@@ -101,12 +101,12 @@ impl Gate {
         Ok(())
     }
 
-    async fn answer(&self, request: Request, seat: &Mutex<Seat>) -> Response {
-        let mut response = match self.admit(&request, seat) {
+    async fn answer(&self, request: Request, permit: &Mutex<ConnectionPermit>) -> Response {
+        let mut response = match self.admit(&request, permit) {
             Ok(None) => self.route(request.map(|_| Body::empty())).await,
             Ok(Some((scope, time_left))) => {
                 let response = self.route_for(scope, time_left, request).await;
-                seat.lock().release();
+                permit.lock().release();
                 response
             }
             Err(refusal) => {
@@ -115,24 +115,24 @@ impl Gate {
                 *refusal
             }
         };
-        if self.lobby.is_full() {
+        if self.limiter.is_full() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
     }
 
-    /// Claims the seat, and tells the caller's scope and how long it lasts. `None` is a stranger
+    /// Claims the permit, and tells the caller's scope and how long it lasts. `None` is a stranger
     /// who asks for what anybody may have.
     fn admit(
         &self,
         request: &Request,
-        seat: &Mutex<Seat>,
+        permit: &Mutex<ConnectionPermit>,
     ) -> Result<Option<(Scope, Duration)>, Box<Response>> {
         let need = need(request.method(), request.uri().path());
         // A browser adds no token by itself, so only a process without keys can be misled by one.
         // What needs no token tells nothing, and a link from another site may lead to the console.
-        if self.guard.verifier.is_none() && need != Need::Nothing {
-            check_host(request.headers(), &self.guard.allowed_hosts).map_err(forbidden)?;
+        if self.keys.verifier.is_none() && need != Need::Nothing {
+            check_host(request.headers(), &self.keys.allowed_hosts).map_err(forbidden)?;
             check_same_origin(request.headers()).map_err(forbidden)?;
         }
         let (scope, time_left) = match (self.identify(request.headers(), &need), &need) {
@@ -143,12 +143,15 @@ impl Gate {
         if let Need::Token(needed) = &need {
             scope.allows(needed).map_err(forbidden)?;
         }
-        seat.lock().claim(&scope, time_left).map_err(|full| Refusal::from(full).into_response())?;
+        permit
+            .lock()
+            .claim(&scope, time_left)
+            .map_err(|full| Refusal::from(full).into_response())?;
         Ok(Some((scope, time_left)))
     }
 
     fn identify(&self, headers: &HeaderMap, need: &Need) -> Result<(Scope, Duration), Error> {
-        let Some(verifier) = &self.guard.verifier else { return Ok((Scope::Admin, Duration::MAX)) };
+        let Some(verifier) = &self.keys.verifier else { return Ok((Scope::Admin, Duration::MAX)) };
         let header = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
         let bearer = header.and_then(|header| header.split_once(' '));
         let Some((_, token)) = bearer.filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"))

@@ -1,10 +1,10 @@
 //! Bounds the connections to one port, so that whoever opens too many shuts nobody else out.
 //!
-//! Every connection has a *seat*. One that has shown no valid token, or is between two HTTP
-//! requests, can lose its seat to a newcomer; those that never showed one go first, and the oldest
-//! of them. A seat that is *claimed* with a token is safe until that token expires. Each scope but
+//! Every connection has a *permit*. A connection that has no valid token, or is between two HTTP
+//! requests, can lose its permit to a newcomer; those that never showed a token go first, oldest
+//! first. A permit that is *claimed* with a token is safe until that token expires. Each scope but
 //! administration may claim only as many as it leaves unclaimed, so a tenant's readers cannot shut
-//! out its writer. If no seat can be had, newcomers wait in the kernel's queue.
+//! out its writer. If no permit can be had, newcomers wait in the kernel's queue.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -27,23 +27,23 @@ const MOST_STRANGERS: usize = 2048;
 /// A token may last for longer than an `Instant` can express.
 const LONGEST_CLAIM: Duration = Duration::from_secs(u32::MAX as u64);
 
-/// The seats of one port. Clones share them.
+/// The permits of one port. Clones share them.
 #[derive(Clone, Debug)]
-pub struct Lobby(Arc<Shared>);
+pub struct ConnectionLimiter(Arc<Shared>);
 
 #[derive(Debug)]
 struct Shared {
     limit: usize,
-    seats: Mutex<Seats>,
+    permits: Mutex<Permits>,
     changed: Notify,
 }
 
-/// When a seat became unclaimed or will become so, and its serial number.
+/// When a permit became unclaimed or will become so, and its serial number.
 type Key = (Instant, u64);
 type Queue = BTreeMap<Key, CancellationToken>;
 
 #[derive(Debug, Default)]
-struct Seats {
+struct Permits {
     taken: usize,
     claims: BTreeMap<Key, (Scope, CancellationToken)>,
     claimed_by: HashMap<Scope, usize>,
@@ -52,7 +52,7 @@ struct Seats {
     serial: u64,
 }
 
-impl Seats {
+impl Permits {
     /// Ends the claims whose tokens have expired. It runs before each decision that counts claims,
     /// so connections need no timer.
     fn expire_claims(&mut self) {
@@ -66,7 +66,7 @@ impl Seats {
         }
     }
 
-    /// Removes a seat from whichever list has it.
+    /// Removes a permit from whichever list has it.
     fn remove(&mut self, key: Key) {
         self.strangers.remove(&key);
         self.idle.remove(&key);
@@ -80,21 +80,25 @@ impl Seats {
 
 /// One connection's place, which it gives up when this is dropped.
 #[derive(Debug)]
-pub struct Seat {
-    lobby: Lobby,
+pub struct ConnectionPermit {
+    limiter: ConnectionLimiter,
     key: Key,
     eviction: CancellationToken,
 }
 
-impl Lobby {
-    /// A lobby for this many connections.
-    pub fn new(limit: usize) -> Lobby {
-        Lobby(Arc::new(Shared { limit, seats: Mutex::default(), changed: Notify::new() }))
+impl ConnectionLimiter {
+    /// A limiter for this many connections.
+    pub fn new(limit: usize) -> ConnectionLimiter {
+        ConnectionLimiter(Arc::new(Shared {
+            limit,
+            permits: Mutex::default(),
+            changed: Notify::new(),
+        }))
     }
 
     /// How many connections are open.
     pub fn connections(&self) -> usize {
-        self.0.seats.lock().taken
+        self.0.permits.lock().taken
     }
 
     /// Whether a newcomer would have to wait.
@@ -102,22 +106,23 @@ impl Lobby {
         self.connections() >= self.0.limit
     }
 
-    /// Finds a seat for a connection that has just been accepted. One task alone may call this.
-    pub async fn seat(&self) -> Seat {
+    /// Finds a permit for a connection that has just been accepted. One task alone may call this.
+    pub async fn acquire(&self) -> ConnectionPermit {
         let mut has_evicted = false;
         loop {
             let changed = self.0.changed.notified();
             let mut look_again = None;
             {
-                let mut seats = self.0.seats.lock();
-                let has_too_many_strangers = seats.strangers.len() >= MOST_STRANGERS;
-                if seats.taken < self.0.limit && !has_too_many_strangers {
-                    return self.take(&mut seats);
+                let mut permits = self.0.permits.lock();
+                let has_too_many_strangers = permits.strangers.len() >= MOST_STRANGERS;
+                if permits.taken < self.0.limit && !has_too_many_strangers {
+                    return self.take(&mut permits);
                 }
-                seats.expire_claims();
+                permits.expire_claims();
                 // Among a flood of strangers there is always one whose grace is about to end.
-                let is_flood = has_too_many_strangers || seats.strangers.len() > seats.idle.len();
-                let Seats { strangers, idle, .. } = &mut *seats;
+                let is_flood =
+                    has_too_many_strangers || permits.strangers.len() > permits.idle.len();
+                let Permits { strangers, idle, .. } = &mut *permits;
                 let is_due = |(since, _): &Key| since.elapsed() >= GRACE;
                 let queue = if is_flood || strangers.keys().next().is_some_and(is_due) {
                     strangers
@@ -136,55 +141,55 @@ impl Lobby {
         }
     }
 
-    fn take(&self, seats: &mut Seats) -> Seat {
+    fn take(&self, permits: &mut Permits) -> ConnectionPermit {
         let (since, eviction) = (Instant::now(), CancellationToken::new());
-        seats.taken += 1;
-        seats.serial += 1;
-        seats.strangers.insert((since, seats.serial), eviction.clone());
-        Seat { lobby: self.clone(), key: (since, seats.serial), eviction }
+        permits.taken += 1;
+        permits.serial += 1;
+        permits.strangers.insert((since, permits.serial), eviction.clone());
+        ConnectionPermit { limiter: self.clone(), key: (since, permits.serial), eviction }
     }
 }
 
-impl Seat {
-    /// Cancelled when the seat is given to another. The connection must then be closed.
+impl ConnectionPermit {
+    /// Cancelled when the permit is given to another. The connection must then be closed.
     pub fn eviction(&self) -> CancellationToken {
         self.eviction.clone()
     }
 
-    /// Makes the seat safe for `time_left`, at the cost of `scope`, in place of any earlier claim.
+    /// Makes the permit safe for `time_left`, at the cost of `scope`, in place of any earlier claim.
     /// Fails, and changes nothing, if that scope has too many.
     pub fn claim(&mut self, scope: &Scope, time_left: Duration) -> Result<(), Error> {
-        let mut seats = self.lobby.0.seats.lock();
-        seats.expire_claims();
-        let is_renewal = seats.claims.get(&self.key).is_some_and(|(held, _)| held == scope);
-        let own = seats.claimed_by.get(scope).map_or(1, |own| own + 1);
-        let unclaimed = self.lobby.0.limit.saturating_sub(seats.claims.len() + 1);
+        let mut permits = self.limiter.0.permits.lock();
+        permits.expire_claims();
+        let is_renewal = permits.claims.get(&self.key).is_some_and(|(held, _)| held == scope);
+        let own = permits.claimed_by.get(scope).map_or(1, |own| own + 1);
+        let unclaimed = self.limiter.0.limit.saturating_sub(permits.claims.len() + 1);
         if *scope != Scope::Admin && !is_renewal && own > MOST_OF_A_SCOPE.min(unclaimed) {
             return Err(Error::overloaded(format!("there are too many connections for {scope}")));
         }
-        seats.remove(self.key);
+        permits.remove(self.key);
         self.key.0 = Instant::now() + time_left.min(LONGEST_CLAIM);
-        seats.claims.insert(self.key, (scope.clone(), self.eviction.clone()));
-        *seats.claimed_by.entry(scope.clone()).or_default() += 1;
-        self.lobby.0.changed.notify_waiters();
+        permits.claims.insert(self.key, (scope.clone(), self.eviction.clone()));
+        *permits.claimed_by.entry(scope.clone()).or_default() += 1;
+        self.limiter.0.changed.notify_waiters();
         Ok(())
     }
 
     /// Ends a claim.
     pub(crate) fn release(&mut self) {
-        let mut seats = self.lobby.0.seats.lock();
-        seats.remove(self.key);
+        let mut permits = self.limiter.0.permits.lock();
+        permits.remove(self.key);
         self.key.0 = Instant::now();
-        seats.idle.insert(self.key, self.eviction.clone());
+        permits.idle.insert(self.key, self.eviction.clone());
     }
 }
 
-impl Drop for Seat {
+impl Drop for ConnectionPermit {
     fn drop(&mut self) {
-        let mut seats = self.lobby.0.seats.lock();
-        seats.remove(self.key);
-        seats.taken -= 1;
-        self.lobby.0.changed.notify_waiters();
+        let mut permits = self.limiter.0.permits.lock();
+        permits.remove(self.key);
+        permits.taken -= 1;
+        self.limiter.0.changed.notify_waiters();
     }
 }
 
@@ -196,59 +201,63 @@ mod tests {
     use super::*;
 
     /// A connection that does nothing, until it is evicted.
-    fn sit(seat: Seat) -> CancellationToken {
-        let eviction = seat.eviction();
-        tokio::spawn(async move { seat.eviction().cancelled().await });
+    fn hold_idle(permit: ConnectionPermit) -> CancellationToken {
+        let eviction = permit.eviction();
+        tokio::spawn(async move { permit.eviction().cancelled().await });
         eviction
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_newcomer_takes_the_seat_of_the_oldest_stranger_once_its_grace_is_over() {
-        let (lobby, start) = (Lobby::new(4), Instant::now());
-        let [mut claimed, mut idle] = [lobby.seat().await, lobby.seat().await];
+    async fn a_newcomer_takes_the_permit_of_the_oldest_stranger_once_its_grace_is_over() {
+        let (limiter, start) = (ConnectionLimiter::new(4), Instant::now());
+        let [mut claimed, mut idle] = [limiter.acquire().await, limiter.acquire().await];
         claimed
             .claim(&Scope::Admin, Duration::MAX)
             .and(idle.claim(&Scope::Admin, Duration::MAX))
             .unwrap();
         idle.release();
-        let sitting = [claimed, idle, lobby.seat().await, lobby.seat().await].map(sit);
-        let _newcomer = lobby.seat().await;
-        assert_eq!(sitting.map(|it| it.is_cancelled()), [false, false, true, false]);
+        let evictions =
+            [claimed, idle, limiter.acquire().await, limiter.acquire().await].map(hold_idle);
+        let _newcomer = limiter.acquire().await;
+        assert_eq!(evictions.map(|it| it.is_cancelled()), [false, false, true, false]);
         assert!(start.elapsed() >= GRACE);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_newcomer_waits_for_a_claimed_seat_until_its_connection_is_idle() {
-        let lobby = Lobby::new(1);
-        let mut busy = lobby.seat().await;
+    async fn a_newcomer_waits_for_a_claimed_permit_until_its_connection_is_idle() {
+        let limiter = ConnectionLimiter::new(1);
+        let mut busy = limiter.acquire().await;
         busy.claim(&Scope::Admin, Duration::MAX).unwrap();
-        let mut newcomer = Box::pin(lobby.seat());
+        let mut newcomer = Box::pin(limiter.acquire());
         assert!(timeout(100 * GRACE, &mut newcomer).await.is_err());
         busy.release();
-        sit(busy);
+        hold_idle(busy);
         timeout(3 * GRACE, newcomer).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_newcomer_takes_a_claimed_seat_once_its_token_has_expired() {
-        let (lobby, start) = (Lobby::new(2), Instant::now());
-        let [mut renewed, mut expired] = [lobby.seat().await, lobby.seat().await];
+    async fn a_newcomer_takes_a_claimed_permit_once_its_token_has_expired() {
+        let (limiter, start) = (ConnectionLimiter::new(2), Instant::now());
+        let [mut renewed, mut expired] = [limiter.acquire().await, limiter.acquire().await];
         renewed.claim(&Scope::Admin, 10 * GRACE).unwrap();
         expired.claim(&Scope::Admin, 20 * GRACE).unwrap();
         renewed.claim(&Scope::Admin, 100 * GRACE).unwrap();
-        let sitting = [renewed, expired].map(sit);
-        let _newcomer = timeout(30 * GRACE, lobby.seat()).await.unwrap();
-        assert_eq!(sitting.map(|it| it.is_cancelled()), [false, true]);
+        let evictions = [renewed, expired].map(hold_idle);
+        let _newcomer = timeout(30 * GRACE, limiter.acquire()).await.unwrap();
+        assert_eq!(evictions.map(|it| it.is_cancelled()), [false, true]);
         assert!(start.elapsed() >= 20 * GRACE);
     }
 
     #[tokio::test]
-    async fn a_tenant_claims_half_of_the_seats_and_leaves_the_rest_to_others() {
-        let lobby = Lobby::new(16);
-        let flood = |name: &str| -> Vec<Seat> {
+    async fn a_tenant_claims_half_of_the_permits_and_leaves_the_rest_to_others() {
+        let limiter = ConnectionLimiter::new(16);
+        let flood = |name: &str| -> Vec<ConnectionPermit> {
             let take = || {
-                let mut seat = lobby.seat().now_or_never().unwrap();
-                seat.claim(&Scope::Read(name.parse().unwrap()), Duration::MAX).ok().map(|()| seat)
+                let mut permit = limiter.acquire().now_or_never().unwrap();
+                permit
+                    .claim(&Scope::Read(name.parse().unwrap()), Duration::MAX)
+                    .ok()
+                    .map(|()| permit)
             };
             std::iter::from_fn(take).collect()
         };

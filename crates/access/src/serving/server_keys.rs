@@ -28,7 +28,7 @@ const RENEWAL_PERIOD: Duration = Duration::from_secs(2);
 
 /// A process's keys. The default has none: it speaks in the clear, and lets anybody do anything.
 #[derive(Clone, Default)]
-pub struct Guard {
+pub struct ServerKeys {
     /// Its own token, for its calls to the others.
     pub credentials: Credentials,
     pub(crate) verifier: Option<Arc<Verifier>>,
@@ -38,7 +38,7 @@ pub struct Guard {
     tls: Option<(Arc<Certificate>, Arc<ServerConfig>)>,
 }
 
-impl Guard {
+impl ServerKeys {
     /// Reads the keys of a process that is about to listen on `addresses`, unless they are too few.
     /// HTTP requests may name the host of `advertised_url`. Also returns the network on which the
     /// process is to call the others.
@@ -46,31 +46,32 @@ impl Guard {
         config: &AccessConfig,
         addresses: &[SocketAddr],
         advertised_url: Option<&str>,
-    ) -> Result<(Guard, Network), AccessError> {
+    ) -> Result<(ServerKeys, Network), AccessError> {
         config.check(addresses)?;
-        let mut guard = Guard { token_file: config.token_file.clone(), ..Guard::default() };
+        let mut keys =
+            ServerKeys { token_file: config.token_file.clone(), ..ServerKeys::default() };
         let advertised =
             advertised_url.and_then(|url| Some(url.parse::<Uri>().ok()?.host()?.into()));
-        guard.allowed_hosts = config.allowed_hosts.iter().cloned().chain(advertised).collect();
+        keys.allowed_hosts = config.allowed_hosts.iter().cloned().chain(advertised).collect();
         if let Some(path) = &config.token_keys {
-            guard.verifier = Some(Arc::new(Verifier::read(path, system_clock)?));
+            keys.verifier = Some(Arc::new(Verifier::read(path, system_clock)?));
         }
         if let Some(path) = &config.token_file {
-            guard.take_token(path)?;
+            keys.take_token(path)?;
         }
         let Some(paths) = config.tls_cert.clone().zip(config.tls_key.clone()) else {
-            return Ok((guard, Network::default()));
+            return Ok((keys, Network::default()));
         };
         let certificate = Arc::new(Certificate::read(paths.into())?);
         let tls = ServerConfig::builder_with_provider(default_provider().into());
         let tls = tls.with_safe_default_protocol_versions().map_err(KeyError::Tls)?;
         let tls = tls.with_no_client_auth().with_cert_resolver(certificate.clone());
-        guard.tls = Some((certificate, Arc::new(tls)));
+        keys.tls = Some((certificate, Arc::new(tls)));
         let network = match &config.tls_ca {
             Some(path) => trusting(path)?,
             None => Network::default().with_tls(None).map_err(KeyError::Tls)?,
         };
-        Ok((guard, network))
+        Ok((keys, network))
     }
 
     /// The base URL of an HTTP port of this process.
@@ -113,8 +114,8 @@ impl Guard {
         let mut last_complaint = None;
         while self.token_file.is_some() || self.tls.is_some() {
             sleep(RENEWAL_PERIOD).await;
-            let guard = self.clone();
-            let renewed = spawn_blocking(move || guard.renew()).await;
+            let keys = self.clone();
+            let renewed = spawn_blocking(move || keys.renew()).await;
             let complaint = renewed.ok().and_then(Result::err).map(|why| why.to_string());
             if let Some(why) = complaint.as_ref().filter(|_| complaint != last_complaint) {
                 tracing::warn!(why, "cannot renew this process's token or certificate");
