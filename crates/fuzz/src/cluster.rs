@@ -13,7 +13,7 @@ use tidewell_access::{Scope, Token};
 use tidewell_controller::{Lease, Records, Standing, Storage, StorageError, Timing};
 use tidewell_net::Network;
 use tidewell_remote::testing::TestBucket;
-use tidewell_server::{Config, Surroundings, Threads};
+use tidewell_server::{Config, Environment, Threads};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -83,7 +83,7 @@ impl Cluster {
         tokio::spawn(async { panic!("the controller stopped: {:?}", controller.await) });
 
         let config = Config { dir: cluster.disk.path().into(), ..CONFIG.clone() };
-        let surroundings = Surroundings {
+        let environment = Environment {
             keys,
             boot: BOOT,
             threads: Threads::only(Handle::current()),
@@ -94,7 +94,7 @@ impl Cluster {
             open_files: 1024,
             resident_bytes: || None,
         };
-        let server = tidewell_server::serve(config, surroundings, |_| {}, never);
+        let server = tidewell_server::serve(config, environment, |_| {}, never);
         tokio::spawn(async { panic!("the server stopped: {:?}", server.await) });
         sleep(Duration::from_millis(500)).await;
         cluster

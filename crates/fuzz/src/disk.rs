@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use tempfile::TempDir;
-use tidewell_residency::{FileSystem, LocalFiles, OpenFile};
+use tidewell_cache::{FileSystem, LocalFiles, OpenFile};
 use tokio::runtime::Handle;
 
 use crate::{layer, parts};

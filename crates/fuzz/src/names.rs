@@ -2,9 +2,9 @@
 //!
 //! What is deleted is chosen by name, so only the very text that Tidewell would write may parse.
 
+use tidewell_cache::ExtentFile;
 use tidewell_protocol::peers::Peers;
 use tidewell_remote::keys;
-use tidewell_residency::ExtentFile;
 use tidewell_types::{Digest, TenantName};
 
 use crate::Target;

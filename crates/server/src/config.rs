@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_access::serving::AccessConfig;
+use tidewell_cache::FileSystem;
 use tidewell_protocol::http::MAX_LOG_BODY_BYTES;
 use tidewell_protocol::peers::Peers;
-use tidewell_residency::FileSystem;
 use tidewell_types::ServerId;
 
 const MB: u64 = 1_000_000;
@@ -101,14 +101,14 @@ impl Config {
         }
     }
 
-    pub(crate) fn residency(
+    pub(crate) fn cache(
         &self,
         tenants: &tidewell_tenant::Config,
         files: Arc<dyn FileSystem>,
         open_files: u64,
-    ) -> tidewell_residency::Config {
+    ) -> tidewell_cache::Config {
         let disk_bytes = u64::from(self.disk_mb) * MB;
-        tidewell_residency::Config {
+        tidewell_cache::Config {
             files,
             directory: self.layers_directory(),
             // Directories and the file system's own records take a little.

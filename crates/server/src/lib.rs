@@ -1,26 +1,16 @@
 //! The page server: the binary protocol and HTTP in front of a host of tenants.
 
-mod answer;
-mod backlog;
-mod buffer;
-mod caller;
+mod admission;
+mod cluster;
 mod config;
-mod connection;
-mod cores;
+mod heartbeat;
 mod http;
-mod inbox;
-mod load;
-mod membership;
 mod metrics;
-mod outbox;
-mod resident;
 mod run;
+mod runtime;
 mod server;
-mod term;
-mod threads;
-mod triage;
-mod vitals;
+mod wire;
 
 pub use config::Config;
-pub use run::{StartError, Surroundings, run, serve};
-pub use threads::Threads;
+pub use run::{Environment, StartError, run, serve};
+pub use runtime::threads::Threads;

@@ -9,7 +9,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tidewell_access::serving::{Budget, ServerKeys};
-use tidewell_residency::Meter;
+use tidewell_memory::Meter;
 use tidewell_tenant::Host;
 
 use crate::config::Config;

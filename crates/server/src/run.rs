@@ -13,26 +13,27 @@ use prometheus_client::registry::Registry;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tidewell_access::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
+use tidewell_cache::{FileSystem, LayerCache, LocalFiles};
+use tidewell_memory::Meter;
 use tidewell_net::{HttpError, HttpOptions, Listener, Network, acquire_when_released};
 use tidewell_protocol::control::Register;
 use tidewell_remote::{OpenError, ProbeError, Store, StoreOptions};
-use tidewell_residency::{FileSystem, LocalFiles, Meter, Residency};
 use tidewell_tenant::Host;
 use tidewell_types::SyntheticRedo;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
-use crate::caller::Admission;
+use crate::admission::caller::Admission;
+use crate::cluster::health_report::Visits;
 use crate::config::Config;
-use crate::connection::accept_connections;
+use crate::heartbeat::HeartbeatLoop;
 use crate::http::router;
-use crate::membership::Membership;
 use crate::metrics::{Gauges, register_limits};
-use crate::resident::{resident_bytes, watch_memory};
+use crate::runtime::memory_watchdog::{resident_bytes, watch_memory};
+use crate::runtime::threads::Threads;
 use crate::server::Server;
-use crate::threads::Threads;
-use crate::vitals::Visits;
+use crate::wire::connection::accept_connections;
 
 /// A stopping server tries for this long to save its log, which spares the writers a resend.
 const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
@@ -71,7 +72,7 @@ pub enum StartError {
 }
 
 /// All that a server takes from the world around it. A simulation supplies its own.
-pub struct Surroundings {
+pub struct Environment {
     /// Tells this run from every other, and seeds its random choices.
     pub boot: u64,
     /// Where it runs things.
@@ -109,8 +110,8 @@ pub fn run(
     let (threads, running) =
         Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
     let served = own.block_on(async {
-        let surroundings = this_machine(&config, threads, open_files)?;
-        serve(config, surroundings, on_ready, shutdown).await
+        let environment = this_machine(&config, threads, open_files)?;
+        serve(config, environment, on_ready, shutdown).await
     });
     own.shutdown_background();
     running.stop();
@@ -121,7 +122,7 @@ fn this_machine(
     config: &Config,
     threads: Threads,
     open_files: u64,
-) -> Result<Surroundings, StartError> {
+) -> Result<Environment, StartError> {
     let (keys, network) = ServerKeys::open(
         &config.access,
         &[config.listen, config.http_listen],
@@ -135,7 +136,7 @@ fn this_machine(
     options.link_bytes_per_second = config.link_bytes_per_second();
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
     let layers = config.layers_directory();
-    Ok(Surroundings {
+    Ok(Environment {
         boot,
         network,
         keys,
@@ -148,15 +149,15 @@ fn this_machine(
     })
 }
 
-/// Runs a server in the given surroundings until `shutdown`.
+/// Runs a server in the given environment until `shutdown`.
 pub async fn serve(
     config: Config,
-    surroundings: Surroundings,
+    environment: Environment,
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
-    let Surroundings { boot, threads, network, keys, store, open_files, resident_bytes, .. } =
-        &surroundings;
+    let Environment { boot, threads, network, keys, store, open_files, resident_bytes, .. } =
+        &environment;
     let Threads { ingest, background, .. } = threads;
     let binary = listen(network, config.listen, ingest).await?;
     let http = listen(network, config.http_listen, background).await?;
@@ -175,7 +176,7 @@ pub async fn serve(
     });
     let server = {
         let _inside = background.enter();
-        assemble(config, &surroundings)?
+        assemble(config, &environment)?
     };
 
     // The cache and the store have a quarter each, which leaves an eighth for HTTP.
@@ -198,10 +199,10 @@ pub async fn serve(
     on_ready(&identity.url);
 
     let http = network.http(&HttpOptions::default()).map_err(StartError::Http)?;
-    let membership = Membership { server: server.clone(), http, identity };
+    let heartbeat = HeartbeatLoop { server: server.clone(), http, identity };
     let serving = async {
         proof.await.map_err(|why| StartError::Threads(why.into()))??;
-        membership.keep_in_touch().await;
+        heartbeat.keep_in_touch().await;
         Ok(())
     };
     let served = shutdown.run_until_cancelled(serving).await.unwrap_or(Ok(()));
@@ -212,28 +213,28 @@ pub async fn serve(
     served
 }
 
-fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, StartError> {
-    let Surroundings { boot, threads, files, store, tenants, open_files, .. } = surroundings;
+fn assemble(config: Config, environment: &Environment) -> Result<Arc<Server>, StartError> {
+    let Environment { boot, threads, files, store, tenants, open_files, .. } = environment;
     let background = &threads.background;
-    let cache = config.residency(tenants, files.clone(), *open_files);
-    let residency = Residency::open(&cache, store.clone(), background.clone())
-        .map_err(|why| StartError::Directory(cache.directory, why))?;
+    let cache_config = config.cache(tenants, files.clone(), *open_files);
+    let cache = LayerCache::open(&cache_config, store.clone(), background.clone())
+        .map_err(|why| StartError::Directory(cache_config.directory, why))?;
     let mut metrics = Registry::with_prefix("tidewell");
     register_limits(&config, &mut metrics);
     store.register_metrics(&mut metrics);
-    residency.register_metrics(&mut metrics);
+    cache.register_metrics(&mut metrics);
     let redo = Arc::new(SyntheticRedo);
-    let host = Host::start(tenants.clone(), store.clone(), residency, redo, background.clone());
+    let host = Host::start(tenants.clone(), store.clone(), cache, redo, background.clone());
     host.keep_publishing_heat();
     host.register_metrics(&mut metrics);
     let (waiting_reads, waiting_log) = (Meter::default(), Meter::default());
-    let admission = Admission::new(surroundings.keys.clone(), config.arriving_bytes());
+    let admission = Admission::new(environment.keys.clone(), config.arriving_bytes());
     metrics.register_collector(Box::new(Gauges(
         host.clone(),
         [waiting_reads.clone(), waiting_log.clone()],
         admission.arriving.clone(),
         admission.keys.clone(),
-        surroundings.resident_bytes,
+        environment.resident_bytes,
     )));
     let registered = SetOnce::new();
     Ok(Arc::new(Server {
@@ -250,7 +251,7 @@ fn assemble(config: Config, surroundings: &Surroundings) -> Result<Arc<Server>, 
         visits: Visits::default(),
         registered,
         attempt: 0.into(),
-        term: Arc::default(),
+        leader_check: Arc::default(),
     }))
 }
 

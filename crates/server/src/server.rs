@@ -5,35 +5,35 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use tidewell_memory::Meter;
 use tidewell_protocol::http::ServerStatus;
 use tidewell_protocol::wire::Operation;
 use tidewell_remote::Store;
-use tidewell_residency::Meter;
 use tidewell_tenant::{Host, Tenant};
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, timeout};
 
-use crate::caller::Admission;
+use crate::admission::caller::Admission;
+use crate::cluster::health_report::Visits;
+use crate::cluster::leader_check::LeaderCheck;
 use crate::config::Config;
-use crate::term::Term;
-use crate::threads::Threads;
-use crate::vitals::Visits;
+use crate::runtime::threads::Threads;
 
 /// One connection's hold on the server. Each request counts itself on this, since all the cores
 /// would queue for the server's own count.
 #[derive(Clone)]
-pub struct Grip(Arc<Holder>);
+pub struct ServerRef(Arc<Holder>);
 
 struct Holder(Arc<Server>);
 
-impl Grip {
-    pub fn on(server: Arc<Server>) -> Grip {
-        Grip(Arc::new(Holder(server)))
+impl ServerRef {
+    pub fn on(server: Arc<Server>) -> ServerRef {
+        ServerRef(Arc::new(Holder(server)))
     }
 }
 
-impl std::ops::Deref for Grip {
+impl std::ops::Deref for ServerRef {
     type Target = Server;
 
     fn deref(&self) -> &Server {
@@ -60,7 +60,7 @@ pub struct Server {
     pub registered: SetOnce<()>,
     /// Its latest attempt to register. It is locked while an attach that names it is begun.
     pub attempt: Mutex<u64>,
-    pub term: Arc<Term>,
+    pub leader_check: Arc<LeaderCheck>,
 }
 
 impl Server {
@@ -92,10 +92,10 @@ impl Server {
         self.host.attached(name).is_some_and(holds_little)
     }
 
-    /// Whether this is a read that will need more than kept pages.
+    /// Whether this is a read that will need more than cached pages.
     pub fn is_slow_read(&self, name: &TenantName, operation: &Operation) -> bool {
         let Operation::Read { lsn, pages } = operation else { return false };
-        !self.host.attached(name).is_some_and(|tenant| tenant.has_at_hand(*lsn, pages))
+        !self.host.attached(name).is_some_and(|tenant| tenant.has_cached(*lsn, pages))
     }
 
     pub async fn wait_until_registered(&self, wait: Duration) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use clap::{Args, Command, FromArgMatches};
 use tidewell_access::serving::ServerKeys;
 use tidewell_controller::{Etcd, Timing};
 use tidewell_remote::{Store, StoreOptions};
-use tidewell_server::{StartError, Surroundings, Threads};
+use tidewell_server::{Environment, StartError, Threads};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -171,7 +171,7 @@ async fn server(
         ..usual
     };
     trace!("{config:?} {tenants:?}; {} connections to the store", options.connections);
-    let surroundings = Surroundings {
+    let environment = Environment {
         boot,
         keys: ServerKeys::default(),
         threads: Threads::only(Handle::current()),
@@ -182,7 +182,7 @@ async fn server(
         open_files: one_of(&[128, 1024]),
         resident_bytes: || Some(scale(1 << 24)),
     };
-    match tidewell_server::serve(config, surroundings, |_| {}, shutdown.clone()).await {
+    match tidewell_server::serve(config, environment, |_| {}, shutdown.clone()).await {
         _ if life.is_over() => {}
         Ok(()) if shutdown.is_cancelled() => {}
         Err(StartError::Unfit(_)) if store::with(|store| store.ever_ignored_conditions) => {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tidewell_residency::{FileSystem, OpenFile};
+use tidewell_cache::{FileSystem, OpenFile};
 use tokio::runtime::Handle;
 
 use crate::dice;

@@ -14,23 +14,23 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+use tidewell_cache::LayerCache;
 use tidewell_layer::Namespace;
 use tidewell_remote::{AttachError, Expect, Store, attach};
-use tidewell_residency::Residency;
 use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::attachment::Attachment;
-use crate::balance::Balance;
-use crate::config::Config;
-use crate::context::Context;
-use crate::flush::squeeze;
 use crate::heat;
-use crate::log::Stretch;
+use crate::shared::config::Config;
+use crate::shared::context::Context;
+use crate::shared::memory_split::MemorySplit;
+use crate::state::attachment::Attachment;
+use crate::state::log::ActiveMemtable;
 use crate::tenant::Tenant;
+use crate::write::flush::flush_for_memory;
 
 /// How often memory is divided anew while there is log in it.
 const BALANCE_PERIOD: Duration = Duration::from_millis(20);
@@ -38,7 +38,7 @@ const BALANCE_PERIOD: Duration = Duration::from_millis(20);
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(30);
 /// A flush costs requests to the store, and gives each of its pages one more layer to be read from.
 /// The requests are taken to cost as much as this many pages.
-const PAGES_A_FLUSH: u64 = 2500;
+const PAGES_PER_FLUSH: u64 = 2500;
 const CONFIRM_RETRY: Duration = Duration::from_millis(100);
 const CONCURRENT_OWNER_CHECKS: usize = 64;
 
@@ -118,7 +118,7 @@ impl Host {
     pub fn start(
         config: Config,
         store: Store,
-        residency: Arc<Residency>,
+        cache: Arc<LayerCache>,
         redo: Arc<dyn Redo>,
         background: Handle,
     ) -> Arc<Host> {
@@ -126,7 +126,7 @@ impl Host {
             withheld_bytes: AtomicU64::new(0),
             attach_turns: Semaphore::new(config.concurrent_attaches),
             hurried_turns: Semaphore::new(config.concurrent_attaches),
-            context: Arc::new(Context::new(config, store, residency, redo, background.clone())),
+            context: Arc::new(Context::new(config, store, cache, redo, background.clone())),
             slots: ShardedLock::default(),
             losses: Mutex::default(),
             stopped: CancellationToken::new(),
@@ -202,7 +202,7 @@ impl Host {
             }
         } else if !self.slots().contains_key(name) {
             // An earlier run of this server may have left files.
-            self.context.residency.reconcile(name, std::iter::empty());
+            self.context.cache.reconcile(name, std::iter::empty());
         }
     }
 
@@ -262,7 +262,7 @@ impl Host {
     }
 
     /// Keeps a loss until it is taken. Of two for one tenant, the higher generations count.
-    pub fn note_loss(&self, loss: Loss) {
+    pub fn record_loss(&self, loss: Loss) {
         let mut losses = self.losses.lock();
         let kept = losses.entry(loss.tenant.clone()).or_insert_with(|| loss.clone());
         kept.generation = kept.generation.max(loss.generation);
@@ -330,15 +330,15 @@ impl Host {
 
     /// Whether no earlier run had left anything on the disk.
     pub fn started_empty(&self) -> bool {
-        self.context.residency.started_empty()
+        self.context.cache.started_empty()
     }
 
     /// Makes the cache give way if a process that takes `resident_bytes` has too much else.
     pub fn fit_process(&self, resident_bytes: u64, aim_bytes: u64) {
-        let Context { config, residency, .. } = &*self.context;
+        let Context { config, cache, .. } = &*self.context;
         let shared = self.context.log_memory_bytes()
-            + residency.cache_taken_bytes()
-            + residency.chunks().spare_bytes();
+            + cache.cache_taken_bytes()
+            + cache.chunks().spare_bytes();
         let others = resident_bytes.saturating_sub(shared);
         let excess = (others + config.shared_memory_bytes).saturating_sub(aim_bytes);
         self.withheld_bytes.store(excess, Ordering::Relaxed);
@@ -372,8 +372,8 @@ impl Host {
             ingested_bytes: metrics.ingested_bytes.get(),
             undurable_bytes: self.context.undurable.bytes(),
             log_memory_bytes: self.context.log_memory_bytes(),
-            cache_memory_bytes: self.context.residency.cache_bytes(),
-            disk_bytes: self.context.residency.disk_bytes(),
+            cache_memory_bytes: self.context.cache.cache_bytes(),
+            disk_bytes: self.context.cache.disk_bytes(),
         }
     }
 
@@ -422,7 +422,7 @@ impl Host {
         if slots.get(&name).is_some_and(|current| Arc::ptr_eq(current, &slot)) {
             slots.remove(&name);
             if let Some(stored) = stored {
-                self.note_loss(Loss { tenant: name, generation: slot.generation, stored });
+                self.record_loss(Loss { tenant: name, generation: slot.generation, stored });
             }
         }
     }
@@ -466,7 +466,7 @@ impl Host {
     /// Keeps the cache within what the log leaves, and flushes when the log takes too much.
     async fn balance_memory(self: Arc<Self>) {
         let (config, mut balance, mut last) =
-            (&self.context.config, Balance::default(), Instant::now());
+            (&self.context.config, MemorySplit::default(), Instant::now());
         loop {
             let log_bytes = self.context.log_memory_bytes();
             let is_settled = balance.divide(
@@ -492,13 +492,13 @@ impl Host {
     }
 
     /// First those that free the most for what their flush costs.
-    fn freeze_largest(&self, target_bytes: u64, size: fn(&Stretch) -> u64) {
+    fn freeze_largest(&self, target_bytes: u64, size: fn(&ActiveMemtable) -> u64) {
         let weigh = |tenant: Tenant| {
             let log = tenant.0.log.lock();
             let (bytes, pages) =
                 log.open.as_ref().map(|open| (size(open), open.layer.page_count()))?;
             drop(log);
-            Some((bytes / (pages + PAGES_A_FLUSH), bytes, tenant))
+            Some((bytes / (pages + PAGES_PER_FLUSH), bytes, tenant))
         };
         let mut open: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
         open.sort_unstable_by_key(|&(worth, bytes, _)| (worth, bytes));
@@ -506,7 +506,7 @@ impl Host {
         while total > target_bytes / 32 * 31
             && let Some((_, bytes, Tenant(attachment))) = open.pop()
         {
-            squeeze(&attachment);
+            flush_for_memory(&attachment);
             total -= bytes;
         }
     }

@@ -13,11 +13,13 @@ use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::attachment::{Attachment, Progress};
-use crate::log::{Log, Stretch};
-use crate::open::{OpenLayer, Parcels};
-use crate::slice::RECORDS_PER_SLICE;
-use crate::{compact, condense, flush};
+use crate::compact;
+use crate::memtable::{Memtable, ParsedBatch};
+use crate::shared::time_slice::RECORDS_PER_SLICE;
+use crate::state::attachment::{Attachment, Progress};
+use crate::state::log::{ActiveMemtable, Log};
+use crate::write::flush;
+use crate::write::inline_image;
 
 /// A batch ends with this many records, so that the cuts which it causes usually fit a time slice.
 const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
@@ -64,14 +66,14 @@ pub async fn append(
             layer.reserve_pages(batch.len()).await;
         }
         let layer = begin_insert(attachment, previous)?;
-        condense::cut_within_one_slice(attachment, &layer, layer.insert(batch));
+        inline_image::cut_within_one_slice(attachment, &layer, layer.insert(batch));
         return Ok(finish_insert(attachment, reached, log_bytes));
     }
     let (layer, attachment) = (begin_insert(attachment, previous)?, attachment.clone());
     let insertion = tokio::spawn(async move {
         let _turn = turn;
         let long_chains = insert_in_slices(&attachment, &layer, batches).await?;
-        condense::cut_in_slices(&attachment, &layer, long_chains).await;
+        inline_image::cut_in_slices(&attachment, &layer, long_chains).await;
         attachment.check_live()?;
         Ok(finish_insert(&attachment, reached, log_bytes))
     });
@@ -87,12 +89,12 @@ async fn parse(
     redo: &dyn Redo,
     previous: Mark,
     entries: &[u8],
-) -> Result<(Mark, Vec<Parcels>), Error> {
+) -> Result<(Mark, Vec<ParsedBatch>), Error> {
     let (mut scanner, mut batches) = (LogScanner::new(previous, entries), Vec::new());
     let mut expected_bytes = BATCH_BYTES;
     loop {
         let bytes_before = scanner.bytes_left();
-        let mut batch = Parcels::for_log(expected_bytes.min(bytes_before));
+        let mut batch = ParsedBatch::for_log(expected_bytes.min(bytes_before));
         while batch.len() < BATCH_RECORDS
             && bytes_before - scanner.bytes_left() < BATCH_BYTES
             && let Some(LogRecord { lsn, page, record }) = scanner.try_next()?
@@ -114,7 +116,7 @@ async fn parse(
 }
 
 /// Returns the layer that the records go to, which stays open until [`finish_insert`].
-fn begin_insert(attachment: &Attachment, previous: Mark) -> Result<Arc<OpenLayer>, Error> {
+fn begin_insert(attachment: &Attachment, previous: Mark) -> Result<Arc<Memtable>, Error> {
     let mut log = attachment.log.lock();
     check_continues(attachment, previous, log.ingested)?;
     log.is_inserting = true;
@@ -125,8 +127,8 @@ fn begin_insert(attachment: &Attachment, previous: Mark) -> Result<Arc<OpenLayer
 /// which nothing reads or flushes the layer.
 async fn insert_in_slices(
     attachment: &Attachment,
-    layer: &OpenLayer,
-    batches: Vec<Parcels>,
+    layer: &Memtable,
+    batches: Vec<ParsedBatch>,
 ) -> Result<Vec<(PageNo, Lsn)>, Error> {
     let mut long_chains = Vec::new();
     for batch in batches {
@@ -148,7 +150,7 @@ fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, log_bytes: usize) 
     log.marks.push_back(reached);
     attachment.publish_ingested(reached);
     attachment.context.metrics.ingested_bytes.inc_by(log_bytes as u64);
-    attachment.traffic.note_log(log_bytes);
+    attachment.traffic.record_log(log_bytes);
     if is_full || log.is_freeze_due {
         flush::freeze(attachment, &mut log);
     }
@@ -163,16 +165,20 @@ fn check_continues(attachment: &Attachment, previous: Mark, ingested: Mark) -> R
     Ok(())
 }
 
-fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut Stretch {
-    let Log { open, legacy, ingested, .. } = log;
+fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut ActiveMemtable {
+    let Log { open, carry_over, ingested, .. } = log;
     open.get_or_insert_with(|| {
         let context = &attachment.context;
-        let (legacy, chunks) = (std::mem::take(legacy), context.residency.chunks());
-        let layer = Arc::new(OpenLayer::new(ingested.lsn, legacy, chunks, &context.layer_memory));
+        let (carry_over, chunks) = (std::mem::take(carry_over), context.cache.chunks());
+        let layer =
+            Arc::new(Memtable::new(ingested.lsn, carry_over, chunks, &context.layer_memory));
         attachment.view.rcu(|view| view.with_open(layer.clone()));
         attachment.wake.flush_timer.notify_one();
         context.memory_wanted.notify_one();
-        Stretch { layer, undurable: [context.undurable.charge(0), attachment.undurable.charge(0)] }
+        ActiveMemtable {
+            layer,
+            undurable: [context.undurable.charge(0), attachment.undurable.charge(0)],
+        }
     })
 }
 

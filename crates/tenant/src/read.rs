@@ -1,6 +1,6 @@
 //! Builds one page as of one position.
 //!
-//! Near the tip, a kept page and the recent layers are all that it takes. Otherwise:
+//! Near the tip, a cached page and the recent layers are all that it takes. Otherwise:
 //!
 //! 1. Walk down through the tables until a base turns up, noting the chain in each layer.
 //! 2. Get the blocks of all those chains at once.
@@ -19,15 +19,15 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use smallvec::SmallVec;
+use tidewell_cache::{CachedIndex, Error, LayerGuard};
 use tidewell_layer::{Block, Chain, Layer, Version};
-use tidewell_residency::{Error, LayerGuard, OpenTable};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
 
 pub use self::trace::{Contribution, Trace, trace_page};
-use crate::context::Context;
-use crate::open::{Hint, LongChain, OpenChain, OpenLayer};
-use crate::slice::{RECORDS_PER_SLICE, TimeSlice};
-use crate::view::{Source, View};
+use crate::memtable::{LongChain, Memtable, MemtableChain, PrefetchStep};
+use crate::shared::context::Context;
+use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
+use crate::state::view::{Source, View};
 
 /// How many tables one read loads at once.
 const CONCURRENT_TABLES: usize = 64;
@@ -35,21 +35,21 @@ const CONCURRENT_TABLES: usize = 64;
 /// A chain that has been cut has at most 120 records.
 const WINDOW_BLOCKS: usize = 128;
 
-/// A read that applies this many records to a kept page keeps the result in its place.
+/// A read that applies this many records to a cached page keeps the result in its place.
 const REFRESH_RECORDS: u32 = 12;
-/// One in this many reads of kept pages is counted for the files that it would have needed.
-const KEPT_SAMPLE: u32 = 251;
+/// One in this many reads of cached pages is counted for the files that it would have needed.
+const HIT_SAMPLE: u32 = 251;
 
 /// What one layer contributes.
 enum Step<'a> {
-    Open(&'a OpenLayer, OpenChain),
-    LongOpen(&'a OpenLayer, LongChain),
+    Open(&'a Memtable, MemtableChain),
+    LongOpen(&'a Memtable, LongChain),
     File(FileStep<'a>),
 }
 
 struct FileStep<'a> {
     layer: &'a Arc<Layer>,
-    table: Arc<OpenTable>,
+    table: Arc<CachedIndex>,
     chain: Chain,
     /// The first blocks of the chain: all of them, unless they do not fit the window.
     blocks: SmallVec<[Block; 2]>,
@@ -70,22 +70,22 @@ pub struct Read<'a> {
 }
 
 /// What a read took.
-pub struct Effort {
+pub struct ReadStats {
     pub layers: usize,
     pub records: u32,
     pub waited_on_store: bool,
 }
 
-/// Asks for the memory that [`read_kept`] will need for a few pages, so that their waits overlap.
-pub fn expect_reads(view: &View, pages: impl Iterator<Item = PageNo> + Clone) {
-    let Some(kept) = &view.kept else { return };
-    for step in [Hint::Entry, Hint::Versions, Hint::Records] {
+/// Asks for the memory that [`read_cached`] will need for a few pages, so that their waits overlap.
+pub fn prefetch_reads(view: &View, pages: impl Iterator<Item = PageNo> + Clone) {
+    let Some(kept) = &view.page_cache else { return };
+    for step in [PrefetchStep::Entry, PrefetchStep::Versions, PrefetchStep::Records] {
         for page in pages.clone() {
-            view.recent.iter().for_each(|layer| layer.expect(page, step));
+            view.recent.iter().for_each(|layer| layer.prefetch(page, step));
             match step {
-                Hint::Entry => kept.expect(page),
-                Hint::Versions => kept.expect_contents(page),
-                Hint::Records => {}
+                PrefetchStep::Entry => kept.prefetch(page),
+                PrefetchStep::Versions => kept.prefetch_contents(page),
+                PrefetchStep::Records => {}
             }
         }
     }
@@ -93,23 +93,23 @@ pub fn expect_reads(view: &View, pages: impl Iterator<Item = PageNo> + Clone) {
 
 /// Builds `page` in `out` as of `lsn`, which `view` must cover, if it is kept and has no later change.
 /// It gives up on a page whose changes in memory do not fit a time slice.
-pub fn read_kept(
+pub fn read_cached(
     context: &Context,
     view: &View,
     page: PageNo,
     lsn: Lsn,
     out: &mut Page,
     slice: &TimeSlice,
-) -> Option<Effort> {
-    let effort = read_and_refresh(&*context.redo, view, page, lsn, out, slice)?;
+) -> Option<ReadStats> {
+    let stats = read_and_refresh(&*context.redo, view, page, lsn, out, slice)?;
     thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
-    if READS.replace((READS.get() + 1) % KEPT_SAMPLE) == 0 {
-        Read::new(context, page, lsn, slice).note_use_of_files(view);
+    if READS.replace((READS.get() + 1) % HIT_SAMPLE) == 0 {
+        Read::new(context, page, lsn, slice).record_use_of_files(view);
     }
-    Some(effort)
+    Some(stats)
 }
 
-/// The part of [`read_kept`] that uses the page cache. If it applied many records, it keeps the result.
+/// The part of [`read_cached`] that uses the page cache. If it applied many records, it keeps the result.
 pub fn read_and_refresh(
     redo: &dyn Redo,
     view: &View,
@@ -117,18 +117,19 @@ pub fn read_and_refresh(
     lsn: Lsn,
     out: &mut Page,
     slice: &TimeSlice,
-) -> Option<Effort> {
-    let kept = view.kept.as_ref()?;
-    let kept_at = kept.read(redo, page, lsn, out)?;
-    let (effort, changed_at, is_stale) = bring_forward(redo, view, page, kept_at..lsn, out, slice)?;
+) -> Option<ReadStats> {
+    let kept = view.page_cache.as_ref()?;
+    let cached_at = kept.read(redo, page, lsn, out)?;
+    let (stats, changed_at, is_stale) =
+        bring_forward(redo, view, page, cached_at..lsn, out, slice)?;
     if is_stale && view.held_at.is_none_or(|held_at| changed_at <= held_at) {
         kept.offer(page, lsn, changed_at, out);
     }
-    Some(effort)
+    Some(stats)
 }
 
-/// As [`read_kept`], but leaves no trace in any cache. False if the page is of no use.
-pub fn peek_kept(
+/// As [`read_cached`], but leaves no trace in any cache. False if the page is of no use.
+pub fn peek_cached(
     context: &Context,
     view: &View,
     page: PageNo,
@@ -137,12 +138,14 @@ pub fn peek_kept(
     slice: &TimeSlice,
 ) -> bool {
     let redo = &*context.redo;
-    let kept_at = view.kept.as_ref().and_then(|kept| kept.peek(redo, page, out));
-    let kept_at = kept_at.filter(|&kept_at| kept_at <= lsn);
-    kept_at.and_then(|kept_at| bring_forward(redo, view, page, kept_at..lsn, out, slice)).is_some()
+    let cached_at = view.page_cache.as_ref().and_then(|kept| kept.peek(redo, page, out));
+    let cached_at = cached_at.filter(|&cached_at| cached_at <= lsn);
+    cached_at
+        .and_then(|cached_at| bring_forward(redo, view, page, cached_at..lsn, out, slice))
+        .is_some()
 }
 
-/// Applies what the recent layers have for a kept page. Also returns the position of its last change,
+/// Applies what the recent layers have for a cached page. Also returns the position of its last change,
 /// and whether the result is worth keeping in its place. `None` if there are too many records.
 fn bring_forward(
     redo: &dyn Redo,
@@ -151,10 +154,10 @@ fn bring_forward(
     Range { start: mut changed_at, end: lsn }: Range<Lsn>,
     out: &mut Page,
     slice: &TimeSlice,
-) -> Option<(Effort, Lsn, bool)> {
+) -> Option<(ReadStats, Lsn, bool)> {
     let mut applied = 0;
-    let (mut effort, mut is_stale) =
-        (Effort { layers: 1, records: 1, waited_on_store: false }, false);
+    let (mut stats, mut is_stale) =
+        (ReadStats { layers: 1, records: 1, waited_on_store: false }, false);
     for layer in view.recent.iter().take_while(|layer| layer.start() < lsn) {
         if let Some(chain) = layer.short_chain(page, changed_at, lsn).ok()? {
             if applied >= RECORDS_PER_SLICE {
@@ -163,18 +166,18 @@ fn bring_forward(
             applied += chain.versions.len();
             slice.charge(chain.versions.len());
             if chain.has_base {
-                (effort.layers, effort.records, is_stale) = (0, 0, true);
+                (stats.layers, stats.records, is_stale) = (0, 0, true);
             }
-            effort.layers += 1;
-            effort.records += chain.versions.len() as u32;
+            stats.layers += 1;
+            stats.records += chain.versions.len() as u32;
             changed_at = layer.apply(redo, page, &chain.versions, out);
         }
     }
-    let is_stale = is_stale || effort.records >= REFRESH_RECORDS;
-    Some((effort, changed_at, is_stale))
+    let is_stale = is_stale || stats.records >= REFRESH_RECORDS;
+    Some((stats, changed_at, is_stale))
 }
 
-/// As [`read_kept`], for any page.
+/// As [`read_cached`], for any page.
 pub async fn read_from_layers(
     context: &Context,
     view: &View,
@@ -182,17 +185,17 @@ pub async fn read_from_layers(
     lsn: Lsn,
     out: &mut Page,
     slice: &TimeSlice,
-) -> Result<Effort, Error> {
+) -> Result<ReadStats, Error> {
     let mut read = Read::locate(context, view, page, lsn, slice).await?;
-    read.load_blocks(view.kept.as_ref().is_some_and(|kept| kept.takes(lsn))).await?;
-    let (effort, changed_at) = read.apply(out).await?;
+    read.load_blocks(view.page_cache.as_ref().is_some_and(|kept| kept.takes(lsn))).await?;
+    let (stats, changed_at) = read.apply(out).await?;
     keep(view, page, lsn, changed_at, out);
-    Ok(effort)
+    Ok(stats)
 }
 
 /// Keeps a page that was built at `lsn`. One that no record made has no known last change.
 pub fn keep(view: &View, page: PageNo, lsn: Lsn, changed_at: Option<Lsn>, contents: &Page) {
-    if let (Some(kept), Some(changed_at)) = (&view.kept, changed_at) {
+    if let (Some(kept), Some(changed_at)) = (&view.page_cache, changed_at) {
         kept.offer(page, lsn, changed_at, contents);
     }
 }
@@ -203,8 +206,8 @@ impl<'a> Read<'a> {
         Read { context, slice, page, lsn, steps, guards, found_base: false, waited_on_store: false }
     }
 
-    /// Tells the disk cache which files a kept page rests on, as far as that takes no waiting.
-    fn note_use_of_files(mut self, view: &'a View) {
+    /// Tells the disk cache which files a cached page rests on, as far as that takes no waiting.
+    fn record_use_of_files(mut self, view: &'a View) {
         for source in view.sources(self.page, self.lsn) {
             if self.found_base || !self.consult(source, None) {
                 break;
@@ -212,7 +215,7 @@ impl<'a> Read<'a> {
         }
         for step in &self.steps {
             if let Step::File(FileStep { layer, table, chain, .. }) = step {
-                self.context.residency.note_use(layer, table, chain.blocks.start);
+                self.context.cache.record_use(layer, table, chain.blocks.start);
             }
         }
     }
@@ -252,8 +255,8 @@ impl<'a> Read<'a> {
     }
 
     /// Notes what `source` contributes. False if its table is neither given nor at hand, or if it
-    /// is an open layer that needs [`Read::consult_long`].
-    fn consult(&mut self, source: Source<'a>, table: Option<Arc<OpenTable>>) -> bool {
+    /// is a memtable that needs [`Read::consult_long`].
+    fn consult(&mut self, source: Source<'a>, table: Option<Arc<CachedIndex>>) -> bool {
         match source {
             Source::Open(layer) => {
                 let Ok(chain) = layer.short_chain(self.page, Lsn(0), self.lsn) else {
@@ -265,7 +268,7 @@ impl<'a> Read<'a> {
                 }
             }
             Source::File(layer) => {
-                let at_hand = || self.context.residency.table_at_hand(layer);
+                let at_hand = || self.context.cache.table_cached(layer);
                 let Some(table) = table.or_else(at_hand) else { return false };
                 if let Some(chain) = table.chain(self.page, self.lsn) {
                     self.found_base = chain.base.is_some();
@@ -277,7 +280,7 @@ impl<'a> Read<'a> {
         true
     }
 
-    async fn consult_long(&mut self, layer: &'a OpenLayer) {
+    async fn consult_long(&mut self, layer: &'a Memtable) {
         let chain = layer.long_chain(self.page, self.lsn, self.slice).await;
         self.found_base = chain.has_base;
         self.steps.push(Step::LongOpen(layer, chain));
@@ -285,16 +288,16 @@ impl<'a> Read<'a> {
 
     /// Asks for every table at once, but neither waits for nor fails over one below the base.
     async fn consult_all(&mut self, sources: Vec<Source<'a>>) -> Result<(), Error> {
-        let residency = &self.context.residency;
-        residency.load_bundled(sources.iter().copied().filter_map(Source::file)).await;
+        let cache = &self.context.cache;
+        cache.load_bundled(sources.iter().copied().filter_map(Source::file)).await;
         let at_hand = sources.iter().take_while(|&&it| !self.found_base && self.consult(it, None));
         let consulted = at_hand.count();
         let awaited = sources[consulted..].iter().filter_map(|source| source.file());
-        self.guards.extend(awaited.map(|layer| residency.guard(layer)));
+        self.guards.extend(awaited.map(|layer| cache.guard(layer)));
         let load = |source: Source<'a>| async move {
             match source {
                 Source::Open(_) => Ok((source, None)),
-                Source::File(layer) => residency.table(layer).await.map(|it| (source, Some(it))),
+                Source::File(layer) => cache.table(layer).await.map(|it| (source, Some(it))),
             }
         };
         let loads: Vec<_> = sources.into_iter().skip(consulted).map(load).collect();
@@ -312,14 +315,14 @@ impl<'a> Read<'a> {
         Ok(())
     }
 
-    /// If the page `will_be_kept`, the block of its base is not, since that is the same bytes again.
-    async fn load_blocks(&mut self, will_be_kept: bool) -> Result<(), Error> {
-        let residency = &self.context.residency;
+    /// If the page `will_be_cached`, the block of its base is not, since that is the same bytes again.
+    async fn load_blocks(&mut self, will_be_cached: bool) -> Result<(), Error> {
+        let cache = &self.context.cache;
         self.slice.yield_if_spent().await;
         let (mut loads, mut room) = (Vec::new(), WINDOW_BLOCKS + 2 * self.steps.len());
         for step in &mut self.steps {
             let Step::File(FileStep { layer, table, chain, blocks }) = step else { continue };
-            let at_hand = |number| residency.block_at_hand(layer, table, number);
+            let at_hand = |number| cache.block_cached(layer, table, number);
             let wanted = first_blocks(chain.blocks.clone(), room);
             room -= wanted.len();
             self.slice.charge(wanted.len());
@@ -327,10 +330,9 @@ impl<'a> Read<'a> {
             let missing = wanted.start + blocks.len() as u32..wanted.end;
             if !missing.is_empty() {
                 let first_kept =
-                    chain.blocks.start + u32::from(will_be_kept && chain.base.is_some());
+                    chain.blocks.start + u32::from(will_be_cached && chain.base.is_some());
                 loads.push(async move {
-                    let loaded =
-                        residency.blocks_keeping(layer, table, missing, first_kept).await?;
+                    let loaded = cache.blocks_keeping(layer, table, missing, first_kept).await?;
                     blocks.extend(loaded.value);
                     Ok::<_, Error>(loaded.waited_on_store)
                 });
@@ -343,7 +345,7 @@ impl<'a> Read<'a> {
     }
 
     /// Also returns the position of the last record, if there was any.
-    async fn apply(&mut self, out: &mut Page) -> Result<(Effort, Option<Lsn>), Error> {
+    async fn apply(&mut self, out: &mut Page) -> Result<(ReadStats, Option<Lsn>), Error> {
         if !self.found_base {
             *out = [0; PAGE_BYTES];
         }
@@ -388,7 +390,7 @@ impl<'a> Read<'a> {
             }
         }
         let (layers, waited_on_store) = (self.steps.len(), self.waited_on_store);
-        Ok((Effort { layers, records, waited_on_store }, changed_at))
+        Ok((ReadStats { layers, records, waited_on_store }, changed_at))
     }
 }
 
@@ -405,7 +407,7 @@ impl FileStep<'_> {
         unapplied: Range<u32>,
     ) -> Result<bool, Error> {
         let window = first_blocks(unapplied, WINDOW_BLOCKS);
-        let load = context.residency.blocks_keeping(self.layer, &self.table, window, u32::MAX);
+        let load = context.cache.blocks_keeping(self.layer, &self.table, window, u32::MAX);
         let loaded = load.await?;
         self.blocks.extend(loaded.value);
         Ok(loaded.waited_on_store)

@@ -1,4 +1,4 @@
-//! What [`tidewell_residency::sync`] has, and the other types that differ under the model checker.
+//! What [`tidewell_memory::sync`] has, and the other types that differ under the model checker.
 
 #[cfg(not(feature = "loom"))]
 pub use {arc_swap::ArcSwap, foldhash::fast::RandomState};
@@ -6,7 +6,7 @@ pub use {arc_swap::ArcSwap, foldhash::fast::RandomState};
 #[cfg(feature = "loom")]
 pub use {self::modelled::ArcSwap, foldhash::fast::FixedState as RandomState};
 
-pub use tidewell_residency::sync::{AtomicU64, Mutex, thread_local};
+pub use tidewell_memory::sync::{AtomicU64, Mutex, thread_local};
 
 #[cfg(feature = "loom")]
 mod modelled {

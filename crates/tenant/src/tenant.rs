@@ -6,19 +6,25 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tidewell_layer::Namespace;
+use tidewell_memory::Meter;
 use tidewell_remote::{Edit, Index, Swept};
-use tidewell_residency::Meter;
 use tidewell_types::{Digest, Error, Generation, Lsn, Mark, Page, PageNo, TenantSettings};
 use tokio::time::{Instant, timeout};
 
-use crate::attachment::{Attachment, Progress};
-use crate::read::{Trace, expect_reads, read_from_layers, read_kept, trace_page};
-use crate::report::{self, LayerReport};
-use crate::slice::TimeSlice;
-use crate::tally::with_wait;
-use crate::traffic::Traffic;
-use crate::view::View;
-use crate::{compact, condense, flush, heat, ingest, retention, sweep};
+use crate::compact;
+use crate::gc::retention;
+use crate::gc::sweep;
+use crate::heat;
+use crate::ingest;
+use crate::read::{Trace, prefetch_reads, read_cached, read_from_layers, trace_page};
+use crate::shared::read_metrics::with_wait;
+use crate::shared::time_slice::TimeSlice;
+use crate::state::attachment::{Attachment, Progress};
+use crate::state::layer_report::{self, LayerReport};
+use crate::state::traffic::Traffic;
+use crate::state::view::View;
+use crate::write::flush;
+use crate::write::inline_image;
 
 /// The processor cannot have the memory of more pages on its way.
 const PAGES_AT_ONCE: usize = 4;
@@ -40,9 +46,9 @@ impl Tenant {
     pub(crate) fn start(attachment: Attachment) -> Tenant {
         let attachment = Arc::new(attachment);
         let name = &attachment.namespace.tenant;
-        attachment.context.residency.reconcile(name, attachment.view.load().layers());
+        attachment.context.cache.reconcile(name, attachment.view.load().layers());
         drop(attachment.spawn(flush::flush_by_age));
-        drop(attachment.spawn(condense::condense_when_woken));
+        drop(attachment.spawn(inline_image::write_images_when_woken));
         drop(attachment.spawn(compact::compact_when_woken));
         drop(attachment.spawn(retention::expire_while_idle));
         drop(attachment.spawn(sweep::sweep_now_and_then));
@@ -90,9 +96,9 @@ impl Tenant {
     }
 
     /// Whether a read of these pages is likely to need no waiting, and so to start no other work.
-    pub fn has_at_hand(&self, lsn: Lsn, pages: &[PageNo]) -> bool {
+    pub fn has_cached(&self, lsn: Lsn, pages: &[PageNo]) -> bool {
         let view = self.0.view.load();
-        let kept = |&page| view.kept.as_ref().and_then(|kept| kept.changed_at(page));
+        let kept = |&page| view.page_cache.as_ref().and_then(|kept| kept.changed_at(page));
         self.0.has_ingested(lsn)
             && pages.iter().all(|page| kept(page).is_some_and(|changed_at| changed_at <= lsn))
     }
@@ -111,16 +117,16 @@ impl Tenant {
             Box::pin(self.wait_for_log(lsn, wait)).await?;
         }
         let view = self.view_at(lsn)?;
-        attachment.traffic.note_reads(pages.len());
-        heat::note_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
+        attachment.traffic.record_reads(pages.len());
+        heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
         let slice = &TimeSlice::default();
         let (context, mut missing) = (&attachment.context, Vec::new());
         for few in pages.chunks_mut(PAGES_AT_ONCE) {
-            expect_reads(&view, few.iter().map(|page| page.0));
+            prefetch_reads(&view, few.iter().map(|page| page.0));
             for page in few {
                 slice.yield_if_spent().await;
-                match read_kept(context, &view, page.0, lsn, page.1, slice) {
-                    Some(effort) => context.metrics.reads.note_read(&effort, None),
+                match read_cached(context, &view, page.0, lsn, page.1, slice) {
+                    Some(stats) => context.metrics.reads.record_read(&stats, None),
                     None => missing.push(Box::pin(self.read_missing(&view, lsn, page, slice))),
                 }
             }
@@ -141,7 +147,7 @@ impl Tenant {
         &self,
         view: &View,
         wait: Duration,
-        read: impl Future<Output = Result<T, tidewell_residency::Error>>,
+        read: impl Future<Output = Result<T, tidewell_cache::Error>>,
     ) -> Result<T, Error> {
         let mut read = pin!(async {
             match read.await {
@@ -160,7 +166,7 @@ impl Tenant {
             waited += END_CHECK_INTERVAL;
             if waited >= limit {
                 let error = Error::unavailable(format!("storage did not answer within {limit:?}"));
-                self.0.context.metrics.note_failed_read(error.code);
+                self.0.context.metrics.record_failed_read(error.code);
                 return Err(error);
             }
         }
@@ -200,22 +206,24 @@ impl Tenant {
         lsn: Lsn,
         (page, out, waited_on_store): &mut (PageNo, &mut Page, bool),
         slice: &TimeSlice,
-    ) -> Result<(), tidewell_residency::Error> {
-        let (effort, wait) =
+    ) -> Result<(), tidewell_cache::Error> {
+        let (stats, wait) =
             with_wait(pin!(read_from_layers(&self.0.context, view, *page, lsn, out, slice))).await;
-        let effort = effort?;
+        let stats = stats?;
         if wait.is_some() {
-            self.0.traffic.note_miss(view.kept.as_ref().is_some_and(|kept| kept.takes(lsn)));
+            self.0
+                .traffic
+                .record_miss(view.page_cache.as_ref().is_some_and(|kept| kept.takes(lsn)));
         }
-        self.0.context.metrics.reads.note_read(&effort, wait);
-        *waited_on_store = effort.waited_on_store;
+        self.0.context.metrics.reads.record_read(&stats, wait);
+        *waited_on_store = stats.waited_on_store;
         Ok(())
     }
 
     async fn wait_for_log(&self, lsn: Lsn, wait: Duration) -> Result<(), Error> {
         let began = Instant::now();
         let reached = self.0.wait_for_log(began + wait, lsn).await;
-        self.0.context.metrics.reads.note_wait_for_log(began.elapsed());
+        self.0.context.metrics.reads.record_wait_for_log(began.elapsed());
         let ingested = reached?.ingested;
         if ingested.lsn < lsn {
             let message = format!("the log has been ingested up to {}, not {lsn}", ingested.lsn);
@@ -326,16 +334,16 @@ impl Tenant {
 
     pub(crate) async fn drop_copies(&self) {
         self.0.heat.stop_prefetch().await;
-        self.0.view.rcu(|view| view.without_kept_pages());
-        let (residency, view) = (&self.0.context.residency, self.0.view.load_full());
-        let evictions: Vec<_> = view.layers().map(|layer| residency.evict(layer)).collect();
+        self.0.view.rcu(|view| view.without_cached_pages());
+        let (cache, view) = (&self.0.context.cache, self.0.view.load_full());
+        let evictions: Vec<_> = view.layers().map(|layer| cache.evict(layer)).collect();
         drop(view);
         join_all(evictions).await;
     }
 
     /// Its layers, oldest first.
     pub fn layers(&self) -> Vec<LayerReport> {
-        report::current(&self.0)
+        layer_report::current(&self.0)
     }
 
     /// The layers that it has dropped and that have not been deleted yet.

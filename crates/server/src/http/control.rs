@@ -15,7 +15,7 @@ use tidewell_remote::{DeleteError, delete_tenant, identify, purge_dead};
 use tidewell_tenant::{AttachFailure, Loss};
 use tidewell_types::{Error, Generation, TenantName};
 
-use crate::membership;
+use crate::heartbeat;
 use crate::server::Server;
 
 /// The store must have proved that it honours conditions before any index is written.
@@ -43,7 +43,7 @@ async fn admit(
 /// Whoever asked may have been forgotten, so the present controller is told. It ignores the loss
 /// unless it wants the tenant here in a generation that this ends.
 async fn let_go(server: &Server, tenant: TenantName, generation: Generation) {
-    server.host.note_loss(Loss { tenant: tenant.clone(), generation, stored: generation });
+    server.host.record_loss(Loss { tenant: tenant.clone(), generation, stored: generation });
     server.host.detach(&tenant, generation).await;
 }
 
@@ -51,7 +51,7 @@ pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, 
     let request: Attach = parse_body(body, SMALL_BODY_BYTES).await?;
     let attached = {
         let _attempt = admit(&server, request.boot, request.attempt).await?;
-        membership::attach(&server, request)
+        heartbeat::attach(&server, request)
     };
     Ok(Json(match attached.await {
         Ok(tenant) => Outcome::Attached { incarnation: tenant.namespace().incarnation },

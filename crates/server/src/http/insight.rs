@@ -4,12 +4,12 @@ use axum::Json;
 use axum::extract::Path;
 use axum::http::Uri;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use tidewell_cache::Location;
 use tidewell_layer::StratumKind;
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Explanation, LayerInfo, LayerUse, LayersQuery, Place,
 };
 use tidewell_protocol::serving::Refusal;
-use tidewell_residency::Location;
 use tidewell_tenant::{Contribution, LayerReport};
 use tidewell_types::PAGE_BYTES;
 

@@ -13,7 +13,7 @@ use crate::tally::add;
 
 const COUNTERS: [(&str, &str); 15] = [
     ("tidewell_compactions_total", "done: compactions"),
-    ("tidewell_condensed_chains_total", "reached: a long chain was cut"),
+    ("tidewell_inline_images_total", "reached: a long chain was cut"),
     ("tidewell_disk_reads_total", "done: reads of a disk"),
     ("tidewell_downloaded_bytes_total", "done: bytes downloaded as whole extents"),
     ("tidewell_evictions_total", "reached: a file was evicted for room"),
@@ -22,7 +22,7 @@ const COUNTERS: [(&str, &str); 15] = [
     ("tidewell_prefetched_bytes_total", "done: bytes prefetched by a heat map"),
     ("tidewell_queued_snapshots_total", "reached: a snapshot waited for its turn"),
     ("tidewell_ranged_fetches_total", "done: ranges fetched from the store"),
-    ("tidewell_recalled_images_total", "reached: images were made from kept pages"),
+    ("tidewell_images_from_cache_total", "reached: images were made from kept pages"),
     ("tidewell_shared_blocks_total", "reached: a flush put a block in the cache"),
     ("tidewell_spared_flushes_total", "reached: a flush was left off a busy disk"),
     ("tidewell_spared_images_total", "reached: images were left off a busy disk"),

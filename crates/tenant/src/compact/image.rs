@@ -5,14 +5,14 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use tidewell_cache::Error;
 use tidewell_layer::{Layer, Stratum, Version};
-use tidewell_residency::Error;
 use tidewell_types::{PAGE_BYTES, PageNo};
 
 use super::scan::{Reading, Scan, layers_of};
-use crate::attachment::Attachment;
-use crate::output::{Destination, Output, Written};
 use crate::read::apply_record;
+use crate::state::attachment::Attachment;
+use crate::write::run_writer::{Destination, RunWriter, Written};
 
 pub async fn write_images(
     attachment: &Attachment,
@@ -24,7 +24,7 @@ pub async fn write_images(
     let redo = &*attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
     let mut changes = Scan::open(reading, layers_of(deltas)).await?;
-    let mut output = Output::new(attachment, destination, base.unwrap_or(&deltas[0]).bytes());
+    let mut output = RunWriter::new(attachment, destination, base.unwrap_or(&deltas[0]).bytes());
     let mut contents = Box::new([0; PAGE_BYTES]);
 
     for (pages, old_layer) in spans_of(base) {

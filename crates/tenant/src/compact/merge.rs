@@ -4,18 +4,18 @@
 //! grows one unnoticed, until they are brought together here. A chain that reaches down into a damaged
 //! layer stays uncut: the merge needs only its own inputs.
 
+use tidewell_cache::Error;
 use tidewell_layer::{ObjectName, Stratum, Version};
-use tidewell_residency::Error;
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo};
 
 use super::scan::{Reading, Scan, layers_of};
-use crate::attachment::Attachment;
-use crate::context::Context;
-use crate::open::LONG_CHAIN;
-use crate::output::{Destination, Output, Written};
+use crate::memtable::LONG_CHAIN;
 use crate::read::{Read, apply_record, read_from_layers};
-use crate::slice::TimeSlice;
-use crate::view::{Source, View};
+use crate::shared::context::Context;
+use crate::shared::time_slice::TimeSlice;
+use crate::state::attachment::Attachment;
+use crate::state::view::{Source, View};
+use crate::write::run_writer::{Destination, RunWriter, Written};
 
 /// A little longer than ingest allows, so that a chain is not cut just before its next base.
 const MAX_CHAIN: u32 = LONG_CHAIN as u32 + 8;
@@ -29,7 +29,8 @@ pub async fn write_merged(
 ) -> Result<Written, Error> {
     let (start, end) = (deltas[0].start(), deltas[deltas.len() - 1].end());
     let mut scan = Scan::open(reading, layers_of(deltas.iter().copied())).await?;
-    let mut output = Output::new(attachment, destination, deltas.iter().map(|it| it.bytes()).sum());
+    let mut output =
+        RunWriter::new(attachment, destination, deltas.iter().map(|it| it.bytes()).sum());
     let mut beneath = Beneath {
         context: &attachment.context,
         view,
@@ -49,7 +50,7 @@ async fn merge_page(
     beneath: &mut Beneath<'_>,
     page: PageNo,
     scan: &mut Scan<'_>,
-    output: &mut Output<'_>,
+    output: &mut RunWriter<'_>,
 ) -> Result<(), Error> {
     let redo = &*beneath.context.redo;
     // The records since the last base, and how many more lie beneath the merge if there was none.

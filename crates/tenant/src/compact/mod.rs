@@ -3,31 +3,31 @@
 //! A job reads only committed strata and uploads its output as it goes. Readers see nothing of it
 //! before its one commit, so a job that fails or is cut short leaves only unnamed objects behind.
 
+mod from_cache;
 mod image;
 mod merge;
 mod plan;
-mod recall;
 mod scan;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use tidewell_cache::EXTENT_BYTES;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_remote::Edit;
-use tidewell_residency::EXTENT_BYTES;
 use tidewell_types::{Error, ErrorCode, Lsn};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use self::from_cache::{cached_pages, take_snapshot, write_snapshot};
 use self::plan::{DEPTH, Plan, plan, plan_above, plan_around, plan_images, plan_thorough};
-use self::recall::{kept_pages, take_snapshot, write_snapshot};
 use self::scan::{Reading, WINDOWS_BYTES};
-use crate::attachment::Attachment;
-use crate::damage::Place;
-use crate::flush::flush_through;
-use crate::output::{Destination, Written};
-use crate::view::View;
+use crate::state::attachment::Attachment;
+use crate::state::damage::Place;
+use crate::state::view::View;
+use crate::write::flush::flush_through;
+use crate::write::run_writer::{Destination, Written};
 
 /// What a large job holds: its windows, and extents on their way to the disk and the store.
 const JOB_MEMORY_BYTES: u64 = WINDOWS_BYTES + 8 * EXTENT_BYTES;
@@ -117,7 +117,7 @@ fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
     }
 }
 
-/// Makes images from kept pages, if images of a busy tenant are due and that works. It fails only with
+/// Makes images from cached pages, if images of a busy tenant are due and that works. It fails only with
 /// the attachment.
 async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error> {
     let _alone = attachment.compacting.lock().await;
@@ -129,7 +129,7 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
     if !is_busy || !is_on_top {
         return Ok(false);
     }
-    let Some(pages) = kept_pages(attachment, base.as_ref(), &deltas).await else {
+    let Some(pages) = cached_pages(attachment, base.as_ref(), &deltas).await else {
         return Ok(false);
     };
 
@@ -162,7 +162,7 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
     drop((memory, turn));
     attachment.wake.sweeper.notify_one();
     let Some((written, plan)) = recalled else { return Ok(false) };
-    context.metrics.recalled_images.inc();
+    context.metrics.images_from_cache.inc();
     let committed = commit(attachment, &plan, Some(written), false).await;
     attachment.check_live().map(|()| committed.is_ok())
 }
@@ -198,7 +198,7 @@ async fn run(attachment: &Attachment, plan: Plan, is_paced: bool) -> Result<(), 
     let context = &attachment.context;
     let wanted = (3 * input_bytes(&plan)).clamp(SMALLEST_JOB_MEMORY_BYTES, JOB_MEMORY_BYTES);
     let memory = context.compaction_memory.borrow(wanted).await;
-    // Not the whole view, which would keep open layers in memory for as long as the job runs.
+    // Not the whole view, which would keep memtables in memory for as long as the job runs.
     let view = View::of_saved(attachment.view.load().index.clone());
     let reading = Reading { context, paced: is_paced.then_some(attachment) };
     let is_past = is_under_an_image(&view, &plan);
@@ -226,7 +226,7 @@ async fn run(attachment: &Attachment, plan: Plan, is_paced: bool) -> Result<(), 
             let unreadable = error.unreadable().cloned();
             let error = attachment.explain(&view, error).await;
             if let Some(object) = unreadable.filter(|_| error.code == ErrorCode::Corrupt) {
-                note_damage(attachment, &plan, &object);
+                record_damage(attachment, &plan, &object);
             }
             Err(error)
         }
@@ -256,11 +256,11 @@ async fn commit(
     }
     attachment.commit(edit).await?;
     context.metrics.compactions.inc();
-    to_cool.iter().for_each(|layer| context.residency.cool(layer));
+    to_cool.iter().for_each(|layer| context.cache.demote(layer));
     Ok(())
 }
 
-fn note_damage(attachment: &Attachment, plan: &Plan, object: &ObjectName) {
+fn record_damage(attachment: &Attachment, plan: &Plan, object: &ObjectName) {
     let has_it = |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == *object);
     if let Some(stratum) = plan.inputs().find(has_it) {
         let pause = RETRY_CORRUPT_AFTER.mul_f64(1.0 + attachment.context.jitter());

@@ -16,7 +16,7 @@ use std::ops::Range;
 use tidewell_layer::{Stratum, StratumKind};
 use tidewell_types::Lsn;
 
-use crate::damage::Place;
+use crate::state::damage::Place;
 
 /// This many deltas above the newest image are too many.
 pub const DEPTH: usize = 6;

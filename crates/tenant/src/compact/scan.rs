@@ -6,19 +6,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_cache::{CachedIndex, Error};
 use tidewell_layer::{Block, Layer, Stratum, Version};
-use tidewell_residency::{Error, OpenTable};
 use tidewell_types::{Lsn, Malformed, PageNo};
 
-use crate::attachment::Attachment;
-use crate::context::Context;
+use crate::shared::context::Context;
+use crate::state::attachment::Attachment;
 
 /// What the windows of one job take together.
 pub const WINDOWS_BYTES: u64 = 24 << 20;
 const LARGEST_WINDOW_BYTES: u64 = 4 << 20;
 /// Opening a file counts against the pace as much as reading this many bytes.
 const FILE_COST_BYTES: u64 = 256 << 10;
-const BLOCKS_A_TURN: usize = 16;
+const BLOCKS_PER_TURN: usize = 16;
 /// How many inputs load their first window at once.
 const CONCURRENT_OPENS: usize = 16;
 
@@ -103,7 +103,7 @@ struct Input<'a> {
     window_bytes: u64,
     unopened: std::vec::IntoIter<Arc<Layer>>,
     /// The layer being read, and its first block that is not in `window` yet.
-    open: Option<(Arc<Layer>, Arc<OpenTable>, u32)>,
+    open: Option<(Arc<Layer>, Arc<CachedIndex>, u32)>,
     window: VecDeque<Block>,
     /// The rest of the current block, with the place of each record in `records`.
     versions: VecDeque<(PageNo, Lsn, Range<usize>)>,
@@ -141,13 +141,13 @@ impl<'a> Input<'a> {
     }
 
     async fn refill(&mut self) -> Result<(), Error> {
-        let residency = &self.reading.context.residency;
+        let cache = &self.reading.context.cache;
         while self.versions.is_empty() {
             match (self.window.pop_front(), &mut self.open) {
                 (Some(block), Some((layer, ..))) => {
                     let layer = layer.clone();
                     self.decode(&block).map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
-                    if self.window.len().is_multiple_of(BLOCKS_A_TURN) {
+                    if self.window.len().is_multiple_of(BLOCKS_PER_TURN) {
                         self.reading.context.give_way().await;
                     }
                 }
@@ -157,13 +157,13 @@ impl<'a> Input<'a> {
                     let full = ends.into_iter().find(|&end| bytes_to(end) >= self.window_bytes);
                     let end = full.unwrap_or(table.blocks());
                     self.reading.pace(bytes_to(end)).await;
-                    self.window = residency.blocks_for_scan(layer, table, *next..end).await?.into();
+                    self.window = cache.blocks_for_scan(layer, table, *next..end).await?.into();
                     *next = end;
                 }
                 _ => {
                     let Some(layer) = self.unopened.next() else { break };
                     self.reading.pace(FILE_COST_BYTES).await;
-                    let table = residency.table_for_scan(&layer).await?;
+                    let table = cache.table_for_scan(&layer).await?;
                     self.open = Some((layer, table, 0));
                 }
             }

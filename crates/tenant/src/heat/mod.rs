@@ -5,9 +5,9 @@
 //!   that has seen few reads cannot lose what the last one knew. A former owner gives way.
 //! - An eviction that was asked for stops the prefetch and empties the map, so no owner undoes it.
 
+mod counts;
 mod prefetch;
 mod publish;
-mod tally;
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -21,10 +21,10 @@ use tidewell_types::{Lsn, PageNo};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use self::counts::Tally;
 pub use self::prefetch::{prefetch, warm};
 pub use self::publish::{publish, publish_in_rounds};
-use self::tally::Tally;
-use crate::attachment::Attachment;
+use crate::state::attachment::Attachment;
 
 /// One request in this many is counted. A prime does not fall in step with a client's pattern.
 const SAMPLE: u32 = 17;
@@ -73,7 +73,7 @@ impl Heat {
 }
 
 /// Counts a request. Neighbouring pages count once, so a scan in batches weighs little.
-pub fn note_read(
+pub fn record_read(
     attachment: &Attachment,
     index: &Index,
     lsn: Lsn,

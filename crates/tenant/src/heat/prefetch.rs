@@ -12,10 +12,10 @@ use tidewell_types::{Error, PageNo};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::counts::still_hot;
 use super::publish::inherit;
-use super::tally::still_hot;
-use crate::attachment::Attachment;
-use crate::context::Context;
+use crate::shared::context::Context;
+use crate::state::attachment::Attachment;
 
 /// How many layers of one tenant's zones wait for their turn at once.
 const LAYERS_IN_FLIGHT: usize = 64;
@@ -37,7 +37,7 @@ pub fn prefetch(attachment: &Arc<Attachment>) -> impl Future<Output = ()> + use<
 
 async fn prefetch_attached(attachment: &Attachment) {
     let Attachment { context, heat, view, .. } = attachment;
-    let is_local = |layer: &Layer| context.residency.local_bytes(layer) == layer.bytes;
+    let is_local = |layer: &Layer| context.cache.local_bytes(layer) == layer.bytes;
     if view.load().layers().all(is_local) {
         return;
     }
@@ -130,14 +130,14 @@ async fn fetch_pages(
     reads: u64,
     called_off: &CancellationToken,
 ) -> bool {
-    let (residency, prefetcher) = (&context.residency, context.residency.prefetcher());
+    let (cache, prefetcher) = (&context.cache, context.cache.prefetcher());
     if !prefetcher.fetch(layer, layer.tail(), reads, called_off).await {
         return false;
     }
-    if residency.local_bytes(layer) == layer.bytes {
+    if cache.local_bytes(layer) == layer.bytes {
         return true;
     }
-    match called_off.run_until_cancelled(residency.table_for_scan(layer)).await {
+    match called_off.run_until_cancelled(cache.table_for_scan(layer)).await {
         Some(Ok(table)) => {
             let blocks = table.span(table.blocks_of(pages));
             drop(table);

@@ -10,15 +10,15 @@ use tidewell_remote::{HeatVersion, Zone, read_heat, write_heat};
 use tidewell_types::Error;
 use tokio::time::sleep;
 
-use super::tally::still_hot;
-use crate::attachment::Attachment;
-use crate::context::Context;
+use super::counts::still_hot;
+use crate::shared::context::Context;
+use crate::state::attachment::Attachment;
 
 /// Together, at most five PUTs a second, however many tenants are busy.
 const ROUND: Duration = Duration::from_secs(5);
-const MAPS_A_ROUND: usize = 25;
+const MAPS_PER_ROUND: usize = 25;
 /// Beyond this many zones in all tallies, about 32 MB, none takes a new one.
-const MOST_ZONES_A_SERVER: usize = 1 << 20;
+const MOST_ZONES_PER_SERVER: usize = 1 << 20;
 
 /// The server's one job for this. An idle tenant has no news, and so costs no request.
 pub async fn publish_in_rounds(context: &Context, attachments: impl Fn() -> Vec<Arc<Attachment>>) {
@@ -38,9 +38,9 @@ pub async fn publish_in_rounds(context: &Context, attachments: impl Fn() -> Vec<
             }
             tokio::task::coop::consume_budget().await;
         }
-        context.heat_is_crowded.store(zones >= MOST_ZONES_A_SERVER, Ordering::Relaxed);
+        context.heat_is_crowded.store(zones >= MOST_ZONES_PER_SERVER, Ordering::Relaxed);
         due.sort_by_key(|&(urgency, _)| Reverse(urgency));
-        let jobs = due.into_iter().take(MAPS_A_ROUND).map(|(_, it)| it.spawn(publish));
+        let jobs = due.into_iter().take(MAPS_PER_ROUND).map(|(_, it)| it.spawn(publish));
         join_all(jobs).await;
     }
 }

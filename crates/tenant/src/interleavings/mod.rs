@@ -1,20 +1,20 @@
-//! Runs the real code of the page cache and of the open layers under the model checker `loom`.
+//! Runs the real code of the page cache and of the memtables under the model checker `loom`.
 //!
 //! Loom tries every order in which the threads can take their locks and use their atomics, and lets
 //! each load see any older value that its memory ordering allows. So these tests do not depend on luck.
 //! Run them with `cargo test -p tidewell-tenant --features loom --lib interleavings`.
 
-mod open_layer;
+mod memtable;
 mod page_cache;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use loom::thread::{Builder, JoinHandle};
-use tidewell_residency::{Chunks, Meter};
+use tidewell_memory::{ChunkPool, Meter};
 use tidewell_types::{Change, Lsn, PAGE_BYTES, Page, PageNo};
 
-use crate::open::{Legacy, OpenLayer, Parcels};
+use crate::memtable::{CarryOver, Memtable, ParsedBatch};
 
 /// An order is tried if it stops a thread that could go on at most this often.
 /// `LOOM_MAX_PREEMPTIONS` overrides it.
@@ -43,14 +43,14 @@ fn spawn(work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
 
 /// The change at position `lsn` adds 1 to byte `lsn` of its page, so a page shows which changes it
 /// lacks, and which it has had twice.
-fn increments(changes: impl IntoIterator<Item = (PageNo, u64)>) -> Parcels {
-    let mut parcels = Parcels::default();
+fn increments(changes: impl IntoIterator<Item = (PageNo, u64)>) -> ParsedBatch {
+    let mut batch = ParsedBatch::default();
     for (page, lsn) in changes {
         let mut record = Vec::new();
         Change::<&[u8]>::Add { offset: lsn as u16, value: 1 }.encode(&mut record);
-        parcels.push(page, Lsn(lsn), &record, false);
+        batch.push(page, Lsn(lsn), &record, false);
     }
-    parcels
+    batch
 }
 
 /// A page that has had the increments at these positions.
@@ -60,6 +60,11 @@ fn page_after(lsns: impl IntoIterator<Item = u64>) -> Page {
     page
 }
 
-fn empty_layer(start: u64) -> Arc<OpenLayer> {
-    Arc::new(OpenLayer::new(Lsn(start), Legacy::default(), &Chunks::default(), &Meter::default()))
+fn empty_layer(start: u64) -> Arc<Memtable> {
+    Arc::new(Memtable::new(
+        Lsn(start),
+        CarryOver::default(),
+        &ChunkPool::default(),
+        &Meter::default(),
+    ))
 }

@@ -1,24 +1,24 @@
 //! A layer retires while other threads read, cache, refresh and evict the page that it changes.
 //!
 //! The page changes at every position. The saved layers end at [`SAVED`], the layer that retires ends at
-//! [`RETIRING`], and the open layer above it ends at [`INGESTED`]. Whatever the order, a read from the
+//! [`RETIRING`], and the memtable above it ends at [`INGESTED`]. Whatever the order, a read from the
 //! cache must be exact or miss, both during the race and after it.
 
 use std::sync::Arc;
 
 use futures::FutureExt;
 use itertools::Itertools;
+use tidewell_cache::PageCache;
 use tidewell_remote::testing::TestBucket;
 use tidewell_remote::{Expect, Index, Store, attach};
-use tidewell_residency::PageSet;
 use tidewell_types::{Generation, Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo, TenantSettings};
 
 use super::{empty_layer, explore, increments, page_after, spawn};
 use crate::read::{keep, read_and_refresh};
-use crate::slice::TimeSlice;
+use crate::shared::time_slice::TimeSlice;
+use crate::state::view::View;
 use crate::sync::ArcSwap;
-use crate::tip::retire_oldest;
-use crate::view::View;
+use crate::write::page_cache_refresh::retire_oldest;
 
 const PAGE: PageNo = PageNo(7);
 const SAVED: u64 = 1;
@@ -52,7 +52,7 @@ impl Actor {
                 keep(&current.load(), PAGE, Lsn(lsn), Some(Lsn(lsn)), &page_after(1..=lsn));
             }
             Actor::Hit(lsn) => _ = is_cached_and_exact(&current.load(), lsn),
-            Actor::Evict => current.rcu(|view| view.without_kept_pages()),
+            Actor::Evict => current.rcu(|view| view.without_cached_pages()),
         }
     }
 }
@@ -85,8 +85,8 @@ fn view_before_the_race(index: Arc<Index>, ends_in_an_image: bool) -> View {
     }
     retiring.freeze(Lsn(RETIRING));
     open.insert(&increments((RETIRING + 1..=INGESTED).map(|lsn| (PAGE, lsn))));
-    let kept = Some(PageSet::with_own_cache(Lsn(SAVED)));
-    View { kept, recent: vec![retiring, open], ..View::of_saved(index) }
+    let kept = Some(PageCache::with_own_cache(Lsn(SAVED)));
+    View { page_cache: kept, recent: vec![retiring, open], ..View::of_saved(index) }
 }
 
 /// Retiring adds a layer's records to a cached page, or replaces the page if they end in an image.

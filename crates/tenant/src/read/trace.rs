@@ -6,15 +6,15 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
+use tidewell_cache::{Error, Location};
 use tidewell_layer::{Layer, ObjectName, StratumKind};
-use tidewell_residency::{Error, Location};
 use tidewell_types::{Lsn, Page, PageNo};
 use tokio::time::Instant;
 
-use super::{FileStep, Read, Step, keep, read_kept};
-use crate::context::Context;
-use crate::slice::TimeSlice;
-use crate::view::{Source, View};
+use super::{FileStep, Read, Step, keep, read_cached};
+use crate::shared::context::Context;
+use crate::shared::time_slice::TimeSlice;
+use crate::state::view::{Source, View};
 
 /// How one read was answered.
 #[derive(Clone, Debug, Default)]
@@ -37,7 +37,7 @@ pub struct Trace {
 #[derive(Clone, Debug)]
 #[expect(missing_docs, reason = "each variant describes its fields")]
 pub enum Contribution {
-    /// A finished page in memory, as of its last change.
+    /// A materialized page in memory, as of its last change.
     Kept { changed_at: Lsn },
     /// Log in memory that continues `start`.
     Open { start: Lsn, records: u32 },
@@ -61,21 +61,21 @@ pub async fn trace_page(
     lsn: Lsn,
     out: &mut Page,
 ) -> Result<Trace, Error> {
-    let (residency, mut trace) = (&context.residency, Trace::default());
+    let (cache, mut trace) = (&context.cache, Trace::default());
     let tables = view.sources(page, lsn).filter_map(|source| match source {
         Source::Open(_) => None,
-        Source::File(layer) => Some((layer.id, residency.locate_table(layer))),
+        Source::File(layer) => Some((layer.id, cache.locate_table(layer))),
     });
     let tables: HashMap<_, _> = tables.collect();
 
     let began = Instant::now();
     let slice = &TimeSlice::default();
-    let kept = view.kept.as_ref().and_then(|kept| kept.changed_at(page));
+    let kept = view.page_cache.as_ref().and_then(|kept| kept.changed_at(page));
     if let Some(changed_at) = kept
-        && let Some(effort) = read_kept(context, view, page, lsn, out, slice)
+        && let Some(stats) = read_cached(context, view, page, lsn, out, slice)
     {
         let contributions = after_kept(view, page, changed_at, lsn);
-        let (records, redo_time) = (effort.records, began.elapsed());
+        let (records, redo_time) = (stats.records, began.elapsed());
         return Ok(Trace { contributions, records, redo_time, ..trace });
     }
     let mut read = Read::locate(context, view, page, lsn, slice).await?;
@@ -102,24 +102,24 @@ pub async fn trace_page(
                 end: stratum.end(),
                 records: chain.records,
                 table: tables[&layer.id],
-                blocks: residency.locate_blocks(layer, table, chain.blocks.clone()),
+                blocks: cache.locate_blocks(layer, table, chain.blocks.clone()),
             }
         }
     };
     trace.contributions = read.steps.iter().map(describe).collect();
 
     let began = Instant::now();
-    read.load_blocks(view.kept.as_ref().is_some_and(|kept| kept.takes(lsn))).await?;
+    read.load_blocks(view.page_cache.as_ref().is_some_and(|kept| kept.takes(lsn))).await?;
     trace.blocks_time = began.elapsed();
 
     let began = Instant::now();
-    let (effort, changed_at) = read.apply(out).await?;
-    (trace.redo_time, trace.records) = (began.elapsed(), effort.records);
+    let (stats, changed_at) = read.apply(out).await?;
+    (trace.redo_time, trace.records) = (began.elapsed(), stats.records);
     keep(view, page, lsn, changed_at, out);
     Ok(trace)
 }
 
-/// What a read of a kept page takes its records from, newest first.
+/// What a read of a cached page takes its records from, newest first.
 fn after_kept(view: &View, page: PageNo, changed_at: Lsn, lsn: Lsn) -> Vec<Contribution> {
     let mut contributions = Vec::new();
     for layer in view.recent.iter().rev() {

@@ -101,7 +101,7 @@ fn a_small_append_that_completes_many_long_chains_cuts_them_in_short_turns() {
         checked.append(additions(500 * 111, 500, 500)).await;
         in_short_turns(&server, checked.touch(0..500)).await;
         in_short_turns(&server, settle()).await;
-        assert_eq!(server.metric("condensed_chains_total"), 500);
+        assert_eq!(server.metric("inline_images_total"), 500);
         checked.check_at(checked.tip()).await;
     });
 }
@@ -119,7 +119,7 @@ fn a_read_of_the_most_pages_with_the_longest_cut_chains_takes_short_turns() {
             let expected = pages.iter().map(|&page| checked.model.page(page, checked.tip()));
             assert!(expected.eq(found.unwrap()));
         };
-        // From kept pages, from the open layer, and from files.
+        // From cached pages, from the memtable, and from files.
         checked.check_at(filled).await;
         check().await;
         checked.tenant.evict().await;
@@ -141,7 +141,7 @@ fn a_chain_that_was_saved_uncut_is_read_exactly_and_in_short_turns() {
         let bases = server.bucket.hold(is_layer_read);
         checked.append(additions(RECORDS, 1, 100)).await;
         checked.flush().await;
-        assert_eq!(server.metric("condensed_chains_total"), 0);
+        assert_eq!(server.metric("inline_images_total"), 0);
         bases.release();
         settle().await;
         in_short_turns(&server, check_ends_and_middle(&checked)).await;
@@ -159,14 +159,14 @@ fn a_page_that_is_kept_below_an_uncut_chain_is_not_left_behind_when_its_layer_re
         settle().await;
         checked.tenant.evict().await;
         checked.check_at(filled).await;
-        server.residency.evict(&checked.tenant.layers()[0].layer).await;
-        // A chain this long is not cut from the kept page, and the store withholds its base.
+        server.cache.evict(&checked.tenant.layers()[0].layer).await;
+        // A chain this long is not cut from the cached page, and the store withholds its base.
         let bases = server.bucket.hold(is_layer_read);
         checked.append(additions(RECORDS, 1, RECORDS as usize)).await;
         let life = async {
             checked.flush().await;
             settle().await;
-            assert_eq!(server.metric("condensed_chains_total"), 0);
+            assert_eq!(server.metric("inline_images_total"), 0);
             bases.release();
             checked.check_at(checked.tip()).await;
         };

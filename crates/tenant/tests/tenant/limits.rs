@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidewell_cache::EXTENT_BYTES;
 use tidewell_remote::Expect;
-use tidewell_residency::EXTENT_BYTES;
 use tidewell_types::{ErrorCode, Generation, Lsn, TenantSettings};
 use tokio::time::{Instant, sleep};
 

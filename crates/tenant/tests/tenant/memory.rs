@@ -26,9 +26,9 @@ fn small_server() -> Server {
 /// Looks ten times a second, as a server does, at a process that has `others` beside the host's
 /// memory. Returns what it takes in the end.
 async fn watch(server: &Server, others: u64, aim: u64, time: Duration) -> u64 {
-    let Server { host, residency, .. } = server;
+    let Server { host, cache, .. } = server;
     let resident = || {
-        let cache = residency.cache_taken_bytes() + residency.chunks().spare_bytes();
+        let cache = cache.cache_taken_bytes() + cache.chunks().spare_bytes();
         others + host.usage().log_memory_bytes + cache
     };
     for _ in 0..time.as_millis() / 100 {
@@ -71,10 +71,10 @@ fn the_cache_gives_way_to_other_memory_at_once_and_grows_back_afterwards() {
 const END: u64 = 4800;
 const PAGES: u64 = 1500;
 const HOT_PAGES: u64 = 4;
-/// Entries between flushes. They take over 8 MB, so every open layer but the first is in parts.
+/// Entries between flushes. They take over 8 MB, so every memtable but the first is in parts.
 const STRETCH: usize = 800;
 
-/// Any length that fits a page, so some are packed and some are too long to note after a kept page.
+/// Any length that fits a page, so some are packed and some are too long to note after a cached page.
 fn long_patch(random: &mut Rng) -> Change<Vec<u8>> {
     let length = random.usize(..=PAGE_BYTES);
     let data = (0..length).map(|at| if at & 64 == 0 { 0 } else { random.u8(..) }).collect();
@@ -95,7 +95,7 @@ async fn keep_reading(tenant: Tenant, model: Arc<Model>, mut random: Rng) {
 /// Makes the cache hand its chunks to the log, and take the log's, again and again.
 async fn keep_squeezing(server: Arc<Server>, tenant: Tenant, mut random: Rng) {
     while tenant.progress().durable.lsn.0 < END {
-        server.residency.set_cache_limit(random.u64(..16 * MB));
+        server.cache.set_cache_limit(random.u64(..16 * MB));
         sleep(Duration::from_millis(5)).await;
     }
 }

@@ -10,9 +10,9 @@ pub type Changes = Vec<(PageNo, Change<Vec<u8>>)>;
 
 /// Every change that was ever made to each page.
 #[derive(Clone, Default)]
-pub struct Model(BTreeMap<PageNo, History>);
+pub struct Model(BTreeMap<PageNo, VersionList>);
 
-type History = Vec<(Lsn, Change<Vec<u8>>)>;
+type VersionList = Vec<(Lsn, Change<Vec<u8>>)>;
 
 impl Model {
     pub fn push(&mut self, entry: Entry<Vec<u8>>) {

@@ -263,7 +263,7 @@ fn a_hot_pages_chain_is_cut_by_the_time_that_its_append_is_answered() {
         checked.fill([7]).await;
         // Nothing here waits, so no other job gets a turn.
         checked.touch([7; 1200]).await;
-        assert_eq!(server.metric("condensed_chains_total"), 10);
+        assert_eq!(server.metric("inline_images_total"), 10);
         checked.check_history().await;
     });
 }

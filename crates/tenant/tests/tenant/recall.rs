@@ -1,4 +1,4 @@
-//! Images that are made from kept pages need no file, and are exact whatever happens meanwhile.
+//! Images that are made from cached pages need no file, and are exact whatever happens meanwhile.
 
 use tidewell_types::PageNo;
 use tokio::task::yield_now;
@@ -36,7 +36,7 @@ async fn due_for_images_keeping(kept: u64) -> (Server, Checked) {
 }
 
 fn recalled(server: &Server) -> u64 {
-    server.metric("recalled_images_total")
+    server.metric("images_from_cache_total")
 }
 
 async fn check_from_the_store(checked: &Checked) {

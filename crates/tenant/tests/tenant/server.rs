@@ -1,4 +1,4 @@
-//! A host with the real residency on a temporary directory, which can crash and start again.
+//! A host with the real cache on a temporary directory, which can crash and start again.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use prometheus_client::registry::Registry;
 use tempfile::TempDir;
+use tidewell_cache::{self as cache, LayerCache};
 use tidewell_remote::testing::{Faults, Hold, Kind, Logged, TestBucket};
 use tidewell_remote::{Store, StoreOptions};
-use tidewell_residency::{self as residency, Residency};
 use tidewell_tenant::{Config, Host};
 use tidewell_types::{InvalidRecord, Page, Redo, SyntheticRedo};
 use tokio::runtime::{Builder, Handle};
@@ -180,7 +180,7 @@ impl Redo for CountingRedo {
 pub struct Server {
     pub redo: Arc<CountingRedo>,
     pub host: Arc<Host>,
-    pub residency: Arc<Residency>,
+    pub cache: Arc<LayerCache>,
     /// This run's own view of the bucket.
     pub bucket: Arc<TestBucket>,
     pub store: Store,
@@ -218,8 +218,8 @@ impl Server {
             ..if setup.one_at_a_time { options.one_at_a_time() } else { options }
         };
         let store = Store::new(bucket.clone(), options);
-        let cache = residency::Config {
-            files: residency::LocalFiles::under(directory.path()).unwrap(),
+        let cache = cache::Config {
+            files: cache::LocalFiles::under(directory.path()).unwrap(),
             directory: directory.path().to_owned(),
             disk_bytes: setup.disk_bytes,
             cache_bytes: setup.config.cache_memory_bytes.min(16 << 20),
@@ -228,12 +228,12 @@ impl Server {
             download_parts: 1,
             seed: setup.config.seed,
         };
-        let residency = Residency::open(&cache, store.clone(), Handle::current()).unwrap();
+        let cache = LayerCache::open(&cache, store.clone(), Handle::current()).unwrap();
         let (config, redo) = (setup.config.clone(), Arc::new(CountingRedo::default()));
         let host =
-            Host::start(config, store.clone(), residency.clone(), redo.clone(), Handle::current());
+            Host::start(config, store.clone(), cache.clone(), redo.clone(), Handle::current());
         host.pause_compaction(!setup.compacts);
-        Server { redo, host, residency, bucket, store, clock_skew, setup, directory }
+        Server { redo, host, cache, bucket, store, clock_skew, setup, directory }
     }
 
     /// Crashes, and starts again on the same disk. Requests that are in flight may land later.
@@ -275,7 +275,7 @@ impl Server {
     pub fn metric(&self, name: &str) -> u64 {
         let (mut registry, mut text) = (Registry::default(), String::new());
         self.host.register_metrics(&mut registry);
-        self.residency.register_metrics(&mut registry);
+        self.cache.register_metrics(&mut registry);
         prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
         let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
         value.unwrap_or_else(|| panic!("{name} is not in {text}")).parse().unwrap()

@@ -38,7 +38,7 @@ fn spared(server: &Server) -> u64 {
 fn local_bytes(server: &Server, checked: &Checked) -> u64 {
     let index = checked.tenant.index();
     let tiles = index.map().iter().next_back().unwrap().tiles();
-    tiles.iter().map(|tile| server.residency.local_bytes(&tile.layer)).sum()
+    tiles.iter().map(|tile| server.cache.local_bytes(&tile.layer)).sum()
 }
 
 #[test]
@@ -51,13 +51,13 @@ fn a_spared_flush_leaves_no_file_and_every_position_is_exact_at_every_stage() {
             checked.touch((0..PAGES).chain(0..PAGES)).await;
             let (uploads, tip) = (server.bucket.hold(is_layer_write), checked.tip());
             begin_flush(&checked).await;
-            // The open layer is gone, so the staged extents are the only copy.
-            let staged_bytes = server.residency.staged_bytes();
+            // The memtable is gone, so the staged extents are the only copy.
+            let staged_bytes = server.cache.staged_bytes();
             assert!(staged_bytes > 0 && server.host.usage().log_memory_bytes == staged_bytes);
             if !stage.starts_with("unsaved") {
                 drop(uploads);
                 checked.flush().await;
-                assert_eq!(server.residency.staged_bytes(), 0);
+                assert_eq!(server.cache.staged_bytes(), 0);
             }
             assert_eq!((spared(&server), server.local_files().len()), (1, 0));
             if stage.ends_with("evicted") {
@@ -108,7 +108,7 @@ fn while_the_store_is_down_spared_flushes_spill_to_the_disk_and_memory_stays_bou
         checked.check_history().await;
         drop(uploads);
         checked.flush().await;
-        assert_eq!(server.residency.staged_bytes(), 0);
+        assert_eq!(server.cache.staged_bytes(), 0);
         checked.tenant.evict().await;
         checked.check_history().await;
     });
@@ -233,7 +233,7 @@ fn snapshots_take_turns_on_a_busy_disk_and_one_that_is_detached_passes_its_turn_
         assert_eq!(begun(), 2);
         drop(uploads);
         settle().await;
-        assert_eq!((server.metric("recalled_images_total"), depth(&waiter)), (1, 0));
+        assert_eq!((server.metric("images_from_cache_total"), depth(&waiter)), (1, 0));
         waiter.tenant.evict().await;
         waiter.check_history().await;
     });

@@ -1,4 +1,4 @@
-//! The page cache and the open layers under real threads that are paused at arbitrary moments.
+//! The page cache and the memtables under real threads that are paused at arbitrary moments.
 //!
 //! One writer appends and flushes without pause. Readers read at the newest position and a few flushes
 //! behind it, while the tenant is evicted and the cache changes its size. Every answer is compared with
@@ -13,8 +13,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use fastrand::Rng;
+use tidewell_cache::LayerCache;
 use tidewell_layer::StratumKind;
-use tidewell_residency::Residency;
 use tidewell_tenant::Tenant;
 use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo};
 use tokio::task::{JoinSet, yield_now};
@@ -97,16 +97,16 @@ async fn keep_reading(
 
 async fn keep_taking_memory_away(
     tenant: Tenant,
-    residency: Arc<Residency>,
+    cache: Arc<LayerCache>,
     is_over: Arc<AtomicBool>,
     mut random: Rng,
 ) {
     while !is_over.load(Relaxed) {
         match random.u8(..16) {
             0 => tenant.evict().await,
-            1 => residency.set_cache_limit(random.u64(..1 << 20)),
-            2 => residency.chunks().keep_spare(0, 0),
-            _ => residency.set_cache_limit(8 << 20),
+            1 => cache.set_cache_limit(random.u64(..1 << 20)),
+            2 => cache.chunks().keep_spare(0, 0),
+            _ => cache.set_cache_limit(8 << 20),
         }
         sleep(Duration::from_millis(1)).await;
     }
@@ -124,8 +124,8 @@ async fn stress(pages: u64, setup: Setup, seed: u64) {
         let tenant = checked.tenant.clone();
         tasks.spawn(keep_reading(tenant, expected.clone(), is_over.clone(), random.fork()));
     }
-    let (tenant, residency) = (checked.tenant.clone(), server.residency.clone());
-    tasks.spawn(keep_taking_memory_away(tenant, residency, is_over.clone(), random.fork()));
+    let (tenant, cache) = (checked.tenant.clone(), server.cache.clone());
+    tasks.spawn(keep_taking_memory_away(tenant, cache, is_over.clone(), random.fork()));
     for stretch in log.chunks(ENTRIES_PER_APPEND * APPENDS_PER_FLUSH) {
         for entries in stretch.chunks(ENTRIES_PER_APPEND) {
             checked.try_append_at(entries.to_vec(), WAIT).await.unwrap();
@@ -140,7 +140,7 @@ async fn stress(pages: u64, setup: Setup, seed: u64) {
     for counter in ["wrong_cached_pages_total", "damaged_cache_items_total"] {
         assert_eq!(server.metric(counter), 0, "{counter}");
     }
-    assert!(server.metric("condensed_chains_total") > 0);
+    assert!(server.metric("inline_images_total") > 0);
 
     // A server with no memory and no disk reads only what is durable.
     server.wipe();

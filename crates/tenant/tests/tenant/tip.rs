@@ -1,4 +1,4 @@
-//! Finished pages that are kept in memory spare reads their files, and change no answer.
+//! Materialized pages that are kept in memory spare reads their files, and change no answer.
 
 use std::sync::Arc;
 
@@ -106,7 +106,7 @@ fn a_cut_leaves_a_kept_page_where_a_reader_that_is_a_little_behind_can_use_it() 
         checked.touch([7; 5]).await;
         let behind = checked.tip();
         checked.touch([7; 150]).await;
-        assert_eq!(server.metric("condensed_chains_total"), 1);
+        assert_eq!(server.metric("inline_images_total"), 1);
 
         server.bucket.take_log();
         checked.try_check(PageNo(7), behind).await.unwrap();

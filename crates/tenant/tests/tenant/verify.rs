@@ -50,7 +50,7 @@ fn a_snapshot_of_wrong_pages_is_dropped_with_the_cache_and_the_images_come_from_
         cache_wrong_pages(&server, &checked).await;
         server.host.pause_compaction(false);
         settle().await;
-        assert_eq!((depth(&checked), server.metric("recalled_images_total")), (0, 0));
+        assert_eq!((depth(&checked), server.metric("images_from_cache_total")), (0, 0));
         assert!(server.metric("wrong_cached_pages_total") > 0);
         check_cache_and_store(server, checked).await;
     });
@@ -65,7 +65,7 @@ fn a_snapshot_of_right_pages_reads_only_its_sample_from_the_layers() {
         server.bucket.take_log();
         server.host.pause_compaction(false);
         settle().await;
-        let counts = ["recalled_images", "wrong_cached_pages", "verified_cached_pages"];
+        let counts = ["images_from_cache", "wrong_cached_pages", "verified_cached_pages"];
         // The list of 100 pages is cut into parts of 7.
         assert_eq!(counts.map(|name| server.metric(&format!("{name}_total"))), [1, 0, 15]);
         // Each page of the sample needs its base, and the small records of the deltas are cached.
@@ -84,7 +84,7 @@ fn a_sampled_cut_of_a_wrong_page_drops_the_cache_and_takes_its_image_from_the_la
         cache_wrong_pages(&server, &checked).await;
         checked.touch([0; 120]).await;
         settle().await;
-        let counts = ["condensed_chains_total", "wrong_cached_pages_total"];
+        let counts = ["inline_images_total", "wrong_cached_pages_total"];
         assert_eq!(counts.map(|name| server.metric(name)), [1, 1]);
         check_cache_and_store(server, checked).await;
     });
@@ -100,7 +100,7 @@ fn the_default_sample_of_cuts_is_small_and_is_taken_from_pages_that_readers_keep
             read(&checked.tenant, &[PageNo(0)], checked.tip()).await.unwrap();
             checked.touch([0; 112]).await;
         }
-        assert_eq!(server.metric("condensed_chains_total"), 3000);
+        assert_eq!(server.metric("inline_images_total"), 3000);
         let verified = server.metric("verified_cached_pages_total");
         assert!((1..40).contains(&verified), "{verified} of 3,000 cuts were verified");
         assert_eq!(server.metric("wrong_cached_pages_total"), 0);

@@ -1,0 +1,513 @@
+//! The face of the crate: tables and blocks from wherever they are, checked on the way.
+
+mod bundled;
+
+use std::cell::Cell;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use foldhash::{HashMap, HashSet};
+use futures::future::try_join_all;
+use indexmap::IndexMap;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tidewell_layer::{Block, Layer, LayerId, Table};
+use tidewell_remote::{Priority, Store};
+use tidewell_types::{Lsn, Malformed, TenantName};
+use tokio::runtime::Handle;
+
+use crate::disk::cache::DiskCache;
+use crate::disk::directory::Disk;
+use crate::disk::eviction_guards::Guards;
+use crate::disk::extent_table::{ExtentLocation, ExtentTable};
+use crate::disk::recycled_files::RecycledFiles;
+use crate::error::Error;
+use crate::extent::{Extent, ExtentFile, ExtentKey};
+use crate::fetch::fetcher::Fetcher;
+use crate::fetch::prefetcher::Prefetcher;
+use crate::fetch::single_flight::SingleFlight;
+use crate::fetch::stampede::Place;
+use crate::io::file_system::FileSystem;
+use crate::location::Location;
+use crate::memory::cache::{CachedIndex, MemoryCache};
+use crate::memory::page_cache::PageCache;
+use crate::metrics::Metrics;
+use crate::staging::{Stage, Staging};
+use tidewell_memory::ChunkPool;
+use tidewell_memory::Meter;
+
+/// A layer this small is read whole with its table, since that is one I/O either way.
+const ONE_READ_BYTES: u64 = 16 << 10;
+/// A larger table takes too long to decode on a thread that answers reads.
+const INLINE_TABLE_BYTES: u32 = 32 << 10;
+/// One in this many hits in memory is counted for the file behind it.
+const HIT_SAMPLE: u32 = 64;
+/// Readers wait for the extent table while this many files are claimed.
+const CLAIMS_PER_HOLD: usize = 64;
+
+/// Where the cache lives and how large it may be.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The file system.
+    pub files: Arc<dyn FileSystem>,
+    /// A directory that holds nothing else.
+    pub directory: PathBuf,
+    /// What its files may take.
+    pub disk_bytes: u64,
+    /// The most that tables, blocks and pages may ever take in memory.
+    pub cache_bytes: u64,
+    /// What downloads on their way to the disk may take, and as much again for uploads from it.
+    pub buffer_bytes: u64,
+    /// How many files may stay open.
+    pub open_files: usize,
+    /// Into how many requests the download of a layer is divided.
+    pub download_parts: usize,
+    /// Seeds the choice of what to evict.
+    pub seed: u64,
+}
+
+/// Something that was read, and the one thing that can be known of where it came from.
+#[derive(Clone, Debug)]
+pub struct Sourced<T> {
+    /// What was read.
+    pub value: T,
+    /// Whether the store had to be waited for.
+    pub waited_on_store: bool,
+}
+
+/// See the crate's description.
+pub struct LayerCache {
+    chunks: ChunkPool,
+    memory: Arc<MemoryCache>,
+    disk_cache: Arc<DiskCache>,
+    fetcher: Arc<Fetcher>,
+    prefetcher: Arc<Prefetcher>,
+    stage: Arc<Stage>,
+    pub(crate) guards: Guards,
+    table_loads: SingleFlight<LayerId, Sourced<Arc<CachedIndex>>>,
+    bundle_loads: SingleFlight<TenantName, ()>,
+    /// The files that were there at the start, until their tenant's index has been seen.
+    unreconciled: Mutex<HashMap<TenantName, Vec<ExtentKey>>>,
+    started_empty: bool,
+    background: Handle,
+    metrics: Metrics,
+}
+
+impl LayerCache {
+    /// Lists the directory, which blocks. Downloads and writes will run on `background`.
+    pub fn open(config: &Config, store: Store, background: Handle) -> io::Result<Arc<LayerCache>> {
+        let spares = RecycledFiles::within(config.disk_bytes / config.files.spare_share());
+        let disk_bytes = config.disk_bytes - spares.room_bytes();
+        let (disk, files) =
+            Disk::open(config.files.clone(), &config.directory, config.open_files, spares)?;
+        let mut extent_table =
+            ExtentTable::new(disk_bytes, config.files.sector_bytes(), config.seed);
+        extent_table.reserve_for_files(files.len());
+        let mut unreconciled: HashMap<_, Vec<_>> = HashMap::default();
+        // A directory with a file's name holds nothing of ours, and is no reason not to start.
+        let remove = |file: &ExtentFile| match disk.remove(file) {
+            Err(error) if error.kind() == io::ErrorKind::IsADirectory => Ok(()),
+            removed => removed,
+        };
+        // A tenant's files are looked up together, under the extent table's lock, so they lie together.
+        let mut by_tenant = IndexMap::<_, Vec<_>, FixedState>::default();
+        for file in files {
+            by_tenant.entry(file.tenant.clone()).or_default().push(file);
+        }
+        for (tenant, files) in by_tenant {
+            unreconciled.insert(tenant.clone(), files.iter().map(|file| file.key).collect());
+            for file in files {
+                let file = ExtentFile { tenant: tenant.clone(), ..file };
+                extent_table.found(file).or_else(|twin| remove(&twin))?;
+            }
+        }
+        while let Some(removal) = extent_table.evict_excess() {
+            removal.unread().map(remove).transpose()?;
+            extent_table.removed(removal);
+        }
+
+        let metrics = Metrics::default();
+        let chunks = ChunkPool::default();
+        let memory = Arc::new(MemoryCache::new(chunks.clone(), config.cache_bytes));
+        let disk_cache =
+            Arc::new(DiskCache::new(extent_table, disk, background.clone(), metrics.clone()));
+        let (buffer_bytes, parts) = (config.buffer_bytes, config.download_parts);
+        let counters = metrics.clone();
+        let prefetcher =
+            Prefetcher::new(store.clone(), disk_cache.clone(), disk_bytes, buffer_bytes, counters);
+        let fetcher = Fetcher::new(
+            store,
+            disk_cache.clone(),
+            buffer_bytes,
+            parts,
+            background.clone(),
+            metrics.clone(),
+        );
+        let stage = Stage {
+            disk_cache: disk_cache.clone(),
+            memory: memory.clone(),
+            held: Meter::default(),
+            spare_copy_bytes: buffer_bytes,
+        };
+        Ok(Arc::new(LayerCache {
+            chunks,
+            memory,
+            disk_cache,
+            fetcher: Arc::new(fetcher),
+            prefetcher: Arc::new(prefetcher),
+            stage: Arc::new(stage),
+            guards: Guards::default(),
+            table_loads: SingleFlight::default(),
+            bundle_loads: SingleFlight::default(),
+            started_empty: unreconciled.is_empty(),
+            unreconciled: Mutex::new(unreconciled),
+            background,
+            metrics,
+        }))
+    }
+
+    /// A layer's table, if that takes no waiting.
+    pub fn table_cached(&self, layer: &Layer) -> Option<Arc<CachedIndex>> {
+        self.memory.table(layer.id)
+    }
+
+    /// A layer's table, for a reader.
+    pub async fn table(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+    ) -> Result<Sourced<Arc<CachedIndex>>, Error> {
+        if let Some(value) = self.table_cached(layer) {
+            return Ok(Sourced { value, waited_on_store: false });
+        }
+        let _counted = self.fetcher.join_stampede(layer, Place::Table);
+        let load = || self.clone().load_table(layer.clone(), Priority::Reader);
+        let is_large = layer.tail_bytes > INLINE_TABLE_BYTES;
+        let runtime = if is_large { self.background.clone() } else { Handle::current() };
+        self.metrics.table_misses.inc();
+        self.table_loads.join(layer.id, &runtime, load).await
+    }
+
+    /// A layer's table, for background work, which brings nothing onto the disk.
+    pub async fn table_for_scan(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+    ) -> Result<Arc<CachedIndex>, Error> {
+        Ok(self.clone().load_table(layer.clone(), Priority::Background).await?.value)
+    }
+
+    /// One block, if that takes no waiting.
+    pub fn block_cached(&self, layer: &Layer, table: &CachedIndex, number: u32) -> Option<Block> {
+        thread_local!(static HITS: Cell<u32> = const { Cell::new(0) });
+        let block = self.memory.block(table, number)?;
+        if HITS.replace((HITS.get() + 1) % HIT_SAMPLE) == 0 {
+            self.record_use(layer, table, number);
+        }
+        Some(block)
+    }
+
+    /// Counts a read of a block that was spared by memory, so that its file outlasts unread ones.
+    pub fn record_use(&self, layer: &Layer, table: &Table, number: u32) {
+        let offset = table.span(number..number + 1).start;
+        self.disk_cache.extent_table().record_use(&Extent::at(layer, offset), offset);
+    }
+
+    /// An empty set of materialized pages.
+    pub fn page_cache(&self, floor: Lsn) -> PageCache {
+        PageCache::new(self.memory.clone(), floor)
+    }
+
+    /// Consecutive blocks, for a reader. They are kept in memory.
+    pub async fn blocks(
+        &self,
+        layer: &Arc<Layer>,
+        table: &CachedIndex,
+        numbers: Range<u32>,
+    ) -> Result<Sourced<Vec<Block>>, Error> {
+        self.blocks_keeping(layer, table, numbers.clone(), numbers.start).await
+    }
+
+    /// Like [`LayerCache::blocks`], but keeps only those from `first_kept` on.
+    pub async fn blocks_keeping(
+        &self,
+        layer: &Arc<Layer>,
+        table: &CachedIndex,
+        numbers: Range<u32>,
+        first_kept: u32,
+    ) -> Result<Sourced<Vec<Block>>, Error> {
+        let blocks = self.read_blocks(layer, table, numbers.clone(), Priority::Reader).await?;
+        for (number, block) in numbers.zip(&blocks.value).filter(|&(at, _)| at >= first_kept) {
+            self.memory.insert_block(table, number, block);
+        }
+        Ok(blocks)
+    }
+
+    /// Consecutive blocks, for background work. What the cache holds does not change, so this
+    /// works when the disk is full and cannot evict its own next input.
+    pub async fn blocks_for_scan(
+        &self,
+        layer: &Arc<Layer>,
+        table: &CachedIndex,
+        numbers: Range<u32>,
+    ) -> Result<Vec<Block>, Error> {
+        if let Some(blocks) = numbers.clone().map(|at| self.memory.block(table, at)).collect() {
+            return Ok(blocks);
+        }
+        Ok(self.read_blocks(layer, table, numbers, Priority::Background).await?.value)
+    }
+
+    /// Brings layers onto the disk before they are read.
+    pub fn prefetcher(&self) -> &Arc<Prefetcher> {
+        &self.prefetcher
+    }
+
+    /// Whether no earlier run had left anything on the disk.
+    pub fn started_empty(&self) -> bool {
+        self.started_empty
+    }
+
+    /// Starts to take in a new layer, which is `pinned` if it will be read before it is uploaded.
+    pub fn stage(&self, tenant: TenantName, layer: LayerId, pinned: bool) -> Staging {
+        Staging::new(self.stage.clone(), tenant, layer, pinned)
+    }
+
+    /// Drops a layer from memory and, unless it is pinned, from the disk.
+    /// Resolves when its files are gone; they go even if that is not waited for.
+    /// If a read [guards](LayerCache::guard) the layer, this resolves at once and the layer goes later.
+    pub fn evict(&self, layer: &Layer) -> impl Future<Output = ()> + use<> {
+        let mut keys = Vec::new();
+        if !self.guards.postpone_eviction(layer.id) {
+            self.memory.remove(layer.id);
+            keys.extend(Extent::all(layer).map(|extent| extent.key));
+        }
+        self.disk_cache.evict(keys.into_iter())
+    }
+
+    /// Notes that reads at the newest position no longer need a layer, so it can go first.
+    pub fn demote(&self, layer: &Layer) {
+        self.memory.remove(layer.id);
+        Extent::all(layer).for_each(|extent| self.disk_cache.extent_table().demote(extent.key));
+    }
+
+    /// Notes that a layer was left off the disk because its pages are kept.
+    pub fn skip_admission(&self, layer: &Layer) {
+        Extent::all(layer)
+            .for_each(|extent| self.disk_cache.extent_table().skip_admission(extent.key));
+    }
+
+    /// Removes the files that an earlier run left for `tenant`, except those of `layers`.
+    /// The files of a tenant for which this is never called are the first to be evicted.
+    pub fn reconcile<'a>(&self, tenant: &TenantName, layers: impl Iterator<Item = &'a Layer>) {
+        let Some(found) = self.unreconciled.lock().remove(tenant) else { return };
+        let named: HashSet<LayerId> = layers.map(|layer| layer.id).collect();
+        let (kept, stale): (Vec<_>, _) =
+            found.into_iter().partition(|key| named.contains(&key.layer));
+        for some in kept.chunks(CLAIMS_PER_HOLD) {
+            let mut extent_table = self.disk_cache.extent_table();
+            some.iter().for_each(|&key| extent_table.claim_found(key));
+        }
+        drop(self.disk_cache.evict(stale.into_iter()));
+    }
+
+    /// How much of a layer is on the disk.
+    pub fn local_bytes(&self, layer: &Layer) -> u64 {
+        let extent_table = self.disk_cache.extent_table();
+        let local =
+            |extent: &Extent| matches!(extent_table.location(extent.key), ExtentLocation::Disk(_));
+        Extent::all(layer).filter(local).map(|extent| extent.bytes()).sum()
+    }
+
+    /// How much of a layer is being downloaded.
+    pub fn arriving_bytes(&self, layer: &Layer) -> u64 {
+        let extent_table = self.disk_cache.extent_table();
+        let arriving = |extent: &Extent| {
+            matches!(extent_table.location(extent.key), ExtentLocation::Arriving(_))
+        };
+        Extent::all(layer).filter(arriving).map(|extent| extent.bytes()).sum()
+    }
+
+    /// Where a layer's table is, for a report.
+    pub fn locate_table(&self, layer: &Layer) -> Location {
+        match self.table_cached(layer) {
+            Some(_) => Location::Memory,
+            None => Location::of(&self.disk_cache, layer, layer.tail()),
+        }
+    }
+
+    /// Where the farthest of these blocks is, for a report.
+    pub fn locate_blocks(
+        &self,
+        layer: &Layer,
+        table: &CachedIndex,
+        numbers: Range<u32>,
+    ) -> Location {
+        match numbers.clone().all(|number| self.memory.block(table, number).is_some()) {
+            true => Location::Memory,
+            false => Location::of(&self.disk_cache, layer, table.span(numbers)),
+        }
+    }
+
+    /// Disk that is used or reserved.
+    pub fn disk_bytes(&self) -> u64 {
+        self.disk_cache.extent_table().used_bytes()
+    }
+
+    /// Memory that holds tables and blocks.
+    pub fn cache_bytes(&self) -> u64 {
+        self.memory.used_bytes()
+    }
+
+    /// The same, with the room that is free among them.
+    pub fn cache_taken_bytes(&self) -> u64 {
+        self.memory.taken_bytes()
+    }
+
+    /// The pool from which the cache takes its memory, and the log should too.
+    pub fn chunks(&self) -> &ChunkPool {
+        &self.chunks
+    }
+
+    /// Memory that holds layers until they are uploaded.
+    pub fn staged_bytes(&self) -> u64 {
+        self.stage.held.bytes()
+    }
+
+    /// Says whether writes should go at full speed, whatever that does to reads.
+    pub fn hurry_writes(&self, are_hurried: bool) {
+        self.disk_cache.hurry_writes(are_hurried);
+    }
+
+    /// Changes how much memory tables and blocks may take.
+    pub fn set_cache_limit(&self, bytes: u64) {
+        self.memory.set_limit(bytes);
+    }
+
+    /// Adds the cache's counters to `registry`.
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.metrics.register(registry);
+        let help = "Cached pages and blocks dropped as damaged";
+        registry.register("damaged_cache_items", help, self.memory.damaged_items());
+    }
+
+    async fn load_table(
+        self: Arc<Self>,
+        layer: Arc<Layer>,
+        priority: Priority,
+    ) -> Result<Sourced<Arc<CachedIndex>>, Error> {
+        if let Some(value) = self.table_cached(&layer) {
+            return Ok(Sourced { value, waited_on_store: false });
+        }
+        let tail = layer.tail();
+        let start = if layer.bytes <= ONE_READ_BYTES { 0 } else { tail.start };
+        let decode = |bytes: &Bytes| {
+            let table =
+                Table::decode(layer.id, tail.start, &bytes[(tail.start - start) as usize..]);
+            table.map(|table| (table, bytes.clone()))
+        };
+        let Sourced { value: (table, bytes), waited_on_store } =
+            self.read_checked(&layer, start..tail.end, priority, decode).await?;
+        let table = self.memory.insert_table(layer.id, table);
+        if start == 0 {
+            // A damaged block is left for the read that needs it to find.
+            let blocks = check_blocks(&layer, &table, 0..table.blocks(), &bytes);
+            for (number, block) in (0..).zip(blocks.unwrap_or_default()) {
+                self.memory.insert_block(&table, number, &block);
+            }
+        }
+        Ok(Sourced { value: table, waited_on_store })
+    }
+
+    async fn read_blocks(
+        &self,
+        layer: &Arc<Layer>,
+        table: &Table,
+        numbers: Range<u32>,
+        priority: Priority,
+    ) -> Result<Sourced<Vec<Block>>, Error> {
+        let check = |bytes: &Bytes| check_blocks(layer, table, numbers.clone(), bytes);
+        self.read_checked(layer, table.span(numbers.clone()), priority, check).await
+    }
+
+    /// Reads `range` from the nearest place, and from the store itself if `check` refuses that.
+    async fn read_checked<T>(
+        &self,
+        layer: &Arc<Layer>,
+        range: Range<u64>,
+        priority: Priority,
+        check: impl Fn(&Bytes) -> Result<T, Malformed>,
+    ) -> Result<Sourced<T>, Error> {
+        let pieces = Extent::covering(layer, range.clone()).map(|extent| {
+            let piece = range.start.max(extent.range.start)..range.end.min(extent.range.end);
+            self.read_piece(layer, extent, piece, priority)
+        });
+        let pieces = try_join_all(pieces).await?;
+        let waited_on_store = pieces.iter().any(|piece| piece.waited_on_store);
+        let bytes = match &pieces[..] {
+            [only] => only.value.clone(),
+            _ => pieces.into_iter().map(|piece| piece.value).collect::<Vec<_>>().concat().into(),
+        };
+        match check(&bytes) {
+            Ok(value) => return Ok(Sourced { value, waited_on_store }),
+            Err(why) => Extent::covering(layer, range.clone())
+                .for_each(|extent| self.disk_cache.drop_damaged(extent.key, &why)),
+        }
+
+        let value = Box::pin(self.fetcher.fetch_checked(layer, range, priority, check)).await?;
+        Ok(Sourced { value, waited_on_store: true })
+    }
+
+    /// Reads `range`, which lies in `extent`, unchecked.
+    async fn read_piece(
+        &self,
+        layer: &Arc<Layer>,
+        extent: Extent,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Sourced<Bytes>, Error> {
+        let for_reader = matches!(priority, Priority::Reader);
+        let pattern =
+            for_reader.then(|| self.disk_cache.extent_table().record_read(&extent, range.start));
+        let mut waited_on_store = false;
+        loop {
+            let location = self.disk_cache.extent_table().location(extent.key);
+            let near = match location {
+                ExtentLocation::Memory(data) => Some(extent.slice(&data, &range)),
+                ExtentLocation::Disk(file) => {
+                    self.disk_cache.read(file, extent.within(&range)).await.ok()
+                }
+                ExtentLocation::Arriving(_) | ExtentLocation::Store
+                    if let Some(pattern) = pattern =>
+                {
+                    waited_on_store = true;
+                    let fetch = self.fetcher.fetch(layer, &extent, range.clone(), pattern);
+                    let Some(fetched) = Box::pin(fetch).await else { continue };
+                    Some(fetched?)
+                }
+                ExtentLocation::Arriving(_) | ExtentLocation::Store => None,
+            };
+            if let Some(value) = near {
+                return Ok(Sourced { value, waited_on_store });
+            }
+            let value = Box::pin(self.fetcher.fetch_range(layer, range, priority)).await?;
+            return Ok(Sourced { value, waited_on_store: true });
+        }
+    }
+}
+
+/// Cuts `bytes`, which begin with the first of these blocks, into checked blocks.
+fn check_blocks(
+    layer: &Layer,
+    table: &Table,
+    numbers: Range<u32>,
+    bytes: &[u8],
+) -> Result<Vec<Block>, Malformed> {
+    let origin = table.span(numbers.clone()).start;
+    let check = |number| {
+        let Range { start, end } = table.span(number..number + 1);
+        Block::check(layer.id, start, &bytes[(start - origin) as usize..(end - origin) as usize])
+    };
+    numbers.map(check).collect()
+}

@@ -1,0 +1,299 @@
+//! Carries out on the disk what the extent table decides.
+//!
+//! Every step that changes the disk runs in a task of its own, so a caller that is cancelled
+//! never leaves a file that the extent table does not know of.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::Shared;
+use parking_lot::{Mutex, MutexGuard};
+use rustix::io::Errno;
+use tidewell_types::TenantName;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+
+use crate::disk::directory::{Disk, is_transient};
+use crate::disk::extent_table::{ExtentTable, Removal, Room, Site};
+use crate::error::Error;
+use crate::extent::{ExtentFile, ExtentKey, SMALL_BYTES};
+use crate::io::uring::Outcome;
+use crate::metrics::Metrics;
+
+const CONCURRENT_CHANGES: usize = 16;
+/// After a write fails, nothing is downloaded for the disk's sake for this long.
+const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
+const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
+const SPARES_POLL: Duration = Duration::from_millis(10);
+const SPARE_LIFE: Duration = Duration::from_secs(5);
+/// Readers hold a file for one read, so they are gone within moments.
+const MOMENT: Duration = Duration::from_millis(1);
+
+/// Lets readers wait for an extent that is being downloaded.
+#[derive(Clone)]
+pub struct Arrival {
+    pub data: Shared<oneshot::Receiver<Result<Bytes, Error>>>,
+    /// Whether it was begun for readers, and not just to warm the disk.
+    pub urgent: bool,
+}
+
+pub struct DiskCache {
+    extent_table: Mutex<ExtentTable<Arrival>>,
+    disk: Arc<Disk>,
+    changes: Semaphore,
+    failed_at: Mutex<Option<Instant>>,
+    /// When a file was last set aside. While this is set, a job tends the spares.
+    spared_at: Mutex<Option<Instant>>,
+    background: Handle,
+    metrics: Metrics,
+}
+
+impl DiskCache {
+    pub fn new(
+        extent_table: ExtentTable<Arrival>,
+        disk: Disk,
+        background: Handle,
+        metrics: Metrics,
+    ) -> Self {
+        DiskCache {
+            extent_table: Mutex::new(extent_table),
+            disk: Arc::new(disk),
+            changes: Semaphore::new(CONCURRENT_CHANGES),
+            failed_at: Mutex::new(None),
+            spared_at: Mutex::new(None),
+            background,
+            metrics,
+        }
+    }
+
+    pub fn extent_table(&self) -> MutexGuard<'_, ExtentTable<Arrival>> {
+        self.extent_table.lock()
+    }
+
+    pub fn hurry_writes(&self, are_hurried: bool) {
+        self.disk.bulk().hurry(are_hurried);
+    }
+
+    /// False for a while after the disk has refused a write, or to make room for one.
+    pub fn takes_writes(&self) -> bool {
+        self.failed_at.lock().is_none_or(|at| at.elapsed() > REST_AFTER_FAILURE)
+    }
+
+    /// Reads part of a file, unchecked. A file that cannot be read is dropped.
+    pub async fn read(
+        self: &Arc<Self>,
+        file: Arc<ExtentFile>,
+        range: Range<u64>,
+    ) -> io::Result<Bytes> {
+        self.metrics.disk_reads.inc();
+        let key = file.key;
+        let outcome = match self.disk.read_on_ring(&file, range.clone()) {
+            Some(outcome) => {
+                drop(file);
+                outcome.await
+            }
+            None => Outcome::Unopened(file),
+        };
+        let read = match outcome {
+            Outcome::Read(read) => read,
+            Outcome::Unopened(file) => {
+                // The pool's own queue is the only limit. Taking turns here would need this thread
+                // between every two reads, and it is busiest when the pool is needed most.
+                let (disk_cache, (reply, read)) = (self.clone(), oneshot::channel());
+                self.disk.run(&Handle::current(), move || {
+                    if !reply.is_canceled() {
+                        let _ = reply.send(disk_cache.disk.read(&file, range));
+                    }
+                });
+                read.await.unwrap_or_else(|_| Err(Errno::CANCELED.into()))
+            }
+        };
+        if let Some(error) = read.as_ref().err().filter(|error| !is_transient(error)) {
+            self.drop_damaged(key, error);
+        }
+        read
+    }
+
+    pub fn drop_damaged(self: &Arc<Self>, key: ExtentKey, why: &dyn std::error::Error) {
+        let removal = self.extent_table().condemn(key);
+        if let Some(removal) = removal {
+            tracing::warn!(file = %removal, %why, "dropping a damaged local copy");
+            self.metrics.damaged_files.inc();
+            self.background.spawn(self.clone().remove(removal));
+        }
+    }
+
+    /// Writes an extent that the extent table holds in memory, evicting others to make room.
+    /// Resolves to whether it is on the disk; the work goes on if that is not waited for.
+    pub fn keep(
+        self: &Arc<Self>,
+        tenant: TenantName,
+        key: ExtentKey,
+        data: Bytes,
+    ) -> impl Future<Output = bool> + use<> {
+        let disk_cache = self.clone();
+        let task = self.background.spawn(async move {
+            let kept = disk_cache.put(&tenant, key, data).await;
+            disk_cache.extent_table().release(key);
+            kept
+        });
+        async { task.await.unwrap_or(false) }
+    }
+
+    /// Removes the files of those of `keys` that have one and are not pinned.
+    /// Resolves when they are gone; the work goes on if that is not waited for.
+    pub fn evict<Keys: Iterator<Item = ExtentKey>>(
+        self: &Arc<Self>,
+        keys: Keys,
+    ) -> impl Future<Output = ()> + use<Keys> {
+        let removals = keys.filter_map(|key| self.extent_table().evict(key));
+        let tasks: Vec<_> =
+            removals.map(|removal| self.background.spawn(self.clone().remove(removal))).collect();
+        async {
+            futures::future::join_all(tasks).await;
+        }
+    }
+
+    async fn put(self: &Arc<Self>, tenant: &TenantName, key: ExtentKey, data: Bytes) -> bool {
+        while let Some(site) = self.make_room(tenant, key).await {
+            let joins_a_bundle = site.neighbour.is_some();
+            match self.write(site, data.clone()).await {
+                Ok(()) => return true,
+                // The bundle may have been erased. It is closed now, so the next try goes elsewhere.
+                Err(_) if joins_a_bundle => {}
+                Err(error) => {
+                    if self.takes_writes() {
+                        tracing::warn!(%error, "the disk refused a write; carrying on without it");
+                        *self.failed_at.lock() = Some(Instant::now());
+                    }
+                    self.metrics.failed_writes.inc();
+                    break;
+                }
+            }
+        }
+        false
+    }
+
+    async fn make_room(self: &Arc<Self>, tenant: &TenantName, key: ExtentKey) -> Option<Site> {
+        loop {
+            let room = self.extent_table().reserve(tenant, key);
+            match room {
+                Room::Reserved(site) => return Some(site),
+                Room::After(removal) => {
+                    self.metrics.record_eviction(removal.key());
+                    // Going on would condemn every file of a disk that refuses all changes.
+                    if !self.recycle(removal).await {
+                        *self.failed_at.lock() = Some(Instant::now());
+                        return None;
+                    }
+                }
+                Room::Soon => sleep(MOMENT).await,
+                Room::None => return None,
+            }
+        }
+    }
+
+    async fn write(self: &Arc<Self>, site: Site, data: Bytes) -> io::Result<()> {
+        let (file, Site { file: copy, neighbour }) = (site.file.clone(), site);
+        let write = move |disk: &Disk| match neighbour {
+            Some(neighbour) => disk.write_beside(&neighbour, &copy, &data),
+            None => disk.write(&copy, &data),
+        };
+        let written = self.change(write).await.flatten();
+        match written {
+            Ok(()) => self.extent_table().written(file),
+            Err(_) => self.extent_table().write_failed(&file),
+        }
+        written
+    }
+
+    /// As [`DiskCache::remove`], but the file may stay for a while as a spare.
+    async fn recycle(self: &Arc<Self>, removal: Removal) -> bool {
+        if removal.unread().is_none_or(|file| file.bytes < SMALL_BYTES) {
+            return self.clone().remove(removal).await;
+        }
+        let set_aside =
+            |disk: &Disk| (removal.unread().is_some_and(|it| disk.set_aside(it)), removal);
+        let Ok((is_spare, removal)) = self.change(set_aside).await else { return false };
+        if !is_spare {
+            return self.clone().remove(removal).await;
+        }
+        self.extent_table().removed(removal);
+        if self.spared_at.lock().replace(Instant::now()).is_none() {
+            self.background.spawn(self.clone().tend_spares());
+        }
+        true
+    }
+
+    /// Keeps room among the spares, and removes them all once no more are coming.
+    async fn tend_spares(self: Arc<Self>) {
+        loop {
+            let is_over = |at: &mut Instant| at.elapsed() > SPARE_LIFE;
+            let are_unwanted = self.spared_at.lock().as_mut().is_some_and(is_over);
+            if (are_unwanted || self.disk.spares().are_crowded())
+                && self.change(Disk::shorten_a_spare).await.unwrap_or(false)
+            {
+                continue;
+            }
+            if are_unwanted && self.spared_at.lock().take_if(is_over).is_some() {
+                return;
+            }
+            sleep(SPARES_POLL).await;
+        }
+    }
+
+    /// False if the disk refuses. The file then keeps its space, and is tried again until it goes.
+    async fn remove(self: Arc<Self>, removal: Removal) -> bool {
+        while removal.unread().is_none() {
+            sleep(MOMENT).await;
+        }
+        let Ok((removal, unlinked)) = self.unlink(removal).await else { return false };
+        if let Err(error) = unlinked {
+            tracing::warn!(file = %removal, %error, "could not remove a local copy");
+            self.extent_table().removal_stalled();
+            self.background.spawn(self.clone().keep_unlinking(removal));
+            return false;
+        }
+        self.extent_table().removed(removal);
+        true
+    }
+
+    async fn keep_unlinking(self: Arc<Self>, mut removal: Removal) {
+        loop {
+            sleep(RETRY_UNLINK_AFTER).await;
+            match self.unlink(removal).await {
+                Ok((gone, Ok(()))) => {
+                    let mut extent_table = self.extent_table();
+                    extent_table.removal_resumed();
+                    return extent_table.removed(gone);
+                }
+                Ok((stuck, Err(_))) => removal = stuck,
+                Err(_) => return,
+            }
+        }
+    }
+
+    async fn unlink(self: &Arc<Self>, removal: Removal) -> io::Result<(Removal, io::Result<()>)> {
+        let unlink = move |disk: &Disk| {
+            let unlinked = removal.unread().map_or(Ok(()), |file| disk.remove(file));
+            (removal, unlinked)
+        };
+        self.change(unlink).await
+    }
+
+    /// Fails only if the runtime is shutting down.
+    async fn change<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Disk) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let (disk_cache, _turn) = (self.clone(), self.changes.acquire().await);
+        let (reply, done) = oneshot::channel();
+        self.disk.run(&self.background, move || _ = reply.send(work(&disk_cache.disk)));
+        done.await.map_err(|_| Errno::CANCELED.into())
+    }
+}

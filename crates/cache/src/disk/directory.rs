@@ -1,0 +1,291 @@
+//! The files under `layers/`. Every call blocks, apart from [`Disk::read_on_ring`].
+//!
+//! No file is trusted: whatever is read is checked by the caller.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, UnitWeighter};
+use rustix::io::Errno;
+use tokio::runtime::Handle;
+
+use crate::disk::recycled_files::RecycledFiles;
+use crate::extent::{ExtentFile, ExtentKey, padded};
+use crate::io::aligned::{ALIGNMENT, AlignedBuffer, aligned_buffer};
+use crate::io::file_system::{FileSystem, OpenFile};
+use crate::io::throttle::{IoThrottle, LARGE_PIECE_BYTES};
+use crate::io::uring::{self, Opener, Outcome, Transfer};
+
+/// Discarding this much holds up reads no longer than a few writes do.
+const SHORTENING_BYTES: u64 = 256 << 10;
+/// Files are spread over directories because each directory has one lock.
+const DIRECTORIES: u8 = 16;
+/// Fewer names than this are parsed too soon to be worth another thread.
+const NAMES_PER_THREAD: usize = 10_000;
+
+/// What a descriptor is open on. The members of a bundle share one.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Inode {
+    Alone(ExtentKey),
+    Bundle(u64),
+}
+
+pub struct Disk {
+    root: PathBuf,
+    files: Arc<dyn FileSystem>,
+    descriptors: Cache<Inode, Arc<dyn OpenFile>, UnitWeighter, FixedState>,
+    bulk: IoThrottle,
+    spares: RecycledFiles,
+}
+
+impl Disk {
+    /// Opens `root` and lists its files without opening any. Whatever else is there, such as
+    /// temporary files, is removed.
+    pub fn open(
+        files: Arc<dyn FileSystem>,
+        root: &Path,
+        open_files: usize,
+        spares: RecycledFiles,
+    ) -> io::Result<(Disk, Vec<ExtentFile>)> {
+        let directories: Vec<_> = (0..DIRECTORIES).map(|number| directory(root, number)).collect();
+        let paths = files.list(&directories)?;
+        let mut found = Vec::with_capacity(paths.len());
+        for (path, file) in paths.iter().zip(recognise(&paths, &directories)) {
+            match file {
+                Some(file) => found.push(file),
+                None => {
+                    if let Err(error) = files.remove(path) {
+                        tracing::warn!(?path, %error, "could not remove a stray file");
+                    }
+                }
+            }
+        }
+        // The defaults depend on the machine and on addresses, which a simulation cannot replay.
+        let mut options = OptionsBuilder::new();
+        options.shards(64).estimated_items_capacity(open_files).weight_capacity(open_files as u64);
+        let options = options.build().expect("every required option is set");
+        let descriptors =
+            Cache::with_options(options, UnitWeighter, FixedState::default(), Default::default());
+        Ok((
+            Disk { root: root.to_owned(), files, descriptors, bulk: IoThrottle::default(), spares },
+            found,
+        ))
+    }
+
+    /// Runs `work`, which may make the calls that block, off the runtime's own threads.
+    pub fn run(&self, runtime: &Handle, work: impl FnOnce() + Send + 'static) {
+        self.files.run(runtime, Box::new(work));
+    }
+
+    /// `range` counts from the start of the extent, and may go on into the rest of its bundle.
+    pub fn read(&self, file: &ExtentFile, range: Range<u64>) -> io::Result<Bytes> {
+        let (inode, range) = locate(file, range);
+        let descriptor =
+            self.descriptors.get_or_insert_with(&inode, || self.files.open(&self.path(file)))?;
+        let (mut span, mut filled) = (AlignedBuffer::around(range, self.files.sector_bytes()), 0);
+        let target = &mut span.buffer[span.target.clone()];
+        self.bulk.in_pieces(target.len(), |piece| {
+            let offset = span.offset + piece.start as u64;
+            descriptor.read(&mut target[piece], offset).map(|bytes| filled += bytes)
+        })?;
+        span.into_wanted(filled)
+    }
+
+    /// Queues a small read if this thread has a ring with room.
+    pub fn read_on_ring(
+        self: &Arc<Self>,
+        file: &Arc<ExtentFile>,
+        range: Range<u64>,
+    ) -> Option<impl Future<Output = Outcome> + use<>> {
+        if range.end - range.start > LARGE_PIECE_BYTES as u64 || !uring::has_room() {
+            return None;
+        }
+        self.bulk.record_small_read();
+        let ((_, range), sector_bytes) = (locate(file, range), self.files.sector_bytes());
+        let outcome =
+            uring::read(Transfer { opener: self.clone(), file: file.clone(), range, sector_bytes });
+        Some(async { outcome.await.unwrap_or_else(|_| Outcome::Read(Err(Errno::CANCELED.into()))) })
+    }
+
+    /// Writes a whole file, or leaves nothing.
+    ///
+    /// Its new name is not synced. A rename that a power cut undoes costs a download, and a
+    /// restart drops everything that was not uploaded anyway.
+    pub fn write(&self, file: &ExtentFile, data: &[u8]) -> io::Result<()> {
+        let path = self.path(file);
+        let spare = self.spares.take_covered_by(file.bytes).map(|spare| spare.path);
+        let reused = spare.as_ref().map(|spare| self.reopen(spare));
+        let temporary = spare.unwrap_or_else(|| path.with_added_extension("tmp"));
+        // A bundle is written in full now, so that its blocks lie together on the device.
+        let bytes = file.slot.map_or(padded(file.bytes), |slot| slot.bundle_bytes) as usize;
+        let written = (reused.unwrap_or_else(|| self.files.create(&temporary)))
+            .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes))
+            .and_then(|()| self.files.rename(&temporary, &path));
+        if written.is_err() {
+            let _ = self.files.remove(&temporary);
+        }
+        written
+    }
+
+    /// Writes a file into the bundle that `neighbour` is in. It gets its name last.
+    pub fn write_beside(
+        &self,
+        neighbour: &ExtentFile,
+        file: &ExtentFile,
+        data: &[u8],
+    ) -> io::Result<()> {
+        let bundle = self.path(neighbour);
+        let bytes = data.len().next_multiple_of(self.files.sector_bytes());
+        self.fill(&*self.files.open_to_write(&bundle)?, file.offset(), data, bytes)?;
+        self.files.link(&bundle, &self.path(file))
+    }
+
+    pub fn remove(&self, file: &ExtentFile) -> io::Result<()> {
+        self.descriptors.remove(&inode_of(file));
+        self.unlink(&self.path(file))
+    }
+
+    pub fn bulk(&self) -> &IoThrottle {
+        &self.bulk
+    }
+
+    pub fn spares(&self) -> &RecycledFiles {
+        &self.spares
+    }
+
+    /// Takes a file's name away and keeps it as a spare. False if that was not done.
+    pub fn set_aside(&self, file: &ExtentFile) -> bool {
+        let path = self.path(file);
+        self.descriptors.remove(&inode_of(file));
+        let spare = self.spares.admit(&path, file.bytes);
+        let renamed = spare.filter(|spare| self.files.rename(&path, &spare.path).is_ok());
+        renamed.map(|spare| self.spares.put(spare)).is_some()
+    }
+
+    /// Shortens the oldest spare, or removes what is left of it. False if nothing more can be done.
+    pub fn shorten_a_spare(&self) -> bool {
+        let Some(spare) = self.spares.take_oldest() else { return false };
+        let left = spare.bytes.saturating_sub(SHORTENING_BYTES);
+        // Without the sync, the file system would save up the pieces and discard them as one.
+        let shorten = |file: Arc<dyn OpenFile>| file.shorten(left).and_then(|()| file.sync());
+        if left > 0 && self.files.open_to_write(&spare.path).and_then(shorten).is_ok() {
+            self.spares.put_back(spare, left);
+        } else if self.unlink(&spare.path).is_err() {
+            self.spares.put(spare);
+            return false;
+        }
+        true
+    }
+
+    /// A file's name says what room it takes, so a power cut must not give the old one back once it has grown.
+    fn reopen(&self, spare: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        let synced = self.files.sync_directory(spare.parent().unwrap_or(&self.root));
+        synced.and_then(|()| self.files.open_to_write(spare)).or_else(|_| {
+            // Creating it where it is would only empty it, and it would still be that file.
+            self.unlink(spare)?;
+            self.files.create(spare)
+        })
+    }
+
+    fn unlink(&self, path: &Path) -> io::Result<()> {
+        match self.files.remove(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => removed,
+        }
+    }
+
+    /// Writes `data` at `offset`, and zeros after it up to `bytes`.
+    fn fill(
+        &self,
+        descriptor: &dyn OpenFile,
+        offset: u64,
+        data: &[u8],
+        bytes: usize,
+    ) -> io::Result<()> {
+        let (mut buffer, aligned) = aligned_buffer(bytes.min(LARGE_PIECE_BYTES), ALIGNMENT);
+        let buffer = &mut buffer[aligned];
+        self.bulk.in_pieces(bytes, |piece| {
+            // The last block is padded. The file's name has its true length.
+            let (rest, padded) = (&data[piece.start.min(data.len())..], &mut buffer[..piece.len()]);
+            let (copied, padding) = padded.split_at_mut(rest.len().min(piece.len()));
+            copied.copy_from_slice(&rest[..copied.len()]);
+            padding.fill(0);
+            descriptor.write(padded, offset + piece.start as u64)
+        })?;
+        descriptor.sync()
+    }
+
+    fn path(&self, file: &ExtentFile) -> PathBuf {
+        directory(&self.root, directory_of(file)).join(file.to_string())
+    }
+}
+
+impl Opener for Disk {
+    fn open_at_once(&self, file: &ExtentFile) -> Option<Arc<File>> {
+        let inode = inode_of(file);
+        let descriptor = self.descriptors.get(&inode).or_else(|| {
+            let opened = self.files.open_at_once(&self.path(file))?;
+            self.descriptors.insert(inode, opened.clone());
+            Some(opened)
+        });
+        descriptor?.descriptor()
+    }
+}
+
+/// Whether an error is about this process, and says nothing against the file.
+pub fn is_transient(error: &io::Error) -> bool {
+    matches!(
+        Errno::from_io_error(error),
+        Some(
+            Errno::MFILE
+                | Errno::NFILE
+                | Errno::NOMEM
+                | Errno::CANCELED
+                | Errno::INTR
+                | Errno::AGAIN
+        )
+    )
+}
+
+/// What each path is, if it is an extent in its proper directory.
+fn recognise(
+    paths: &[PathBuf],
+    directories: &[PathBuf],
+) -> impl Iterator<Item = Option<ExtentFile>> {
+    let one = |path: &PathBuf| {
+        let file = ExtentFile::parse(path.file_name()?.to_str()?)?;
+        (path.parent()? == directories[usize::from(directory_of(&file))]).then_some(file)
+    };
+    let some = |paths: &[PathBuf]| Vec::from_iter(paths.iter().map(one));
+    let mut shares = paths.chunks(NAMES_PER_THREAD.max(paths.len().div_ceil(DIRECTORIES.into())));
+    let shares = thread::scope(|scope| {
+        let own = shares.next().unwrap_or_default();
+        let others: Vec<_> = shares.map(|share| scope.spawn(move || some(share))).collect();
+        let others = others.into_iter().map(|other| other.join().expect("no panic"));
+        Vec::from_iter([some(own)].into_iter().chain(others))
+    });
+    shares.into_iter().flatten()
+}
+
+fn inode_of(file: &ExtentFile) -> Inode {
+    file.slot.map_or(Inode::Alone(file.key), |slot| Inode::Bundle(slot.bundle))
+}
+
+fn locate(file: &ExtentFile, range: Range<u64>) -> (Inode, Range<u64>) {
+    (inode_of(file), file.offset() + range.start..file.offset() + range.end)
+}
+
+fn directory_of(file: &ExtentFile) -> u8 {
+    file.key.layer.0[0] % DIRECTORIES
+}
+
+fn directory(root: &Path, number: u8) -> PathBuf {
+    root.join(format!("{number:02x}"))
+}

@@ -1,0 +1,474 @@
+//! The state of every extent and the account of disk space: one state machine, with no I/O.
+//!
+//! ```text
+//!           begin_fetch            hold              reserve           written
+//! (store) ──────────────► Arriving ────► InMemory ───────────► Writing ───────► OnDisk
+//!    ▲ ▲ ▲   fetch_failed    │            ▲ │  ▲   write_failed   │               │
+//!    │ │ └───────────────────┘  hold_new ─┘ │  └──────────────────┘               │ reserve,
+//!    │ └────────────────────────────────────┘ release, unpin                      │ evict,
+//!    └────────────────────────────────────────────────────── Leaving ◄────────────┘ condemn
+//!                            removed
+//! ```
+//!
+//! - Space is counted from `reserve` until `removed`, so the files never pass the budget.
+//! - A reader of a file holds its `Arc<ExtentFile>`, and a [`Removal`] waits for it to let go.
+//! - An extent that is leaving cannot be fetched, so a late unlink never hits a newer file.
+//! - A *pinned* extent is the only copy. It leaves only if it is found damaged.
+
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use indexmap::IndexMap;
+use tidewell_types::TenantName;
+
+use crate::disk::bundle::Bundles;
+use crate::disk::policy::{AccessStats, Age, DownloadCredit, Pattern};
+use crate::extent::{Extent, ExtentFile, ExtentKey, SMALL_BYTES, footprint};
+
+/// How many extents are drawn for each choice of what to evict, and how many are kept for the next.
+const SAMPLE: usize = 32;
+/// How many extents that are not here have their reads counted.
+const MAX_GHOSTS: usize = 1 << 16;
+
+/// `A` lets readers wait for a download.
+enum State<A> {
+    Arriving(A),
+    InMemory(Bytes),
+    Writing(Bytes),
+    OnDisk(Arc<ExtentFile>),
+    Leaving,
+}
+
+struct Entry<A> {
+    state: State<A>,
+    bytes: u64,
+    heat: AccessStats,
+    pinned: bool,
+}
+
+impl<A> Entry<A> {
+    fn is_evictable(&self) -> bool {
+        !self.pinned && matches!(self.state, State::OnDisk(_))
+    }
+}
+
+/// What is remembered of an extent that is only in the store.
+#[derive(Default)]
+struct RemoteExtent {
+    heat: AccessStats,
+    credit: DownloadCredit,
+}
+
+/// Where a reader can get an extent's bytes.
+pub enum ExtentLocation<A> {
+    Memory(Bytes),
+    Disk(Arc<ExtentFile>),
+    Arriving(A),
+    Store,
+}
+
+/// The answer to [`ExtentTable::reserve`].
+pub enum Room {
+    Reserved(Site),
+    /// Carry this out, then ask again.
+    After(Removal),
+    /// Other removals are under way; ask again shortly.
+    Soon,
+    None,
+}
+
+/// The duty to write a file, and then to call [`ExtentTable::written`] or [`ExtentTable::write_failed`].
+pub struct Site {
+    pub file: ExtentFile,
+    /// A member of the bundle that it joins. Holding it keeps a name by which to reach that.
+    pub neighbour: Option<Arc<ExtentFile>>,
+}
+
+/// The duty to unlink a file once it is unread, and then to call [`ExtentTable::removed`].
+#[must_use]
+pub struct Removal(Arc<ExtentFile>);
+
+impl Removal {
+    pub fn key(&self) -> ExtentKey {
+        self.0.key
+    }
+
+    /// The file, once its last reader has let go. No new reader can find it.
+    pub fn unread(&self) -> Option<&ExtentFile> {
+        (Arc::strong_count(&self.0) == 1).then_some(&self.0)
+    }
+}
+
+impl fmt::Display for Removal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+pub struct ExtentTable<A> {
+    entries: IndexMap<ExtentKey, Entry<A>, FixedState>,
+    ghosts: IndexMap<ExtentKey, RemoteExtent, FixedState>,
+    /// The least worthy that samples have turned up, so that what is judged is what goes.
+    next_to_go: Vec<ExtentKey>,
+    bundles: Bundles,
+    /// The bundle of the last file that was evicted. It frees no room until it is empty.
+    emptying: Option<u64>,
+    budget_bytes: u64,
+    used_bytes: u64,
+    /// What downloads in progress will want, so that they do not all count on the same free space.
+    arriving_bytes: u64,
+    leaving: usize,
+    now: Age,
+    random: fastrand::Rng,
+}
+
+impl<A: Clone> ExtentTable<A> {
+    pub fn new(budget_bytes: u64, sector_bytes: usize, seed: u64) -> Self {
+        ExtentTable {
+            entries: IndexMap::default(),
+            ghosts: IndexMap::default(),
+            next_to_go: Vec::new(),
+            bundles: Bundles::new(budget_bytes, sector_bytes as u64),
+            emptying: None,
+            budget_bytes,
+            used_bytes: 0,
+            arriving_bytes: 0,
+            leaving: 0,
+            now: Age::default(),
+            random: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn location(&self, key: ExtentKey) -> ExtentLocation<A> {
+        match self.entries.get(&key).map(|entry| &entry.state) {
+            Some(State::OnDisk(file)) => ExtentLocation::Disk(file.clone()),
+            Some(State::InMemory(data) | State::Writing(data)) => {
+                ExtentLocation::Memory(data.clone())
+            }
+            Some(State::Arriving(arrival)) => ExtentLocation::Arriving(arrival.clone()),
+            Some(State::Leaving) | None => ExtentLocation::Store,
+        }
+    }
+
+    /// Counts a read at `offset` in the layer.
+    pub fn record_read(&mut self, extent: &Extent, offset: u64) -> Pattern {
+        self.now.tick(self.entries.len());
+        let (now, offset) = (self.now, offset - extent.range.start);
+        if let Some(entry) = self.entries.get_mut(&extent.key) {
+            return entry.heat.record_read(now, offset, extent.bytes());
+        }
+        let ghost = self.ghost(extent.key);
+        let pattern = ghost.heat.record_read(now, offset, extent.bytes());
+        ghost.credit.record_read(now, pattern);
+        pattern
+    }
+
+    /// Counts a read that memory answered. Those are why an extent is shunned, so they do not end that.
+    pub fn record_use(&mut self, extent: &Extent, offset: u64) {
+        let waived = self
+            .ghosts
+            .get(&extent.key)
+            .map(|ghost| ghost.credit)
+            .filter(DownloadCredit::is_waived);
+        self.record_read(extent, offset);
+        if let Some(credit) = waived {
+            self.ghost(extent.key).credit = credit;
+        }
+    }
+
+    /// Makes an extent the first to be evicted, unless it is read again.
+    pub fn demote(&mut self, key: ExtentKey) {
+        if let Some(entry) = self.entries.get_mut(&key) {
+            entry.heat = AccessStats::default();
+        }
+    }
+
+    /// Makes an extent that was left off the disk slow to come there.
+    pub fn skip_admission(&mut self, key: ExtentKey) {
+        self.ghost(key).credit = DownloadCredit::waived();
+    }
+
+    /// Whether ranged reads of an extent have cost as much as a download would, and it would stay.
+    pub fn deserves_download(&mut self, extent: &Extent) -> bool {
+        let (key, bytes, now) = (extent.key, extent.bytes(), self.now);
+        self.ghosts.get(&key).is_some_and(|ghost| ghost.credit.pays_for(bytes))
+            && self.admits(bytes, |extent_table, other, other_bytes| {
+                let RemoteExtent { heat, credit } = &mut extent_table.ghosts[&key];
+                heat.outweighs(now, bytes, other, other_bytes) || credit.outpaces(now, other)
+            })
+    }
+
+    /// Whether an extent that is in memory is worth room on the disk.
+    pub fn deserves_room(&mut self, key: ExtentKey) -> bool {
+        let Entry { heat, bytes, .. } = self.entries[&key];
+        let now = self.now;
+        self.admits(bytes, |_, other, other_bytes| match bytes > SMALL_BYTES {
+            // It took a stampede to bring it, and to refuse it would waste the download.
+            true => {
+                !heat.is_cold(now) && heat.worth(now, bytes) > 2.0 * other.worth(now, other_bytes)
+            }
+            false => heat.outweighs(now, bytes, other, other_bytes),
+        })
+    }
+
+    /// Whether there is room for `bytes` that are worth nothing yet: it is free, or has gone cold.
+    pub fn spares(&mut self, bytes: u64) -> bool {
+        self.admits(bytes, |extent_table, other, _| other.is_cold(extent_table.now))
+    }
+
+    /// Makes room in memory for this many files to be found.
+    pub fn reserve_for_files(&mut self, count: usize) {
+        self.entries.reserve(count);
+    }
+
+    /// Takes note of a file that an earlier run left. It is worth nothing until it is claimed.
+    pub fn found(&mut self, file: ExtentFile) -> Result<(), ExtentFile> {
+        if self.entries.contains_key(&file.key) {
+            return Err(file);
+        }
+        let (key, bytes, heat) = (file.key, file.bytes, AccessStats::default());
+        self.used_bytes += self.bundles.cost(&file);
+        self.bundles.add(&file);
+        let state = State::OnDisk(Arc::new(file));
+        self.entries.insert(key, Entry { state, bytes, heat, pinned: false });
+        Ok(())
+    }
+
+    /// A tenant that has been attached wants a file that was found.
+    pub fn claim_found(&mut self, key: ExtentKey) {
+        if let Some(entry) = self.entries.get_mut(&key).filter(|it| it.heat.is_cold(self.now)) {
+            entry.heat = AccessStats::fresh(self.now);
+        }
+    }
+
+    /// Claims an extent for a download. False if it is not just in the store.
+    pub fn begin_fetch(&mut self, extent: &Extent, arrival: A) -> bool {
+        if self.entries.contains_key(&extent.key) {
+            return false;
+        }
+        let heat = self.ghosts.swap_remove(&extent.key).unwrap_or_default().heat;
+        let (state, bytes) = (State::Arriving(arrival), extent.bytes());
+        self.arriving_bytes += footprint(bytes);
+        self.entries.insert(extent.key, Entry { state, bytes, heat, pinned: false });
+        true
+    }
+
+    /// As [`ExtentTable::begin_fetch`], for an extent that has had no chance to be read here.
+    pub fn begin_prefetch(&mut self, extent: &Extent, arrival: A) -> bool {
+        let begun = self.begin_fetch(extent, arrival);
+        if begun && self.entries[&extent.key].heat.is_cold(self.now) {
+            self.entries[&extent.key].heat = AccessStats::fresh(self.now);
+        }
+        begun
+    }
+
+    pub fn fetch_failed(&mut self, key: ExtentKey) {
+        self.arriving_bytes -= footprint(self.entries[&key].bytes);
+        self.forget(key);
+    }
+
+    /// A download has brought the extent.
+    pub fn hold(&mut self, key: ExtentKey, data: Bytes) {
+        let entry = &mut self.entries[&key];
+        debug_assert!(matches!(entry.state, State::Arriving(_)));
+        self.arriving_bytes -= footprint(entry.bytes);
+        entry.state = State::InMemory(data);
+    }
+
+    /// Flush or compaction has made the extent.
+    pub fn hold_new(&mut self, key: ExtentKey, data: Bytes, pinned: bool) {
+        self.now.tick(self.entries.len());
+        let (bytes, heat) = (data.len() as u64, AccessStats::fresh(self.now));
+        let entry = Entry { state: State::InMemory(data), bytes, heat, pinned };
+        assert!(self.entries.insert(key, entry).is_none(), "a layer's identity is never reused");
+    }
+
+    /// Asks for room for an extent that is in memory, at the cost of the least worthy file.
+    pub fn reserve(&mut self, tenant: &TenantName, key: ExtentKey) -> Room {
+        let Some(Entry { state: State::InMemory(data), bytes, .. }) = self.entries.get(&key) else {
+            return Room::None;
+        };
+        let (data, file) = (data.clone(), ExtentFile::alone(tenant.clone(), key, *bytes));
+        let site = self.site_for(file);
+        let needed = self.bundles.cost(&site.file);
+        if needed > self.budget_bytes {
+            return Room::None;
+        }
+        if self.used_bytes + needed <= self.budget_bytes {
+            self.used_bytes += needed;
+            self.bundles.add_new(&site.file);
+            self.entries[&key].state = State::Writing(data);
+            return Room::Reserved(site);
+        }
+        match self.evict_least_worthy() {
+            Some(removal) => Room::After(removal),
+            None if self.leaving > 0 => Room::Soon,
+            None => Room::None,
+        }
+    }
+
+    pub fn written(&mut self, file: ExtentFile) {
+        let entry = &mut self.entries[&file.key];
+        debug_assert!(matches!(entry.state, State::Writing(_)));
+        entry.state = State::OnDisk(Arc::new(file));
+    }
+
+    pub fn write_failed(&mut self, file: &ExtentFile) {
+        let entry = &mut self.entries[&file.key];
+        if let State::Writing(data) = &entry.state {
+            entry.state = State::InMemory(data.clone());
+            self.bundles.close(&file.tenant);
+            self.used_bytes -= self.bundles.remove(file);
+        }
+    }
+
+    /// Lets go of an extent that is only in memory, unless it is pinned.
+    pub fn release(&mut self, key: ExtentKey) {
+        if let Some(Entry { state: State::InMemory(_), pinned: false, .. }) = self.entries.get(&key)
+        {
+            self.forget(key);
+        }
+    }
+
+    /// The extent is no longer the only copy, or no longer wanted.
+    pub fn unpin(&mut self, key: ExtentKey) {
+        if let Some(entry) = self.entries.get_mut(&key) {
+            entry.pinned = false;
+            self.release(key);
+        }
+    }
+
+    /// Begins to remove an extent's file, if it has one and is not pinned.
+    pub fn evict(&mut self, key: ExtentKey) -> Option<Removal> {
+        if self.entries.get(&key)?.pinned { None } else { self.condemn(key) }
+    }
+
+    /// Begins to remove a file while the disk is over its budget, as after a smaller one was set.
+    pub fn evict_excess(&mut self) -> Option<Removal> {
+        if self.used_bytes > self.budget_bytes { self.evict_least_worthy() } else { None }
+    }
+
+    /// Begins to remove an extent's file even if it is pinned, because it is damaged.
+    pub fn condemn(&mut self, key: ExtentKey) -> Option<Removal> {
+        let entry = self.entries.get_mut(&key)?;
+        let State::OnDisk(file) = &entry.state else { return None };
+        let removal = Removal(file.clone());
+        entry.state = State::Leaving;
+        self.leaving += 1;
+        Some(removal)
+    }
+
+    pub fn removed(&mut self, Removal(file): Removal) {
+        self.used_bytes -= self.bundles.remove(&file);
+        self.leaving -= 1;
+        self.forget(file.key);
+    }
+
+    /// The file is still there, so its space stays counted. But nobody should wait for that.
+    pub fn removal_stalled(&mut self) {
+        self.leaving -= 1;
+    }
+
+    /// A removal that had stalled is about to be [`ExtentTable::removed`].
+    pub fn removal_resumed(&mut self) {
+        self.leaving += 1;
+    }
+
+    /// A bundle cannot be joined while none of its members is on the disk.
+    fn site_for(&mut self, file: ExtentFile) -> Site {
+        let slot = self.bundles.slot_for(&file, &mut self.random);
+        let members = slot.map_or(&[][..], |slot| self.bundles.members(slot.bundle));
+        let neighbour = members.iter().rev().find_map(|member| match &self.entries[member].state {
+            State::OnDisk(file) => Some(file.clone()),
+            _ => None,
+        });
+        let slot = slot.filter(|_| members.is_empty() || neighbour.is_some());
+        Site { file: ExtentFile { slot, ..file }, neighbour }
+    }
+
+    /// Whether there is room for `bytes`, or else they `beat` the best of what would make room.
+    fn admits(
+        &mut self,
+        bytes: u64,
+        beat: impl FnOnce(&mut Self, &AccessStats, u64) -> bool,
+    ) -> bool {
+        let wanted = self.used_bytes + self.arriving_bytes + footprint(bytes);
+        let mut lacking = wanted.saturating_sub(self.budget_bytes);
+        if lacking == 0 || footprint(bytes) > self.budget_bytes {
+            return lacking == 0;
+        }
+        let ranked = self.least_worthy();
+        let suffices = ranked.iter().find(|&&at| {
+            lacking = lacking.saturating_sub(footprint(self.entries[at].bytes));
+            lacking == 0
+        });
+        // If all of them are too small, there are many more like them.
+        let last = suffices.or(ranked.iter().take(SAMPLE).next_back());
+        let other = last.map(|&at| (self.entries[at].heat, self.entries[at].bytes));
+        other.is_some_and(|(heat, other_bytes)| beat(self, &heat, other_bytes))
+    }
+
+    fn evict_least_worthy(&mut self) -> Option<Removal> {
+        let members = self.emptying.map_or(&[][..], |bundle| self.bundles.members(bundle));
+        let is_cold = |entry: &Entry<A>| entry.is_evictable() && entry.heat.is_cold(self.now);
+        let cold = members.iter().copied().find(|member| is_cold(&self.entries[member]));
+        let key = cold.or_else(|| {
+            self.least_worthy();
+            self.next_to_go.first().copied()
+        });
+        let removal = self.condemn(key?)?;
+        self.emptying = removal.0.slot.map(|slot| slot.bundle);
+        Some(removal)
+    }
+
+    /// The places of some files that may go, least worthy first. Keeping them all in order would
+    /// cost every read far more.
+    fn least_worthy(&mut self) -> Vec<usize> {
+        let (entries, count) = (&self.entries, self.entries.len());
+        let evictable = |&at: &usize| entries[at].is_evictable();
+        let known = self.next_to_go.iter().filter_map(|key| entries.get_index_of(key));
+        let drawn = (0..SAMPLE.min(count))
+            .map(|at| if count <= SAMPLE { at } else { self.random.usize(..count) });
+        let mut places: Vec<usize> = known.chain(drawn).filter(evictable).collect();
+        if places.is_empty() {
+            places.extend((0..count).find(evictable));
+        }
+        // The bits of a float that is not negative sort as it does. Among equals, one large removal
+        // spares many small ones.
+        places.sort_by_cached_key(|&at| {
+            let Entry { heat, bytes, .. } = entries[at];
+            (heat.worth(self.now, bytes).to_bits(), Reverse(bytes), at)
+        });
+        places.dedup();
+        let keys = places.iter().filter_map(|&at| Some(*entries.get_index(at)?.0));
+        self.next_to_go = keys.take(SAMPLE).collect();
+        places
+    }
+
+    fn forget(&mut self, key: ExtentKey) {
+        if let Some(Entry { heat, .. }) = self.entries.swap_remove(&key)
+            && !heat.is_cold(self.now)
+        {
+            self.ghost(key).heat = heat;
+        }
+    }
+
+    fn ghost(&mut self, key: ExtentKey) -> &mut RemoteExtent {
+        if self.ghosts.len() >= MAX_GHOSTS && !self.ghosts.contains_key(&key) {
+            let [one, other] = [(); 2].map(|()| self.random.usize(..MAX_GHOSTS));
+            let reads = |at: usize| self.ghosts[at].heat.reads(self.now);
+            self.ghosts.swap_remove_index(if reads(one) < reads(other) { one } else { other });
+        }
+        self.ghosts.entry(key).or_default()
+    }
+}

@@ -1,0 +1,59 @@
+//! A queue in which tenants take turns, so that one with thousands waiting holds up no other.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use tidewell_types::TenantName;
+
+pub struct FairQueue<T> {
+    /// None is empty.
+    queues: HashMap<TenantName, VecDeque<T>>,
+    order: VecDeque<TenantName>,
+    length: usize,
+}
+
+impl<T> FairQueue<T> {
+    pub fn new() -> Self {
+        FairQueue { queues: HashMap::default(), order: VecDeque::new(), length: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    pub fn push(&mut self, tenant: TenantName, item: T) {
+        let queue = self.queues.entry(tenant).or_insert_with_key(|tenant| {
+            self.order.push_back(tenant.clone());
+            VecDeque::new()
+        });
+        queue.push_back(item);
+        self.length += 1;
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        let tenant = self.order.pop_front()?;
+        let queue = self.queues.get_mut(&tenant).expect("a tenant that has a turn has a queue");
+        let item = queue.pop_front();
+        match queue.is_empty() {
+            true => drop(self.queues.remove(&tenant)),
+            false => self.order.push_back(tenant),
+        }
+        self.length -= 1;
+        item
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_tenant_waits_for_one_item_of_each_other() {
+        let mut turns = FairQueue::new();
+        for (tenant, item) in [("a", 1), ("a", 2), ("a", 3), ("b", 4), ("b", 5), ("c", 6)] {
+            turns.push(tenant.parse().unwrap(), item);
+        }
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| turns.pop())), [1, 4, 6, 2, 5, 3]);
+        assert_eq!(turns.len(), 0);
+    }
+}

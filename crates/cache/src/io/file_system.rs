@@ -1,0 +1,212 @@
+//! The few things that the cache asks of a file system, so that a simulation can stand in for it.
+//!
+//! Every call blocks, and is made from inside [`FileSystem::run`] once the server has started.
+
+use std::fmt::Debug;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
+use rustix::io::Errno;
+use tokio::runtime::Handle;
+
+use crate::io::aligned::ALIGNMENT;
+
+/// A file system.
+pub trait FileSystem: Debug + Send + Sync {
+    /// Runs work that blocks, soon, without holding up the runtime's tasks.
+    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>);
+
+    /// Everything in these directories. Those that do not exist are made.
+    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>>;
+
+    /// Opens a file for reading.
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
+
+    /// As [`FileSystem::open`], if that is sure not to block. It may be called from anywhere.
+    fn open_at_once(&self, _path: &Path) -> Option<Arc<dyn OpenFile>> {
+        None
+    }
+
+    /// What reads must be aligned to.
+    fn sector_bytes(&self) -> usize {
+        ALIGNMENT
+    }
+
+    /// One part in this many of a disk is for evicted files that wait to be written over.
+    fn spare_share(&self) -> u64 {
+        128
+    }
+
+    /// Makes an empty file for writing, and its directory if somebody has erased that.
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
+
+    /// Opens a file for writing, and leaves what is in it.
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>>;
+
+    /// Gives a file another name as well. A power cut may undo it.
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Renames a file. A power cut may undo it.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Removes a file. A power cut may undo it.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+
+    /// Makes the changes of names in a directory survive a power cut.
+    fn sync_directory(&self, directory: &Path) -> io::Result<()>;
+}
+
+/// An open file. Buffers, offsets and lengths are aligned for direct I/O.
+pub trait OpenFile: Send + Sync {
+    /// Reads until the buffer is full or the file ends, and says how much that was.
+    fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize>;
+
+    /// Writes all the bytes.
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+
+    /// Cuts off all but the first `bytes`.
+    fn shorten(&self, bytes: u64) -> io::Result<()>;
+
+    /// Makes what was written survive a power cut.
+    fn sync(&self) -> io::Result<()>;
+
+    /// The operating system's own file, if it is one, which a ring can read.
+    fn descriptor(self: Arc<Self>) -> Option<Arc<File>>;
+}
+
+/// The machine's own file system.
+///
+/// Reads and writes bypass the page cache where it allows that, so that the server's memory is its
+/// own to budget.
+#[derive(Debug)]
+pub struct LocalFiles {
+    flags: OFlags,
+    sector_bytes: usize,
+}
+
+impl LocalFiles {
+    /// Makes `directory`, and finds out what the file system under it can do.
+    pub fn under(directory: &Path) -> io::Result<Arc<LocalFiles>> {
+        fs::create_dir_all(directory)?;
+        let probe = directory.join("probe.tmp");
+        let mut files =
+            LocalFiles { flags: OFlags::DIRECT | OFlags::NOATIME, sector_bytes: ALIGNMENT };
+        let opened = files.options().append(true).create(true).open(&probe);
+        if let Ok(status) = statx(CWD, &probe, AtFlags::empty(), StatxFlags::DIOALIGN)
+            && status.stx_dio_offset_align > 0
+        {
+            files.sector_bytes = status.stx_dio_offset_align.max(status.stx_dio_mem_align) as usize;
+        }
+        let _ = fs::remove_file(probe);
+        if opened.is_err_and(|error| Errno::from_io_error(&error) == Some(Errno::INVAL)) {
+            tracing::warn!(
+                ?directory,
+                "no direct I/O here, so the page cache will hold layers too"
+            );
+            files.flags.remove(OFlags::DIRECT);
+        }
+        Ok(Arc::new(files))
+    }
+
+    fn options(&self) -> fs::OpenOptions {
+        let mut options = File::options();
+        options.custom_flags(self.flags.bits() as i32);
+        options
+    }
+}
+
+impl FileSystem for LocalFiles {
+    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+        runtime.spawn_blocking(work);
+    }
+
+    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+        let list = |directory: &PathBuf| -> io::Result<Vec<_>> {
+            fs::create_dir_all(directory)?;
+            fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
+        };
+        let listings = std::thread::scope(|scope| {
+            let listings: Vec<_> =
+                directories.iter().map(|directory| scope.spawn(|| list(directory))).collect();
+            let listings = listings.into_iter().map(|listing| listing.join().expect("no panic"));
+            listings.collect::<io::Result<Vec<_>>>()
+        })?;
+        Ok(listings.into_iter().flatten().collect())
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        // Only a file's owner may spare it the note of when it was read.
+        let plainly = |_| {
+            let flags = self.flags.difference(OFlags::NOATIME);
+            File::options().read(true).custom_flags(flags.bits() as i32).open(path)
+        };
+        Ok(Arc::new(self.options().read(true).open(path).or_else(plainly)?))
+    }
+
+    fn open_at_once(&self, path: &Path) -> Option<Arc<dyn OpenFile>> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | self.flags;
+        let opened = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+        Some(Arc::new(File::from(opened)))
+    }
+
+    fn sector_bytes(&self) -> usize {
+        self.sector_bytes
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        let create = || self.options().write(true).create(true).truncate(true).open(path);
+        let file = create().or_else(|error| match path.parent() {
+            Some(directory) if error.kind() == io::ErrorKind::NotFound => {
+                fs::create_dir_all(directory).and_then(|()| create())
+            }
+            _ => Err(error),
+        })?;
+        Ok(Arc::new(file))
+    }
+
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        Ok(Arc::new(self.options().write(true).open(path)?))
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::hard_link(from, to)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        File::open(directory)?.sync_all()
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+}
+
+impl OpenFile for File {
+    fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        self.read_at(buffer, offset)
+    }
+
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn shorten(&self, bytes: u64) -> io::Result<()> {
+        self.set_len(bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn descriptor(self: Arc<Self>) -> Option<Arc<File>> {
+        Some(self)
+    }
+}

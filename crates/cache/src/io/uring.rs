@@ -1,0 +1,169 @@
+//! Reads from the disk through an `io_uring` that belongs to the thread.
+//!
+//! A read that goes to a pool wakes two other threads on its way. Here the thread that wants the
+//! bytes submits the read, together with any others that it has, and sees it complete among its
+//! sockets' events. A thread with no ring, as where the kernel forbids them, uses the pool.
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use io_uring::{IoUring, Probe, opcode, types};
+use slab::Slab;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::Notify;
+
+use crate::extent::ExtentFile;
+use crate::io::aligned::AlignedBuffer;
+use crate::io::fair_queue::FairQueue;
+
+/// More reads in the device would finish no sooner, and would leave flushes no room to write.
+const DEPTH: usize = 24;
+const MAX_QUEUED: usize = 16_384;
+
+thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) });
+
+/// Opens a file when its read's turn has come, so that a long queue holds no descriptors.
+pub trait Opener {
+    /// `None` if that might block.
+    fn open_at_once(&self, file: &ExtentFile) -> Option<Arc<File>>;
+}
+
+/// A read of part of a file. The ring owns it until it completes.
+pub struct Transfer {
+    pub opener: Arc<dyn Opener>,
+    /// Keeps the file from being removed.
+    pub file: Arc<ExtentFile>,
+    pub range: Range<u64>,
+    pub sector_bytes: usize,
+}
+
+/// What became of a transfer.
+pub enum Outcome {
+    Read(io::Result<Bytes>),
+    /// It is for a thread that may block.
+    Unopened(Arc<ExtentFile>),
+}
+
+type Reply = oneshot::Sender<Outcome>;
+
+struct Ring {
+    uring: IoUring,
+    /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
+    queue: FairQueue<(Transfer, Reply)>,
+    queued: Arc<Notify>,
+    in_flight: Slab<((Transfer, Arc<File>), AlignedBuffer, Reply)>,
+}
+
+/// Takes the thread's ring away when nothing serves it any more, so that no read waits for it.
+struct Served;
+
+impl Drop for Served {
+    fn drop(&mut self) {
+        let _ = RING.try_with(RefCell::take);
+    }
+}
+
+/// Gives this thread a ring for as long as this runs. It must run on a runtime of one thread.
+#[expect(unsafe_code, reason = "registering a descriptor with the runtime")]
+pub async fn serve_disk_reads() -> io::Result<()> {
+    // Since Linux 5.19 a completion need not interrupt a thread that is busy.
+    let polite = IoUring::builder().setup_coop_taskrun().setup_taskrun_flag().build(DEPTH as u32);
+    let uring = polite.or_else(|_| IoUring::new(DEPTH as u32))?;
+    // Linux 5.1 to 5.5 has rings that refuse every read, which would condemn every file.
+    let mut probe = Probe::new();
+    uring.submitter().register_probe(&mut probe)?;
+    if !probe.is_supported(opcode::Read::CODE) {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    // SAFETY: `uring` keeps its descriptor open beyond this borrow.
+    let descriptor = unsafe { BorrowedFd::borrow_raw(uring.as_raw_fd()) }.try_clone_to_owned()?;
+    // SAFETY: an `OwnedFd` is the same open descriptor for as long as the `AsyncFd` owns it.
+    let completions = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE)? };
+    let queued = Arc::new(Notify::new());
+    RING.set(Some(Ring {
+        uring,
+        queue: FairQueue::new(),
+        queued: queued.clone(),
+        in_flight: Slab::new(),
+    }));
+    let _served = Served;
+    loop {
+        tokio::select! {
+            () = queued.notified() => {}
+            ready = completions.readable() => ready?.clear_ready(),
+        }
+        if RING.with_borrow_mut(|ring| ring.as_mut().is_some_and(Ring::turn)) {
+            tokio::task::yield_now().await;
+            queued.notify_one();
+        }
+    }
+}
+
+/// Whether [`read`] would take a transfer now.
+pub fn has_room() -> bool {
+    RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.queue.len() < MAX_QUEUED))
+}
+
+/// Queues a read, straight after [`has_room`]. Dropping the receiver is safe.
+pub fn read(transfer: Transfer) -> oneshot::Receiver<Outcome> {
+    RING.with_borrow_mut(|ring| {
+        let (ring, (reply, filled)) = (ring.as_mut().expect("it has room"), oneshot::channel());
+        ring.queue.push(transfer.file.tenant.clone(), (transfer, reply));
+        ring.queued.notify_one();
+        filled
+    })
+}
+
+impl Ring {
+    /// Submits what is queued and hands out what has completed. True if more can go at once.
+    #[expect(unsafe_code, reason = "the kernel writes to a buffer after the call has returned")]
+    fn turn(&mut self) -> bool {
+        while self.in_flight.len() < DEPTH
+            && let Some((transfer, reply)) = self.queue.pop()
+        {
+            if reply.is_canceled() {
+                continue;
+            }
+            let Some(opened) = transfer.opener.open_at_once(&transfer.file) else {
+                let _ = reply.send(Outcome::Unopened(transfer.file));
+                continue;
+            };
+            let descriptor = types::Fd(opened.as_raw_fd());
+            let mut span = AlignedBuffer::around(transfer.range.clone(), transfer.sector_bytes);
+            let target = &mut span.buffer[span.target.clone()];
+            let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
+            let read = read.offset(span.offset).build();
+            let number = self.in_flight.insert(((transfer, opened), span, reply));
+            let read = read.user_data(number as u64);
+            // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
+            // until the completion has been seen. A ring that is dropped before then leaks the
+            // buffer, and the kernel has its own hold on the file of a read that it has taken.
+            unsafe { self.uring.submission().push(&read) }.expect("it is as deep as `in_flight`");
+        }
+        if !self.uring.submission().is_empty() {
+            let _ = self.uring.submit();
+        }
+        for completion in self.uring.completion() {
+            let (_held, span, reply) = self.in_flight.remove(completion.user_data() as usize);
+            let _ = reply.send(Outcome::Read(match usize::try_from(completion.result()) {
+                Ok(filled) => span.into_wanted(filled),
+                Err(_) => Err(io::Error::from_raw_os_error(-completion.result())),
+            }));
+        }
+        !self.uring.submission().is_empty()
+            || (self.in_flight.len() < DEPTH && self.queue.len() > 0)
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        self.in_flight.drain().for_each(|(_, span, _)| std::mem::forget(span.buffer));
+    }
+}

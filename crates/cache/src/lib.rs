@@ -1,0 +1,34 @@
+//! Knows where the bytes of layers are, so that nothing above has to.
+//!
+//! A caller asks for a layer's table or blocks and gets checked bytes, or an error that says to
+//! retry. They may have come from memory, from the disk, from a download in progress or from a
+//! ranged request, and the caller learns only whether it waited for the store.
+//!
+//! Layers are immutable and never share an identity, so a copy is never stale. It can only be
+//! damaged, which its checksums show, and then it is dropped. For the same reason copies are kept
+//! by layer and not by attachment: work left over from one attachment cannot harm the next.
+//!
+//! The unit on disk is the [extent](extent), and [`disk::extent_table`] is the one state machine for them.
+
+mod cache;
+mod disk;
+mod error;
+mod extent;
+mod fetch;
+mod io;
+mod location;
+mod memory;
+mod metrics;
+mod staging;
+
+pub use cache::{Config, LayerCache, Sourced};
+pub use disk::eviction_guards::LayerGuard;
+pub use error::{Error, OnlyCopyLost};
+pub use extent::{EXTENT_BYTES, ExtentFile};
+pub use fetch::prefetcher::Prefetcher;
+pub use io::file_system::{FileSystem, LocalFiles, OpenFile};
+pub use io::uring::serve_disk_reads;
+pub use location::Location;
+pub use memory::cache::CachedIndex;
+pub use memory::page_cache::{PageCache, Pending};
+pub use staging::{Staged, Staging};

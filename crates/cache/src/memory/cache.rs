@@ -1,0 +1,163 @@
+//! Tables, blocks and materialized pages in memory, under one limit for all tenants.
+//!
+//! Blocks and pages share a cache, so that they compete by use alone.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::fast::FixedState;
+use prometheus_client::metrics::counter::Counter;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use tidewell_layer::{Block, LayerId, Table};
+use tidewell_types::Lsn;
+
+use crate::memory::eviction::CacheGroup;
+use crate::memory::slab::{MAX_ITEM_BYTES, Place, SlabCache};
+use tidewell_memory::ChunkPool;
+
+/// What the cache and the allocator add to each table.
+const OVERHEAD_BYTES: u64 = 240;
+
+/// Whose items these are. They are the first to go once this is dropped.
+#[derive(Debug)]
+pub struct Owner(Arc<CacheGroup>);
+
+impl Owner {
+    pub fn items(&self) -> u32 {
+        self.0.items()
+    }
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.0.abandon();
+    }
+}
+
+/// A layer's table, in memory.
+#[derive(Debug)]
+pub struct CachedIndex {
+    table: Table,
+    /// Of the layer's cached blocks, so that they are forgotten with the table.
+    owner: Owner,
+}
+
+impl std::ops::Deref for CachedIndex {
+    type Target = Table;
+
+    fn deref(&self) -> &Table {
+        &self.table
+    }
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<LayerId, Arc<CachedIndex>> for ByBytes {
+    fn weight(&self, _: &LayerId, table: &Arc<CachedIndex>) -> u64 {
+        table.memory_bytes() as u64 + OVERHEAD_BYTES
+    }
+}
+
+pub struct MemoryCache {
+    tables: Cache<LayerId, Arc<CachedIndex>, ByBytes, FixedState>,
+    items: SlabCache,
+    serials: AtomicU64,
+}
+
+impl MemoryCache {
+    pub fn new(chunks: ChunkPool, limit_bytes: u64) -> Self {
+        // A table must fit in one shard, and can be megabytes long.
+        let options = OptionsBuilder::new()
+            .shards((limit_bytes >> 26).clamp(1, 64) as usize)
+            .weight_capacity(limit_bytes)
+            .estimated_items_capacity((limit_bytes >> 14).max(64) as usize)
+            .build()
+            .expect("every required option is set");
+        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
+        let memory = MemoryCache {
+            tables: Cache::with_options(options, ByBytes, hasher, lifecycle),
+            items: SlabCache::new(chunks, limit_bytes),
+            serials: AtomicU64::new(0),
+        };
+        memory.set_limit(limit_bytes);
+        memory
+    }
+
+    /// Tables may take half, and the rest gets whatever they leave.
+    pub fn set_limit(&self, bytes: u64) {
+        self.tables.set_capacity(bytes / 2);
+        self.items.set_limit(bytes.saturating_sub(self.tables.weight()));
+    }
+
+    /// The memory that holds something.
+    pub fn used_bytes(&self) -> u64 {
+        self.tables.weight() + self.items.used_bytes()
+    }
+
+    /// All the memory that it has taken.
+    pub fn taken_bytes(&self) -> u64 {
+        self.tables.weight() + self.items.taken_bytes()
+    }
+
+    /// Counts the pages and blocks that failed their checksum.
+    pub fn damaged_items(&self) -> Counter {
+        self.items.damaged_items.clone()
+    }
+
+    pub fn table(&self, layer: LayerId) -> Option<Arc<CachedIndex>> {
+        self.tables.get(&layer)
+    }
+
+    pub fn insert_table(&self, layer: LayerId, table: Table) -> Arc<CachedIndex> {
+        let table = Arc::new(CachedIndex { table, owner: self.new_owner() });
+        self.tables.insert(layer, table.clone());
+        table
+    }
+
+    pub fn block(&self, table: &CachedIndex, number: u32) -> Option<Block> {
+        let mut place = self.place(&table.owner, number.into());
+        place.item()?;
+        place.record_hit();
+        place.copy_to(&mut [0; MAX_ITEM_BYTES]).map(Block::from_checked)
+    }
+
+    pub fn insert_block(&self, table: &CachedIndex, number: u32, block: &Block) {
+        self.place(&table.owner, number.into()).put(Lsn(0), block.frame());
+    }
+
+    /// For a block that will be read soon, and would look worthless until then.
+    pub fn insert_wanted_block(&self, table: &CachedIndex, number: u32, block: &Block) {
+        self.items.record_promise(&table.owner.0);
+        self.insert_block(table, number, block);
+    }
+
+    pub fn remove(&self, layer: LayerId) {
+        if let Some((_, table)) = self.tables.remove(&layer) {
+            for number in (0..table.blocks()).take_while(|_| table.owner.items() > 0) {
+                self.place(&table.owner, number.into()).remove();
+            }
+        }
+    }
+
+    pub fn new_owner(&self) -> Owner {
+        Owner(Arc::new(CacheGroup::new(self.serials.fetch_add(1, Ordering::Relaxed))))
+    }
+
+    pub fn place<'a>(&'a self, owner: &'a Owner, number: u64) -> Place<'a> {
+        self.items.place(&owner.0, number)
+    }
+
+    pub fn is_safe(&self, owner: &Owner) -> bool {
+        self.items.is_safe(&owner.0)
+    }
+
+    pub fn prefetch_place(&self, owner: &Owner, number: u64) {
+        self.items.prefetch_place(&owner.0, number);
+    }
+
+    pub fn prefetch_item(&self, owner: &Owner, number: u64) {
+        self.items.prefetch_item(&owner.0, number);
+    }
+}

@@ -1,0 +1,6 @@
+//! The caches in memory: block indexes, blocks and materialized pages, under one limit.
+
+pub mod cache;
+pub mod eviction;
+pub mod page_cache;
+pub mod slab;

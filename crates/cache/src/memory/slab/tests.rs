@@ -1,0 +1,121 @@
+use std::collections::HashMap;
+
+use super::*;
+
+fn group(serial: u64) -> Arc<CacheGroup> {
+    Arc::new(CacheGroup::new(serial))
+}
+
+/// Reads an item, and puts a page-sized one there if it is missing. True for a hit.
+fn read(cache: &SlabCache, group: &Arc<CacheGroup>, number: u64) -> bool {
+    let mut place = cache.place(group, number);
+    let is_hit = place.item().is_some();
+    if is_hit {
+        place.record_hit()
+    } else {
+        place.put(Lsn(0), &[7; 4000])
+    }
+    is_hit
+}
+
+#[test]
+fn an_item_is_what_was_last_written_or_missing_while_the_limit_moves() {
+    const MOST: u64 = 1 << 20;
+    let (cache, group) = (SlabCache::new(ChunkPool::default(), MOST), group(0));
+    let (mut random, mut model) = (fastrand::Rng::with_seed(1), HashMap::new());
+    let (mut limit, mut hits) = (MOST, 0);
+    for step in 0..60_000 {
+        let (number, lsn) = (random.u64(..300), Lsn(step));
+        let longest = if random.bool() { 700 } else { MAX_ITEM_BYTES + 100 };
+        let mut bytes = vec![0; random.usize(..longest)];
+        random.fill(&mut bytes);
+        let mut place = cache.place(&group, number);
+        if let Some((label, _)) = place.item() {
+            let (expected_lsn, expected): &(Lsn, Vec<u8>) = &model[&number];
+            assert_eq!(label.lsn, *expected_lsn);
+            assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]) == Some(expected));
+            place.record_hit();
+            hits += 1;
+        }
+        match random.u8(..100) {
+            0..50 => {
+                place.put(lsn, &bytes);
+                model.insert(number, (lsn, bytes));
+            }
+            50..95 => {
+                place.append(lsn, &bytes);
+                model.entry(number).and_modify(|it| *it = (lsn, [&it.1[..], &bytes].concat()));
+            }
+            95..99 => {
+                place.remove();
+                model.remove(&number);
+            }
+            _ => {
+                drop(place);
+                limit = random.u64(..MOST);
+                cache.set_limit(limit);
+            }
+        }
+        assert!(cache.taken_bytes() <= limit);
+    }
+    assert!(hits > 5000, "{hits}");
+    cache.set_limit(0);
+    assert_eq!((cache.used_bytes(), cache.taken_bytes(), group.items()), (0, 0, 0));
+}
+
+#[test]
+fn an_item_with_any_flipped_bit_is_dropped_and_counted_even_after_an_append() {
+    const BYTES: usize = CELL_BYTES + 100;
+    let (cache, group) = (SlabCache::new(ChunkPool::default(), 1 << 20), group(0));
+    let mut damaged = 0;
+    for (bit, appends) in (0..8 * BYTES + 64 + 16).flat_map(|bit| [(bit, false), (bit, true)]) {
+        cache.place(&group, 7).put(Lsn(1), &[3; BYTES - 50]);
+        cache.place(&group, 7).append(Lsn(2), &[4; 50]);
+        let mut place = cache.place(&group, 7);
+        assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]).is_some());
+
+        let Shard { entries, chunks, .. } = &mut *place.shard;
+        let entry = &mut entries[place.index.unwrap()];
+        match bit.checked_sub(8 * BYTES) {
+            None => {
+                let cell = cell_mut(chunks, entry.cells[bit / 8 / CELL_BYTES]);
+                cell[bit / 8 % CELL_BYTES] ^= 1 << (bit % 8);
+            }
+            Some(bit @ ..64) => entry.lsn.0 ^= 1 << bit,
+            Some(bit) => entry.first_bytes ^= 1 << (bit - 64),
+        }
+        if appends {
+            place.append(Lsn(3), &[5; 20]);
+            place = cache.place(&group, 7);
+        }
+        assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]).is_none(), "bit {bit} went unnoticed");
+        drop(place);
+        damaged += 1;
+        assert_eq!((cache.damaged_items.get(), cache.used_bytes()), (damaged, 0));
+    }
+}
+
+#[test]
+fn a_scan_leaves_the_hot_items_of_its_own_family_and_of_others() {
+    let (cache, [scanned, other]) =
+        (SlabCache::new(ChunkPool::default(), 8 << 20), [0, 1].map(group));
+    let (mut random, mut misses) = (fastrand::Rng::with_seed(1), 0);
+    // It has room for about 2,000, and plain LRU would miss over a third of these.
+    for step in 0..60_000 {
+        (0..3).for_each(|turn| _ = read(&cache, &scanned, 1000 + 3 * step + turn));
+        let is_hit = read(&cache, [&scanned, &other][step as usize % 2], random.u64(..300));
+        misses += u32::from(!is_hit && step >= 10_000);
+    }
+    assert!(misses < 2500, "{misses} of 50,000");
+}
+
+#[test]
+fn a_family_that_becomes_hot_replaces_one_that_was_hotter() {
+    let (cache, [old, new]) = (SlabCache::new(ChunkPool::default(), 8 << 20), [0, 1].map(group));
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut misses =
+        |group, reads| (0..reads).filter(|_| !read(&cache, group, random.u64(..1700))).count();
+    misses(&old, 500_000);
+    misses(&new, 60_000);
+    assert!(misses(&new, 10_000) < 300);
+}

@@ -1,0 +1,51 @@
+//! What the cache counts.
+
+use std::sync::Arc;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+
+use crate::disk::refetch::Evicted;
+use crate::extent::ExtentKey;
+
+#[derive(Clone, Default)]
+pub struct Metrics {
+    pub table_misses: Counter,
+    pub disk_reads: Counter,
+    pub ranged_fetches: Counter,
+    pub downloaded_bytes: Counter,
+    pub prefetched_bytes: Counter,
+    evictions: Counter,
+    evicted: Arc<Evicted>,
+    refetches: Counter,
+    pub damaged_files: Counter,
+    pub failed_writes: Counter,
+}
+
+impl Metrics {
+    pub fn record_eviction(&self, key: ExtentKey) {
+        self.evictions.inc();
+        self.evicted.note(key);
+    }
+
+    /// A reader did not find this extent on the machine.
+    pub fn record_miss(&self, key: ExtentKey) {
+        self.refetches.inc_by(self.evicted.is_missed(key).into());
+    }
+
+    pub fn register(&self, registry: &mut Registry) {
+        for (name, help, counter) in [
+            ("table_misses", "Tables that a read did not find in memory", &self.table_misses),
+            ("disk_reads", "Reads of local files", &self.disk_reads),
+            ("ranged_fetches", "Ranges of layers asked of the store", &self.ranged_fetches),
+            ("downloaded_bytes", "Bytes of whole extents downloaded", &self.downloaded_bytes),
+            ("prefetched_bytes", "Bytes downloaded on a heat map's word", &self.prefetched_bytes),
+            ("evictions", "Local files removed to make room", &self.evictions),
+            ("refetches", "Evicted files that were read again in ten minutes", &self.refetches),
+            ("damaged_files", "Local files dropped as damaged", &self.damaged_files),
+            ("failed_disk_writes", "Local files that could not be written", &self.failed_writes),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+    }
+}

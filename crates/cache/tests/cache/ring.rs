@@ -1,0 +1,129 @@
+//! Reads through a thread's own queue to the disk, on real time.
+//!
+//! The pool of threads is kept busy, so a read that finishes has used the ring. Where the kernel
+//! forbids rings the pool is left free, and the same promises are checked of it.
+
+use std::fs::File;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::poll;
+use tidewell_cache::serve_disk_reads;
+use tidewell_layer::Layer;
+use tokio::runtime::Builder;
+use tokio::task::{JoinHandle, spawn_blocking, yield_now};
+use tokio::time::{pause, timeout};
+
+use crate::rig::{Rig, SMALL};
+
+/// Long enough that only a hang reaches it.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Scene {
+    rig: Rig,
+    /// On the disk and open, with nothing of it in memory.
+    layer: Arc<Layer>,
+    ring: JoinHandle<io::Result<()>>,
+    busy_pool: Option<mpsc::Sender<()>>,
+}
+
+fn on_a_ring(test: impl AsyncFnOnce(&mut Scene)) {
+    let runtime = Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
+    runtime.unwrap().block_on(async {
+        let (ring, rig) = (tokio::spawn(serve_disk_reads()), Rig::with(|it| it.cache_bytes = 0));
+        let layer = rig.local(1, SMALL).await;
+        // The first reads come from memory, until the file is written, and the next one opens it.
+        while rig.counter("disk_reads") == 0 {
+            rig.read(&layer, 0).await.unwrap();
+            yield_now().await;
+        }
+        let (release, released) = mpsc::channel();
+        spawn_blocking(move || released.recv());
+        let busy_pool = (!ring.is_finished()).then_some(release);
+        let mut scene = Scene { rig, layer, ring, busy_pool };
+        timeout(PATIENCE, test(&mut scene)).await.expect("a read hung");
+
+        scene.busy_pool = None;
+        timeout(PATIENCE, scene.rig.cache.evict(&scene.layer)).await.expect("the file is held");
+        pause();
+        scene.rig.assert_accounted_for(&[&scene.layer]).await;
+    });
+}
+
+impl Scene {
+    async fn assert_read_from_disk(&self, readers: u64) {
+        let reads = (0..readers).map(|reader| self.rig.read(&self.layer, reader % SMALL));
+        assert!(join_all(reads).await.into_iter().all(|waited_on_store| !waited_on_store.unwrap()));
+        assert_eq!(self.rig.counter("damaged_files"), 0);
+    }
+}
+
+#[test]
+fn reads_on_a_ring_are_exact_and_need_no_other_thread() {
+    on_a_ring(async |scene| scene.assert_read_from_disk(5 * SMALL).await);
+}
+
+#[test]
+fn more_reads_than_a_ring_holds_are_exact() {
+    on_a_ring(async |scene| {
+        scene.busy_pool = None;
+        scene.assert_read_from_disk(30 * SMALL).await;
+    });
+}
+
+#[test]
+fn reads_that_are_dropped_while_queued_or_in_flight_harm_no_other_and_let_go_of_their_file() {
+    on_a_ring(async |scene| {
+        let Scene { rig, layer, .. } = &*scene;
+        let table = rig.cache.table(layer).await.unwrap().value;
+        // More in all than the ring holds, so places that were not given back would show.
+        for round in 0..30 {
+            let block = |number| Box::pin(rig.cache.blocks(layer, &table, number..number + 1));
+            let mut dropped: Vec<_> = (0..table.blocks()).map(block).collect();
+            for read in &mut dropped {
+                let _ = poll!(read);
+            }
+            for _ in 0..round % 3 {
+                yield_now().await;
+            }
+            drop(dropped);
+            scene.assert_read_from_disk(SMALL).await;
+        }
+    });
+}
+
+#[test]
+fn a_file_that_is_truncated_while_it_is_open_is_noticed_on_a_ring() {
+    for length in [0, 5000, 400 << 10] {
+        on_a_ring(async |Scene { rig, layer, .. }| {
+            File::options().write(true).open(&rig.files()[0]).unwrap().set_len(length).unwrap();
+            assert!(rig.read(layer, SMALL - 1).await.unwrap(), "the store was not asked");
+            assert_eq!(rig.counter("damaged_files"), 1);
+        });
+    }
+}
+
+#[test]
+fn reads_go_on_when_the_ring_is_no_longer_served() {
+    for turns in 0..3 {
+        on_a_ring(async |scene| {
+            let Scene { rig, layer, ring, busy_pool } = &mut *scene;
+            *busy_pool = None;
+            let table = rig.cache.table(layer).await.unwrap().value;
+            let mut begun = Box::pin(rig.cache.blocks(layer, &table, 0..20));
+            let is_pending = poll!(&mut begun).is_pending();
+            for _ in 0..turns {
+                yield_now().await;
+            }
+            ring.abort();
+            let _ = ring.await;
+            if is_pending {
+                begun.as_mut().await.unwrap();
+            }
+            drop(begun);
+            scene.assert_read_from_disk(SMALL).await;
+        });
+    }
+}

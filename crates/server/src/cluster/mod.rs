@@ -1,0 +1,4 @@
+//! The server's side of its conversation with the controller.
+
+pub mod health_report;
+pub mod leader_check;

@@ -1,0 +1,215 @@
+//! Registers with the controller, and keeps in touch with it.
+//!
+//! Nothing that a client asks depends on this once its tenant is attached. While the controller is out
+//! of reach, the server asks the indexes whether it still owns the tenants that it ingests for.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewell_net::{Http, HttpError};
+use tidewell_protocol::control::{
+    Assignments, Attach, HEARTBEAT_PATH, Heartbeat, HeartbeatReply, Held, Intent, Lost,
+    REGISTER_PATH, Register,
+};
+use tidewell_remote::Expect;
+use tidewell_tenant::{AttachFailure, Loss, Tenant};
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::cluster::health_report::{LoadMeter, StoreWatch};
+use crate::server::Server;
+
+const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// Attaches that end within this time share the heartbeat that they wait for.
+const LEAST_HEARTBEAT_PERIOD: Duration = Duration::from_millis(5);
+const HEARTBEAT_LIMIT: Duration = Duration::from_secs(2);
+const REGISTER_RETRY: Duration = Duration::from_millis(200);
+/// A frozen controller must be given up on before its successor gives up on this server.
+const REGISTER_LIMIT: Duration = Duration::from_secs(3);
+/// This bounds how long a replaced owner goes on taking log that will never be saved.
+const OWNER_CHECK_PERIOD: Duration = Duration::from_secs(5);
+
+pub struct HeartbeatLoop {
+    pub server: Arc<Server>,
+    pub http: Http,
+    pub identity: Register,
+}
+
+/// Begins an attach that the controller has asked for.
+pub fn attach(
+    server: &Server,
+    Attach { tenant, generation, intent, .. }: Attach,
+) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<> {
+    let expect = match intent {
+        Intent::Create(settings) => Expect::Create(settings),
+        Intent::Existing(incarnation) => Expect::Existing(incarnation),
+    };
+    let begin = || {
+        let leader_check = server.leader_check.clone();
+        let leave = async move { leader_check.goes_on().await };
+        server.host.attach_with_leave(tenant.clone(), generation, expect, leave)
+    };
+    // What a server is given as it registers was here before, and its disk has kept what it could.
+    if server.registered.initialized() || server.host.started_empty() {
+        let attached = begin();
+        server
+            .threads
+            .background
+            .spawn(async { attached.await.map(|tenant| drop(tenant.prefetch())) });
+    }
+    begin()
+}
+
+impl HeartbeatLoop {
+    pub async fn keep_in_touch(self) {
+        let store = StoreWatch::default();
+        tokio::join!(self.keep_beating(&store), store.keep_watching(&self.server.store));
+    }
+
+    async fn keep_beating(&self, store: &StoreWatch) {
+        let mut meter = LoadMeter::start();
+        // While the controller knows this run: the check of what it was told then.
+        let mut known: Option<AbortOnDropHandle<()>> = None;
+        let mut lost = BTreeMap::new();
+        let mut last_sure = Instant::now();
+        let mut owner_check: Option<JoinHandle<()>> = None;
+        let mut complained = false;
+        let mut attempt = 0;
+        loop {
+            let began = Instant::now();
+            // This comes first, so that the losses include all that the check has found.
+            let is_sure = known.as_ref().is_some_and(AbortOnDropHandle::is_finished);
+            for Loss { tenant, generation, stored } in self.server.host.take_losses() {
+                // A late detach of an old generation must not hide the loss of a newer one.
+                let kept =
+                    lost.entry(tenant.clone()).or_insert(Lost { tenant, generation, stored });
+                (kept.generation, kept.stored) =
+                    (kept.generation.max(generation), kept.stored.max(stored));
+            }
+            let contact = match known {
+                Some(_) => {
+                    self.beat(attempt, lost.values().cloned().collect(), is_sure, store, &mut meter)
+                        .await
+                }
+                None => {
+                    // An attach of an earlier leader_check has begun by now, or will be refused. If this
+                    // leader wants one that is under way, it orders it again.
+                    attempt += 1;
+                    *self.server.attempt.lock() = attempt;
+                    self.server.host.call_off_attaches();
+                    self.register(attempt).await.map(|()| true)
+                }
+            };
+            match contact {
+                Ok(true) if known.is_some() => {
+                    lost.clear();
+                    (last_sure, complained) = (Instant::now(), false);
+                }
+                Ok(true) => {
+                    // The controller may have old records, or have taken this server's word.
+                    let check = self.server.host.confirm_every_owner();
+                    known =
+                        Some(AbortOnDropHandle::new(self.server.threads.background.spawn(check)));
+                }
+                Ok(false) => known = None,
+                Err(error) if !complained => {
+                    tracing::warn!(%error, "the controller is out of reach");
+                    complained = true;
+                }
+                Err(_) => {}
+            }
+            if last_sure.elapsed() >= OWNER_CHECK_PERIOD
+                && owner_check.as_ref().is_none_or(JoinHandle::is_finished)
+            {
+                let host = self.server.host.clone();
+                let check = async move { host.check_owners().await };
+                owner_check = Some(self.server.threads.background.spawn(check));
+                last_sure = Instant::now();
+            }
+            if known.is_some() {
+                sleep_until(began + LEAST_HEARTBEAT_PERIOD).await;
+                _ = timeout_at(
+                    began + HEARTBEAT_PERIOD,
+                    self.server.leader_check.wants_heartbeat(),
+                )
+                .await;
+            } else {
+                sleep_until(began + REGISTER_RETRY).await;
+            }
+        }
+    }
+
+    async fn register(&self, attempt: u64) -> Result<(), HttpError> {
+        let held = |tenant: Tenant| Held {
+            tenant: tenant.namespace().tenant.clone(),
+            incarnation: tenant.namespace().incarnation,
+            generation: tenant.generation(),
+        };
+        let holding = self.server.host.tenants().into_iter().map(held).collect();
+        let register = Register { holding, attempt, ..self.identity.clone() };
+        let Assignments { tenants } = self.post(REGISTER_PATH, &register, REGISTER_LIMIT).await?;
+        tracing::info!(tenants = tenants.len(), "registered with the controller");
+        tenants.into_iter().for_each(|assignment| drop(attach(&self.server, assignment)));
+        let _ = self.server.registered.set(());
+        Ok(())
+    }
+
+    /// Returns whether the controller knows this run of the server.
+    async fn beat(
+        &self,
+        attempt: u64,
+        lost: Vec<Lost>,
+        is_sure: bool,
+        store: &StoreWatch,
+        meter: &mut LoadMeter,
+    ) -> Result<bool, HttpError> {
+        let Register { server, boot, .. } = self.identity;
+        let (status, loads) = (self.server.status(), meter.report(&self.server.host));
+        let (reach, has_clients) = (store.reach(), self.server.visits.take());
+        let heartbeat = Heartbeat {
+            server,
+            boot,
+            attempt,
+            status,
+            lost,
+            is_sure,
+            store: reach,
+            has_clients,
+            loads,
+        };
+        let number = self.server.leader_check.begin_heartbeat();
+        let reply: HeartbeatReply = self.post(HEARTBEAT_PATH, &heartbeat, HEARTBEAT_LIMIT).await?;
+        if reply.registered {
+            self.server.leader_check.record_accepted(number);
+        }
+        store.ask(reply.try_store);
+        Ok(reply.registered)
+    }
+
+    async fn post<Reply: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        limit: Duration,
+    ) -> Result<Reply, HttpError> {
+        let controllers = &self.server.config.controller;
+        let controller = controllers.current();
+        let (url, deadline) = (format!("{controller}{path}"), Instant::now() + limit);
+        let request = |url: &str| {
+            let request = self.http.post(url).json(body).timeout(deadline - Instant::now());
+            self.server.admission.keys.credentials.authorize(request, None)
+        };
+        let reply = async {
+            // One that does not lead redirects to the one that does. On a crowded link every packet
+            // is a chance to be late, so the next message goes straight there.
+            let response = self.http.follow(&url, request).await?.error_for_status()?;
+            controllers.prefer(response.url().as_str());
+            Ok(response.json().await?)
+        };
+        reply.await.inspect_err(|_| controllers.pass_over(controller))
+    }
+}

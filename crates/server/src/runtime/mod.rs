@@ -1,0 +1,7 @@
+//! The threads of the server, the cores that they run on, and the memory of the process.
+
+pub mod affinity;
+pub mod balancer;
+pub mod fair_scheduler;
+pub mod memory_watchdog;
+pub mod threads;

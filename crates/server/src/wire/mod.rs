@@ -1,0 +1,7 @@
+//! The binary protocol: connections, their buffers, and the handling of one request.
+
+pub mod buffer;
+pub mod connection;
+pub mod handler;
+pub mod inbox;
+pub mod outbox;

@@ -1,0 +1,66 @@
+//! Responses that wait for their socket. Many leave in one system call, and pages are not copied.
+
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes, BytesMut};
+use tidewell_net::Stream;
+use tidewell_protocol::wire::Response;
+use tokio::io::AsyncWrite;
+
+const PIECES_PER_WRITE: usize = 128;
+
+#[derive(Default)]
+pub struct Outbox {
+    pieces: VecDeque<Bytes>,
+    bytes: usize,
+    headers: BytesMut,
+}
+
+impl Outbox {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn push(&mut self, id: u64, response: Response) {
+        if self.headers.capacity() < 128 {
+            self.headers.reserve(2048);
+        }
+        let pages = response.encode(id, &mut self.headers);
+        for piece in [self.headers.split().freeze(), pages] {
+            if !piece.is_empty() {
+                self.bytes += piece.len();
+                self.pieces.push_back(piece);
+            }
+        }
+    }
+
+    /// Writes as much as the socket takes, and is ready once that is everything.
+    pub fn poll_send(
+        &mut self,
+        stream: &mut Stream,
+        context: &mut Context,
+    ) -> Poll<io::Result<()>> {
+        while !self.pieces.is_empty() {
+            let mut slices = [IoSlice::new(&[]); PIECES_PER_WRITE];
+            for (slice, piece) in slices.iter_mut().zip(&self.pieces) {
+                *slice = IoSlice::new(piece);
+            }
+            let slices = &slices[..self.pieces.len().min(PIECES_PER_WRITE)];
+            self.advance(ready!(Pin::new(&mut *stream).poll_write_vectored(context, slices))?);
+        }
+        Pin::new(stream).poll_flush(context)
+    }
+
+    fn advance(&mut self, mut written: usize) {
+        self.bytes -= written;
+        while let Some(whole) = self.pieces.pop_front_if(|piece| piece.len() <= written) {
+            written -= whole.len();
+        }
+        if let Some(partial) = self.pieces.front_mut() {
+            partial.advance(written);
+        }
+    }
+}

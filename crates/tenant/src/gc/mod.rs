@@ -1,0 +1,4 @@
+//! Garbage collection: the horizon follows retention, and objects that no index names are deleted.
+
+pub mod retention;
+pub mod sweep;

@@ -1,0 +1,134 @@
+//! The bytes of a memtable's records, in its arena, with the long ones compressed.
+//!
+//! Images are a few of a log's records and most of its bytes. Whatever the log does not take, the
+//! cache gets.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use tidewell_memory::{MAX_GROWTH_BYTES, pack, prefetch_memory, unpack};
+use tidewell_types::{Lsn, PageNo};
+
+use super::arena::{Address, Arena, Fill, WORD_BYTES};
+use crate::sync::{AtomicU64, thread_local};
+
+/// A shorter record gains too little from being compressed by itself.
+const PACKED_BYTES: Range<usize> = 1 << 10..u16::MAX as usize - MAX_GROWTH_BYTES;
+/// The processor fetches the rest of a long record by itself.
+const HINTED_WORDS: usize = 32;
+const IS_BASE: u8 = 1;
+const IS_PACKED: u8 = 2;
+
+/// A record as it will be stored.
+#[derive(Clone, Copy)]
+pub struct ParsedRecord<'a> {
+    pub page: PageNo,
+    pub lsn: Lsn,
+    bytes: &'a [u8],
+    flags: u8,
+}
+
+/// Records that are being made ready, which needs no lock.
+#[derive(Default)]
+pub struct ParsedBatch {
+    bytes: Vec<u8>,
+    labels: Vec<(PageNo, Lsn, u16, u8)>,
+}
+
+impl ParsedBatch {
+    /// With room for this much encoded log.
+    pub fn for_log(bytes: usize) -> ParsedBatch {
+        ParsedBatch { bytes: Vec::with_capacity(bytes), labels: Vec::with_capacity(bytes / 128) }
+    }
+
+    /// The length of `record` must fit 16 bits, as it does in the log.
+    pub fn push(&mut self, page: PageNo, lsn: Lsn, record: &[u8], is_base: bool) {
+        let (start, mut flags) = (self.bytes.len(), if is_base { IS_BASE } else { 0 });
+        if PACKED_BYTES.contains(&record.len()) {
+            pack(record, &mut self.bytes);
+            flags |= IS_PACKED;
+        } else {
+            self.bytes.extend_from_slice(record);
+        }
+        self.labels.push((page, lsn, (self.bytes.len() - start) as u16, flags));
+    }
+
+    pub fn len(&self) -> usize {
+        self.labels.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.labels.is_empty()
+    }
+
+    pub fn page(&self, number: usize) -> Option<PageNo> {
+        self.labels.get(number).map(|label| label.0)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = ParsedRecord<'_>> {
+        self.labels.iter().scan(&self.bytes[..], |rest, &(page, lsn, length, flags)| {
+            Some(ParsedRecord { page, lsn, bytes: rest.split_off(..usize::from(length))?, flags })
+        })
+    }
+}
+
+/// Where a record is stored. It fits a word.
+#[derive(Clone, Copy)]
+pub struct Place {
+    address: Address,
+    length: u16,
+    flags: u8,
+}
+
+impl Place {
+    pub fn store(
+        arena: &Arena,
+        fill: &mut Fill,
+        ParsedRecord { bytes, flags, .. }: ParsedRecord,
+    ) -> Place {
+        let address = arena.allot(fill, bytes.len().div_ceil(WORD_BYTES));
+        let place = Place { address, length: bytes.len() as u16, flags };
+        let ((whole, rest), words) = (bytes.as_chunks(), place.words(arena));
+        whole.iter().zip(words).for_each(|(&it, word)| word.store(u64::from_le_bytes(it), Relaxed));
+        if let Some(last) = words.get(whole.len()) {
+            last.store(rest.iter().rev().fold(0, |all, &it| all << 8 | u64::from(it)), Relaxed);
+        }
+        place
+    }
+
+    pub fn from_word(word: u64) -> Place {
+        Place { address: word as Address, length: (word >> 32) as u16, flags: (word >> 48) as u8 }
+    }
+
+    pub fn to_word(self) -> u64 {
+        u64::from(self.address) | u64::from(self.length) << 32 | u64::from(self.flags) << 48
+    }
+
+    pub fn is_base(self) -> bool {
+        self.flags & IS_BASE != 0
+    }
+
+    /// Hints that it will be looked at soon.
+    pub fn prefetch(self, arena: &Arena) {
+        let words = self.words(arena);
+        prefetch_memory(&words[..words.len().min(HINTED_WORDS)]);
+    }
+
+    /// Shows `look` the record as it was in the log.
+    pub fn with<T>(self, arena: &Arena, look: impl FnOnce(&[u8]) -> T) -> T {
+        type Scratch = (Vec<[u8; WORD_BYTES]>, Vec<u8>);
+        thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::new((Vec::new(), vec![0; PACKED_BYTES.end])));
+        SCRATCH.with(|scratch| {
+            let (copy, unpacked) = &mut *scratch.borrow_mut();
+            copy.clear();
+            copy.extend(self.words(arena).iter().map(|word| word.load(Relaxed).to_le_bytes()));
+            let stored = &copy.as_flattened()[..self.length.into()];
+            look(if self.flags & IS_PACKED == 0 { stored } else { unpack(stored, unpacked) })
+        })
+    }
+
+    fn words(self, arena: &Arena) -> &[AtomicU64] {
+        arena.words(self.address, usize::from(self.length).div_ceil(WORD_BYTES))
+    }
+}

@@ -1,0 +1,112 @@
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use super::*;
+
+fn layer() -> Memtable {
+    Memtable::new(Lsn(0), CarryOver::default(), &ChunkPool::default(), &Meter::default())
+}
+
+/// Most pages have a few versions, and some have thousands.
+fn page_at(lsn: u64) -> PageNo {
+    let mut random = fastrand::Rng::with_seed(lsn);
+    PageNo(random.u64(..) >> random.u32(49..64) << 20)
+}
+
+/// Of every length that the log allows, and the long ones noise or nearly all zeros.
+fn record_at(lsn: u64) -> Vec<u8> {
+    let mut random = fastrand::Rng::with_seed(!lsn);
+    let longest = if lsn.is_multiple_of(97) { u16::MAX.into() } else { 40 };
+    let mut record = vec![0; if lsn == 97 { longest } else { random.usize(..=longest) }];
+    let noisy = if lsn.is_multiple_of(2) { record.len().min(50) } else { record.len() };
+    random.fill(&mut record[..noisy]);
+    record
+}
+
+fn is_base_at(lsn: u64) -> bool {
+    lsn.is_multiple_of(301)
+}
+
+fn insert(layer: &Memtable, lsns: std::ops::RangeInclusive<u64>) {
+    let mut batch = ParsedBatch::default();
+    lsns.for_each(|lsn| batch.push(page_at(lsn), Lsn(lsn), &record_at(lsn), is_base_at(lsn)));
+    layer.insert(&batch);
+}
+
+#[test]
+fn a_reader_beside_the_writer_finds_exactly_the_chain_that_was_published() {
+    const LAST: u64 = 60_000;
+    let mut by_page: HashMap<_, Vec<u64>> = HashMap::default();
+    (1..=LAST).for_each(|lsn| by_page.entry(page_at(lsn)).or_default().push(lsn));
+    let (layer, published) = (layer(), AtomicU64::new(0));
+    let check = |random: &mut fastrand::Rng, tip: u64| {
+        let lsn = if random.bool() { tip } else { random.u64(..=tip) };
+        let (page, after) = (page_at(random.u64(1..=LAST)), random.u64(..=lsn));
+        let all: Vec<_> = by_page[&page].iter().filter(|&&it| after < it && it <= lsn).collect();
+        let base = all.iter().rposition(|&&it| is_base_at(it));
+        let mut expected = all[base.unwrap_or(0)..].iter();
+        if let Some(chain) = layer.chain(page, Lsn(after), Lsn(lsn)) {
+            assert_eq!(chain.has_base, base.is_some());
+            let is_right = |found: Version| {
+                let is_next = expected.next() == Some(&&found.lsn.0);
+                if is_next && found.record == record_at(found.lsn.0) {
+                    Ok(())
+                } else {
+                    Err(found.lsn)
+                }
+            };
+            layer.visit(page, &chain.versions, is_right).unwrap();
+        }
+        assert_eq!(expected.next(), None);
+    };
+    std::thread::scope(|scope| {
+        for seed in 0..3 {
+            let (mut random, published, check) =
+                (fastrand::Rng::with_seed(seed), &published, &check);
+            scope.spawn(move || {
+                while published.load(SeqCst) < LAST {
+                    check(&mut random, published.load(SeqCst));
+                }
+                (0..500).for_each(|_| check(&mut random, LAST));
+            });
+        }
+        for end in (50..=LAST).step_by(50) {
+            insert(&layer, end - 49..=end);
+            published.store(end, SeqCst);
+        }
+    });
+    assert_eq!(layer.page_count(), by_page.len() as u64);
+    for (page, history) in futures::executor::block_on(layer.pages()) {
+        let versions = layer.runs(history).into_iter().rev().flat_map(|run| layer.versions(run));
+        assert!(versions.map(|it| it.lsn.0).eq(by_page[&page].iter().copied()));
+    }
+}
+
+#[test]
+fn a_cut_replaces_the_last_version_at_its_position_and_no_other() {
+    let (layer, mut batch) = (layer(), ParsedBatch::default());
+    (0..230).for_each(|at| batch.push(PageNo(0), Lsn(1 + at / 3), &[at as u8], false));
+    assert_eq!(layer.insert(&batch), [(PageNo(0), Lsn(38)), (PageNo(0), Lsn(75))]);
+    layer.cut(PageNo(0), Lsn(38), &[255]);
+    let records = |after, lsn| {
+        let (chain, mut all) = (layer.chain(PageNo(0), Lsn(after), Lsn(lsn)).unwrap(), Vec::new());
+        let add = |version: Version| std::io::Write::write_all(&mut all, version.record);
+        layer.visit(PageNo(0), &chain.versions, add).unwrap();
+        all
+    };
+    assert_eq!((records(0, 39), records(36, 37)), (vec![255, 114, 115, 116], vec![108, 109, 110]));
+}
+
+#[test]
+fn finding_a_position_among_a_million_versions_of_a_page_takes_under_a_hundred_steps() {
+    const LAST: u64 = 1 << 20;
+    let (layer, mut batch) = (layer(), ParsedBatch::default());
+    (1..=LAST).for_each(|lsn| batch.push(PageNo(0), Lsn(lsn), &[], false));
+    layer.insert(&batch);
+    let (arena, history) = (&layer.arena, layer.history(PageNo(0)));
+    for lsn in (0..=LAST).step_by(251).chain(0..1000).map(Lsn) {
+        let steps = std::iter::successors(Some(history), |it| it.step_toward(arena, lsn)).count();
+        assert!(steps < 100, "{steps} steps to {lsn}");
+        let found = history.down_from(arena, lsn).next().map_or(Lsn(0), |slot| slot.lsn);
+        assert_eq!(found, lsn);
+    }
+}

@@ -1,0 +1,98 @@
+//! The limits and targets that a server applies to all its tenants.
+
+use std::time::Duration;
+
+use tidewell_cache::EXTENT_BYTES;
+
+/// Code, threads, connections to the store and the allocator's slack, as measured under load.
+const FIXED_MEMORY_BYTES: u64 = 300_000_000;
+/// Enough for thousands of slow tenants to be flushed by age alone. More does better in the cache.
+const AGED_LOG_BYTES: u64 = 1_400_000_000;
+/// With room for flushes to fall some seconds behind.
+const MOST_LOG_MEMORY_BYTES: u64 = 2_800_000_000;
+
+/// Limits and targets. [`Config::for_memory`] gives the defaults.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Memory for the log and the cache together.
+    pub shared_memory_bytes: u64,
+    /// The most of it that cached tables, blocks and pages may take.
+    pub cache_memory_bytes: u64,
+    /// Ingest is held back while the log takes more memory than this.
+    pub log_memory_bytes: u64,
+    /// Ingest is held back while more log than this is not yet durable.
+    pub max_undurable_bytes: u64,
+    /// Log is flushed early enough to be durable by this age, unless the store is failing.
+    pub max_undurable_age: Duration,
+    /// How much log a flush collects, and how large a file grows, unless the tenant says otherwise.
+    pub layer_bytes: u64,
+    /// How many flushes build their layers at once.
+    pub concurrent_flushes: usize,
+    /// Memory for layers that are being uploaded.
+    pub upload_memory_bytes: u64,
+    /// Memory for compactions.
+    pub compaction_memory_bytes: u64,
+    /// How fast compaction reads, in bytes a second.
+    pub compaction_rate: u64,
+    /// How long after the start compaction waits, so that attaching and reading come first.
+    pub compaction_delay: Duration,
+    /// From this many reads of the disk a second, background work leaves it to readers.
+    pub busy_disk_reads: u64,
+    /// A smaller stratum is written even to a busy disk.
+    pub least_spared_bytes: u64,
+    /// How many pages of each snapshot are compared with the layers before its images are written.
+    pub verified_snapshot_pages: usize,
+    /// One in this many images that a cut makes from a cached page is compared with the layers.
+    pub cuts_per_verified_cut: u64,
+    /// How many tenants that nobody has asked for yet are attached at once, and how many others.
+    pub concurrent_attaches: usize,
+    /// Seeds the jitter of timers.
+    pub seed: u64,
+}
+
+impl Config {
+    /// The defaults for a process that may use this much memory and this many background threads.
+    pub fn for_memory(memory_bytes: u64, threads: usize, seed: u64) -> Config {
+        let percent = |share: u64| memory_bytes / 100 * share;
+        let divided = percent(88) - FIXED_MEMORY_BYTES.min(percent(58));
+        let log_memory_bytes = (divided / 5 * 3).min(MOST_LOG_MEMORY_BYTES);
+        Config {
+            shared_memory_bytes: divided,
+            cache_memory_bytes: divided,
+            log_memory_bytes,
+            max_undurable_bytes: 3_500_000_000,
+            max_undurable_age: Duration::from_secs(60),
+            layer_bytes: 64 << 20,
+            concurrent_flushes: 4 * threads,
+            upload_memory_bytes: percent(4),
+            compaction_memory_bytes: percent(6),
+            compaction_rate: 60_000_000 * threads as u64,
+            compaction_delay: Duration::from_secs(5),
+            // About a fifth of what a cloud machine's disk can do.
+            busy_disk_reads: 20_000,
+            least_spared_bytes: EXTENT_BYTES,
+            // Few enough that these reads alone do not bring a layer that was left off the disk there.
+            verified_snapshot_pages: 16,
+            cuts_per_verified_cut: 256,
+            concurrent_attaches: 512,
+            seed,
+        }
+    }
+
+    /// Above this much memory in memtables, the largest are flushed. What remains below the limit is
+    /// for flushes in progress, and the cache has the use of it while they keep up.
+    pub(crate) fn open_memory_target(&self) -> u64 {
+        let affordable = (self.shared_memory_bytes / 5).max(AGED_LOG_BYTES);
+        affordable.min(self.log_memory_bytes / 3 * 2)
+    }
+
+    /// The same for the log that they hold, as it arrived.
+    pub(crate) fn open_log_target(&self) -> u64 {
+        self.max_undurable_bytes / 5 * 4
+    }
+
+    /// A quarter of the age that is allowed is left for the upload and the commit.
+    pub(crate) fn flush_period(&self) -> Duration {
+        self.max_undurable_age / 4 * 3
+    }
+}

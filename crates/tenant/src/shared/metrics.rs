@@ -1,0 +1,68 @@
+//! What a server counts about its tenants, with no label for each tenant.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+use tidewell_types::ErrorCode;
+
+use crate::shared::read_metrics::ReadMetrics;
+
+#[derive(Default)]
+pub struct Metrics {
+    pub reads: ReadMetrics,
+    corrupt_reads: Counter,
+    unavailable_reads: Counter,
+    pub ingested_bytes: Counter,
+    pub held_appends: Counter,
+    pub inline_images: Counter,
+    pub flushes: Counter,
+    pub flushed_bytes: Counter,
+    pub shared_blocks: Counter,
+    pub spared_flushes: Counter,
+    pub spared_images: Counter,
+    pub queued_snapshots: Counter,
+    pub compactions: Counter,
+    pub images_from_cache: Counter,
+    pub verified_cached_pages: Counter,
+    pub wrong_cached_pages: Counter,
+    pub compacted_bytes: Counter,
+}
+
+impl Metrics {
+    /// Counts a layer that could not be read, unless that was because the tenant has moved.
+    pub fn record_failed_read(&self, code: ErrorCode) {
+        self.corrupt_reads.inc_by((code == ErrorCode::Corrupt).into());
+        self.unavailable_reads.inc_by((code == ErrorCode::Unavailable).into());
+    }
+
+    pub fn register(&self, registry: &mut Registry) {
+        registry.register_collector(Box::new(self.reads.clone()));
+        for (name, help, counter) in [
+            ("corrupt_reads", "Reads that met damage in the store", &self.corrupt_reads),
+            ("unavailable_reads", "Reads that the store did not answer", &self.unavailable_reads),
+            ("ingested_bytes", "Bytes of log accepted", &self.ingested_bytes),
+            ("held_appends", "Appends that had to wait for room", &self.held_appends),
+            ("inline_images", "Records replaced by their page", &self.inline_images),
+            ("flushes", "Memtables flushed", &self.flushes),
+            ("flushed_bytes", "Bytes of layers made by flushes", &self.flushed_bytes),
+            ("shared_blocks", "Blocks that flushes put in the cache", &self.shared_blocks),
+            ("spared_flushes", "Flushes left off a busy disk", &self.spared_flushes),
+            ("spared_images", "Image strata left off a busy disk", &self.spared_images),
+            ("queued_snapshots", "Snapshots that waited for another", &self.queued_snapshots),
+            ("compactions", "Compactions committed", &self.compactions),
+            ("images_from_cache", "Image strata made from cached pages", &self.images_from_cache),
+            (
+                "verified_cached_pages",
+                "Cached pages compared with layers",
+                &self.verified_cached_pages,
+            ),
+            (
+                "wrong_cached_pages",
+                "Cached pages that differed from layers",
+                &self.wrong_cached_pages,
+            ),
+            ("compacted_bytes", "Bytes of layers made by compactions", &self.compacted_bytes),
+        ] {
+            registry.register(name, help, counter.clone());
+        }
+    }
+}

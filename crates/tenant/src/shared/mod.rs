@@ -1,0 +1,9 @@
+//! What all the tenants of one server share: budgets, schedulers and metrics.
+
+pub mod config;
+pub mod context;
+pub mod memory_split;
+pub mod metrics;
+pub mod pace;
+pub mod read_metrics;
+pub mod time_slice;

@@ -1,0 +1,72 @@
+//! The end of a tenant's log that is not durable yet. It lives behind one lock.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewell_layer::Stratum;
+use tidewell_memory::Charge;
+use tidewell_remote::Uploaded;
+use tidewell_types::{Lsn, Mark};
+use tokio::time::Instant;
+
+use crate::memtable::{CarryOver, Memtable};
+
+/// A memtable, with the account of the log in it.
+pub struct ActiveMemtable {
+    pub layer: Arc<Memtable>,
+    /// Its bytes of log, counted as undurable for the server and for the tenant.
+    pub undurable: [Charge; 2],
+}
+
+/// A flushed stretch whose layers are all in the store.
+pub struct Ready {
+    pub stratum: Stratum,
+    pub uploaded: Vec<Uploaded>,
+    pub undurable: [Charge; 2],
+}
+
+#[derive(Default)]
+pub struct Log {
+    pub ingested: Mark,
+    /// The end of every append that is not durable, oldest first.
+    pub marks: VecDeque<Mark>,
+    /// The stretch that appends go to. There is none while the tenant is idle.
+    pub open: Option<ActiveMemtable>,
+    /// Whether an append is adding records to `open`. The layer then has records above `ingested`,
+    /// and cannot be frozen.
+    pub is_inserting: bool,
+    /// Whether that append must freeze the layer when it ends, because a flush was asked for.
+    pub is_freeze_due: bool,
+    /// When it was last flushed for want of memory, until the flush timer has taken note.
+    pub flushed_for_memory_at: Option<Instant>,
+    /// What the next memtable inherits.
+    pub carry_over: CarryOver,
+    /// By the position that each starts from. Uploads finish in any order.
+    pub ready: BTreeMap<Lsn, Ready>,
+}
+
+impl Log {
+    /// Whether `mark` is the end of an append that is not durable.
+    pub fn has_mark(&self, mark: Mark) -> bool {
+        let at = self.marks.partition_point(|other| other.lsn < mark.lsn);
+        self.marks.get(at) == Some(&mark)
+    }
+
+    /// Takes the stretches that continue `durable` without a gap, with the marks in them.
+    pub fn take_ready(&mut self, mut durable: Lsn) -> (Vec<Ready>, Vec<Mark>) {
+        let mut taken = Vec::new();
+        while let Some(ready) = self.ready.remove(&durable) {
+            durable = ready.stratum.end();
+            taken.push(ready);
+        }
+        (taken, self.marks.iter().copied().take_while(|mark| mark.lsn <= durable).collect())
+    }
+
+    /// Forgets the marks up to `durable`. The index remembers the last few.
+    pub fn trim(&mut self, durable: Lsn) {
+        self.marks.drain(..self.marks.partition_point(|mark| mark.lsn <= durable));
+        if self.marks.is_empty() {
+            self.marks = VecDeque::new();
+        }
+    }
+}

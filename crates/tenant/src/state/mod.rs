@@ -1,0 +1,11 @@
+//! The state of one attached tenant, which its reads, appends and background jobs share.
+
+pub mod attachment;
+pub mod cancel_flag;
+pub mod damage;
+pub mod lag;
+pub mod layer_report;
+pub mod log;
+pub mod lsn_waiters;
+pub mod traffic;
+pub mod view;

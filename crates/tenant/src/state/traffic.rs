@@ -1,0 +1,87 @@
+//! Counts one tenant's reads and log, so that the controller can place it by its load.
+//!
+//! A busy tenant is read on every core at once, and one shared counter would bounce between them.
+//! So each thread counts reads by itself, and books a whole batch to whichever tenant completes it.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+/// A prime, so that tenants which are read in rotation seldom fall in step with it.
+const READS_PER_BATCH: u64 = 61;
+/// The store could answer this many between two flushes.
+const FEW_FILE_READS: usize = 128;
+
+/// What a tenant has been asked to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Traffic {
+    /// An estimate of the pages that were read.
+    pub reads: u64,
+    /// The log that was taken.
+    pub ingested_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct TrafficCounter {
+    reads: AtomicU64,
+    ingested_bytes: AtomicU64,
+    misses: AtomicUsize,
+    /// The same at any position.
+    file_reads: AtomicUsize,
+}
+
+impl TrafficCounter {
+    pub fn record_reads(&self, pages: usize) {
+        thread_local!(static UNBOOKED: Cell<u64> = const { Cell::new(0) });
+        let reads = UNBOOKED.get() + pages as u64;
+        UNBOOKED.set(reads % READS_PER_BATCH);
+        if reads >= READS_PER_BATCH {
+            self.reads.fetch_add(reads - reads % READS_PER_BATCH, Relaxed);
+        }
+    }
+
+    pub fn record_log(&self, bytes: usize) {
+        self.ingested_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// Notes a read that had to wait for a file.
+    pub fn record_miss(&self, is_near_tip: bool) {
+        self.misses.fetch_add(is_near_tip.into(), Relaxed);
+        self.file_reads.fetch_add(1, Relaxed);
+    }
+
+    /// Whether next to none of its reads have waited for a file lately.
+    pub fn reads_only_memory(&self) -> bool {
+        self.file_reads.load(Relaxed) <= FEW_FILE_READS
+    }
+
+    /// A guess at the misses until the next call. Earlier ones count too, so that a short interval says
+    /// little.
+    pub fn take_misses(&self) -> usize {
+        self.file_reads.store(self.file_reads.load(Relaxed) / 2, Relaxed);
+        let misses = self.misses.load(Relaxed);
+        self.misses.store(misses / 2, Relaxed);
+        misses
+    }
+
+    pub fn take(&self) -> Traffic {
+        let [reads, ingested_bytes] =
+            [&self.reads, &self.ingested_bytes].map(|it| it.swap(0, Relaxed));
+        Traffic { reads, ingested_bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_are_booked_to_tenants_in_proportion() {
+        let [busy, calm] = <[TrafficCounter; 2]>::default();
+        for _ in 0..100 * READS_PER_BATCH {
+            busy.record_reads(3);
+            calm.record_reads(1);
+        }
+        let reads = [&busy, &calm, &busy].map(|counter| counter.take().reads / READS_PER_BATCH);
+        assert_eq!(reads, [300, 100, 0]);
+    }
+}

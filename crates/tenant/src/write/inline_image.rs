@@ -1,0 +1,125 @@
+//! Cuts long chains while they are still in memory.
+//!
+//! When a page has had many records since its last base, the newest is replaced by the page
+//! itself. The flush writes that like any other record, so this one step bounds reads at the tip
+//! and, for ever after, in the past. It changes no answer, so it may fail or come late.
+//!
+//! The append itself makes every cut that needs only memory. A job that fell behind would make
+//! reads dearer, and they would leave it still less time. Only an append that must not yield leaves
+//! such cuts to the job, when it has more of them than fit one time slice.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, stream};
+use itertools::Itertools;
+use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
+
+use crate::memtable::{LONG_CHAIN, Memtable};
+use crate::read::{peek_cached, read_from_layers};
+use crate::shared::time_slice::TimeSlice;
+use crate::state::attachment::Attachment;
+use crate::write::verify::{is_cut_sampled, matches_layers};
+
+/// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
+const CONCURRENT_CUTS: usize = 16;
+
+/// Makes those of `cuts` that need no waiting, until one time slice is spent, and leaves the others
+/// to [`write_images_when_woken`]. All the records at their positions must have been inserted.
+pub fn cut_within_one_slice(attachment: &Attachment, layer: &Memtable, cuts: Vec<(PageNo, Lsn)>) {
+    let slice = TimeSlice::default();
+    cuts.into_iter().for_each(|(page, lsn)| cut_or_defer(attachment, layer, page, lsn, &slice));
+}
+
+/// As [`cut_within_one_slice`], but takes as many time slices as the cuts need.
+pub async fn cut_in_slices(attachment: &Attachment, layer: &Memtable, cuts: Vec<(PageNo, Lsn)>) {
+    let slice = TimeSlice::default();
+    // A large entry makes a chain long many times over, and all those cuts are the same.
+    for (page, lsn) in cuts.into_iter().unique() {
+        slice.yield_if_spent().await;
+        cut_or_defer(attachment, layer, page, lsn, &slice);
+    }
+}
+
+fn cut_or_defer(
+    attachment: &Attachment,
+    layer: &Memtable,
+    page: PageNo,
+    lsn: Lsn,
+    slice: &TimeSlice,
+) {
+    // A cut that has begun gets a whole slice, so that it is not given up near its end.
+    let own_slice = TimeSlice::default();
+    let is_made = !slice.is_spent()
+        && is_in_memory(attachment, page, lsn)
+        && cut(attachment, layer, page, lsn, &own_slice).now_or_never().is_some();
+    slice.charge(own_slice.records().max(LONG_CHAIN.into()));
+    if !is_made {
+        layer.defer_cut(page, lsn);
+        attachment.wake.inline_images.notify_one();
+    }
+}
+
+/// A cut that is sampled needs the page's layers even if the page is cached.
+fn is_in_memory(attachment: &Attachment, page: PageNo, lsn: Lsn) -> bool {
+    let view = attachment.view.load();
+    let has_base = |layer: &Memtable| matches!(layer.short_chain(page, Lsn(0), lsn), Ok(Some(chain)) if chain.has_base);
+    view.page_cache.as_ref().is_some_and(|kept| kept.changed_at(page).is_some())
+        && !is_cut_sampled(&attachment.context, page, lsn)
+        || view.open_layers().any(|layer| has_base(layer))
+}
+
+/// A standing job.
+pub async fn write_images_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
+    loop {
+        attachment.wake.inline_images.notified().await;
+        Box::pin(condense(&attachment)).await;
+    }
+}
+
+/// Makes every cut that is waiting, in all the tenant's memtables.
+async fn condense(attachment: &Attachment) {
+    let layers: Vec<_> = attachment.view.load().open_layers().cloned().collect();
+    for layer in layers {
+        write_deferred_images(attachment, &layer).await;
+    }
+}
+
+/// Returns when every cut that was waiting in `layer` has been made.
+pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
+    // Taking turns by the batch lets a flush in, however fast new cuts arrive.
+    loop {
+        let _turn = attachment.imaging.lock().await;
+        let batch = std::iter::from_fn(|| layer.next_cut()).take(16 * CONCURRENT_CUTS);
+        let slice = TimeSlice::default();
+        let cuts: Vec<_> =
+            batch.map(|(page, lsn)| cut(attachment, layer, page, lsn, &slice)).collect();
+        if cuts.is_empty() {
+            return;
+        }
+        stream::iter(cuts).buffer_unordered(CONCURRENT_CUTS).collect::<()>().await;
+        attachment.context.give_way().await;
+    }
+}
+
+async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, slice: &TimeSlice) {
+    slice.yield_if_spent().await;
+    let (context, view) = (&attachment.context, attachment.view.load_full());
+    let mut contents = Box::new([0; PAGE_BYTES]);
+    // A view that has moved on from the layer may no longer reach back to `lsn`.
+    if !view.open_layers().any(|open| std::ptr::eq(&**open, layer)) {
+        return;
+    }
+    // A cached page must stay as it is. Readers are a little behind, and could not use it.
+    let is_built = if peek_cached(context, &view, page, lsn, &mut contents, slice) {
+        !is_cut_sampled(context, page, lsn)
+            || Box::pin(matches_layers(attachment, &view, page, lsn, &mut contents, slice))
+                .await
+                .is_ok()
+    } else {
+        Box::pin(read_from_layers(context, &view, page, lsn, &mut contents, slice)).await.is_ok()
+    };
+    if is_built {
+        layer.cut(page, lsn, &context.redo.base_of(&contents));
+        context.metrics.inline_images.inc();
+    }
+}

@@ -1,0 +1,7 @@
+//! The write path after an append: memtables become layer files, and the page cache follows.
+
+pub mod flush;
+pub mod inline_image;
+pub mod page_cache_refresh;
+pub mod run_writer;
+pub mod verify;

@@ -1,0 +1,219 @@
+//! Writes a stratum: versions go in, in order, and layers of about the target size come out.
+//!
+//! It holds one extent and one table in memory, however large the stratum.
+
+use std::sync::Arc;
+
+use tidewell_cache::{EXTENT_BYTES, Staged, Staging};
+use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, Version};
+use tidewell_remote::{Upload, UploadError, Uploaded};
+use tidewell_types::{Lsn, PageNo};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::shared::context::Context;
+use crate::state::attachment::Attachment;
+use crate::write::page_cache_refresh::will_stay_cached;
+
+/// A cold read fetches a layer's whole table, so a layer of tiny records ends early.
+const MAX_RUNS: usize = 1 << 17;
+/// A stratum is never divided among chunks of the index, and each layer costs a PUT. So once a
+/// stratum has this many layers, the rest have at least the server's own size.
+const MAX_SMALL_LAYERS: usize = 4096;
+/// With fewer, most of a block's pages are kept, and its room is better spent on a page.
+const MISSES_PER_SHARED_BLOCK: usize = 4;
+/// Compressing this much takes a few hundred microseconds; then other tasks get the thread.
+const BYTES_PER_TURN: usize = 64 << 10;
+
+/// Where the layers go as they are written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Destination {
+    /// Pinned on the disk, to be uploaded afterwards, so that the store is not needed yet.
+    Disk,
+    /// Uploaded, and kept on the disk too if there is room.
+    DiskAndStore,
+    /// Uploaded only, because few reads will want them.
+    Store,
+}
+
+/// A finished stratum, and its new layers according to when they are uploaded.
+pub struct Written {
+    pub stratum: Stratum,
+    pub uploaded: Vec<Result<Uploaded, UploadError>>,
+    pub waiting: Vec<(Staged, Upload)>,
+}
+
+struct Current {
+    first_page: PageNo,
+    writer: LayerWriter,
+    staging: Option<Staging>,
+    upload: Upload,
+}
+
+pub struct RunWriter<'a> {
+    attachment: &'a Attachment,
+    destination: Destination,
+    is_spared: bool,
+    layer_bytes: u64,
+    expected_bytes: u64,
+    expected_misses: usize,
+    current: Option<Current>,
+    bytes_this_turn: usize,
+    tiles: Vec<Tile>,
+    /// The end of the last layer's upload, which goes on while the next is made.
+    finishing: Option<AbortOnDropHandle<Result<Uploaded, UploadError>>>,
+    uploaded: Vec<Result<Uploaded, UploadError>>,
+    waiting: Vec<(Staged, Upload)>,
+}
+
+impl<'a> RunWriter<'a> {
+    pub fn new(attachment: &'a Attachment, destination: Destination, expected_bytes: u64) -> Self {
+        RunWriter {
+            attachment,
+            destination,
+            is_spared: false,
+            layer_bytes: attachment.layer_bytes(),
+            expected_bytes,
+            expected_misses: 0,
+            current: None,
+            bytes_this_turn: 0,
+            tiles: Vec::new(),
+            finishing: None,
+            uploaded: Vec::new(),
+            waiting: Vec::new(),
+        }
+    }
+
+    /// So many reads are expected to need the new layers. If that is several for each block of small
+    /// records, most of those would be read back, and so they go straight into the cache.
+    pub fn plan_for_misses(&mut self, misses: usize) {
+        self.expected_misses = misses;
+    }
+
+    /// Leaves the new layers off the disk, if it is busy and reads of `pages` will not need them.
+    pub fn spare_the_disk_of(&mut self, pages: impl ExactSizeIterator<Item = PageNo>) {
+        let Context { config, disk_pressure, metrics, .. } = &*self.attachment.context;
+        self.is_spared = self.expected_bytes >= config.least_spared_bytes
+            && disk_pressure.is_high()
+            && will_stay_cached(self.attachment, pages);
+        let is_flush = self.destination == Destination::Disk;
+        let spared = if is_flush { &metrics.spared_flushes } else { &metrics.spared_images };
+        spared.inc_by(self.is_spared.into());
+    }
+
+    /// Makes sure that a new layer covers `page`, which must be above all that were added.
+    /// This comes before the first version of each page, and before anything else for page 0.
+    pub async fn reach(&mut self, page: PageNo) {
+        if self.tiles.len() >= MAX_SMALL_LAYERS {
+            self.layer_bytes = self.layer_bytes.max(self.attachment.context.config.layer_bytes);
+        }
+        let is_full = |Current { writer, first_page, .. }: &Current| {
+            *first_page < page && (writer.bytes() >= self.layer_bytes || writer.runs() >= MAX_RUNS)
+        };
+        if self.current.as_ref().is_some_and(is_full) {
+            self.end_layer().await;
+        }
+        self.current.get_or_insert_with(|| {
+            let Attachment { context, names, namespace, .. } = self.attachment;
+            let (object, pinned) = (names.next(), self.destination == Destination::Disk);
+            let stage = || {
+                let mut staging =
+                    context.cache.stage(namespace.tenant.clone(), object.id(), pinned);
+                if self.is_spared {
+                    staging.spare_the_disk();
+                }
+                staging
+            };
+            let mut writer = LayerWriter::new(object.name().clone(), object.id());
+            writer.copy_shared_blocks(self.expected_misses / MISSES_PER_SHARED_BLOCK);
+            if self.expected_bytes.min(self.layer_bytes) >= EXTENT_BYTES / 2 {
+                writer.reserve(EXTENT_BYTES as usize);
+            }
+            Current {
+                first_page: page,
+                writer,
+                staging: (self.destination != Destination::Store).then(stage),
+                upload: context.store.upload(object),
+            }
+        });
+    }
+
+    /// Adds a version of the page that was reached last. [`RunWriter::drain`] should follow soon.
+    pub fn add(&mut self, version: Version) {
+        let is_base = self.attachment.context.redo.is_base(version.record);
+        self.current.as_mut().expect("its page was reached").writer.add(version, is_base);
+        self.bytes_this_turn += version.record.len();
+    }
+
+    /// Passes on whole extents, and lets other tasks run now and then.
+    pub async fn drain(&mut self) {
+        if self.bytes_this_turn < BYTES_PER_TURN {
+            return;
+        }
+        self.bytes_this_turn = 0;
+        let Current { writer, staging, upload, .. } = self.current.as_mut().expect("it has bytes");
+        while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
+            if self.destination != Destination::Disk {
+                upload.push(extent.clone()).await;
+            }
+            if let Some(staging) = staging {
+                staging.add(extent).await;
+            }
+        }
+        self.attachment.context.give_way().await;
+    }
+
+    /// Covers the pages from `first_page` on with a layer that exists already.
+    pub async fn share(&mut self, first_page: PageNo, layer: &Arc<Layer>) {
+        self.end_layer().await;
+        self.tiles.push(Tile { first_page, layer: layer.clone() });
+    }
+
+    pub async fn finish(mut self, start: Lsn, end: Lsn) -> Written {
+        self.end_layer().await;
+        self.finish_upload().await;
+        let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
+        Written { stratum, uploaded: self.uploaded, waiting: self.waiting }
+    }
+
+    async fn end_layer(&mut self) {
+        let Some(Current { first_page, writer, staging, mut upload }) = self.current.take() else {
+            return;
+        };
+        self.bytes_this_turn = 0;
+        let finished = writer.finish();
+        self.attachment.context.metrics.shared_blocks.inc_by(finished.shared_blocks.len() as u64);
+        let rest = finished.rest.clone();
+        let layer = match staging {
+            None => Arc::new(finished.layer),
+            Some(staging) => {
+                let staged = staging.finish(finished).await;
+                let layer = staged.layer().clone();
+                if self.is_spared {
+                    self.attachment.context.cache.skip_admission(&layer);
+                }
+                if self.destination == Destination::Disk {
+                    self.tiles.push(Tile { first_page, layer });
+                    return self.waiting.push((staged, upload));
+                }
+                layer
+            }
+        };
+        self.tiles.push(Tile { first_page, layer: layer.clone() });
+        self.finish_upload().await;
+        self.finishing = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            upload.push(rest).await;
+            upload.finish(layer).await
+        })));
+    }
+
+    async fn finish_upload(&mut self) {
+        if let Some(finishing) = self.finishing.take() {
+            self.uploaded.push(match finishing.await {
+                Ok(uploaded) => uploaded,
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down, and will drop this task too.
+                Err(_) => std::future::pending().await,
+            });
+        }
+    }
+}
