@@ -9,7 +9,9 @@ use tidewell_local::{Cluster, Node, Store};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 
-use crate::drive::{OwnCluster, Readers, Run, Stage, audit, blocking, guest, run_phases, set_up};
+use crate::drive::{
+    Contention, OwnCluster, Readers, Run, Stage, audit, blocking, guest, run_phases, set_up,
+};
 use crate::machine::{
     Cores, Scratch, default_data_parent, find_room, pin_thread, require_memory_for_load,
 };
@@ -77,6 +79,7 @@ fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Result
         let why = format!("that takes {needed} cores, so the tool competes with the servers");
         run.progress.note("nothing is pinned", why);
     }
+    let contention = Contention::prepare(&run.plan.workload, &cores, data.path())?;
     let launch = launch_options(&run.plan, &cores, own, data.path(), store.path());
     let results = execute(&run, &cores, {
         let (run, cores, options) = (run.clone(), cores.clone(), options.clone());
@@ -84,7 +87,7 @@ fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Result
             let readers = deal(&run, &cores, &options).await?;
             let cluster = Cluster::launch(launch).await?;
             let reach = Reach::of(&cluster);
-            let own = OwnCluster::new(cluster, &run.plan.workload).await?;
+            let own = OwnCluster::new(cluster, &run.plan.workload, contention).await?;
             let stage = Arc::new(Stage::new(run, reach, Some(own))?);
             perform(stage, readers, None, &cores, options).await
         }

@@ -112,7 +112,7 @@ fn disk(path: &Path, file_mb: u32, each: Duration) -> io::Result<[(&'static str,
 }
 
 /// A part of `buffer` that direct I/O accepts.
-fn aligned(buffer: &mut Vec<u8>, bytes: usize) -> &mut [u8] {
+pub(crate) fn aligned(buffer: &mut Vec<u8>, bytes: usize) -> &mut [u8] {
     buffer.resize(bytes + PAGE_BYTES, 0);
     let start = buffer.as_ptr().align_offset(PAGE_BYTES);
     &mut buffer[start..start + bytes]
@@ -129,7 +129,10 @@ fn rate(time: Duration, mut step: impl FnMut() -> io::Result<()>) -> io::Result<
 }
 
 /// The sum of what `work` returns on each of several threads.
-fn together(threads: usize, work: impl Fn(usize) -> io::Result<f64> + Sync) -> io::Result<f64> {
+pub(crate) fn together(
+    threads: usize,
+    work: impl Fn(usize) -> io::Result<f64> + Sync,
+) -> io::Result<f64> {
     let work = &work;
     thread::scope(|scope| {
         let all: Vec<_> = (0..threads).map(|number| scope.spawn(move || work(number))).collect();

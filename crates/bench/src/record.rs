@@ -242,6 +242,8 @@ pub struct Sample {
     pub disk_bytes: u64,
     /// Of the server that has the most.
     pub memory_bytes: u64,
+    /// The same without the pages of its files.
+    pub resident_bytes: u64,
     /// Of the reads since the sample before.
     pub effort: Effort,
 }

@@ -64,7 +64,13 @@ impl Target {
         for event in &workload.events {
             match event.action {
                 Action::Migrate | Action::Split | Action::Evict | Action::Burst => {}
-                Action::Kill | Action::Wipe | Action::Pause | Action::Damage | Action::Store => {
+                Action::Kill
+                | Action::Wipe
+                | Action::Pause
+                | Action::Damage
+                | Action::Store
+                | Action::BusyCores
+                | Action::BusyDisk => {
                     return Err(Error::NeedsOwnCluster(format!("event {}", event.name)));
                 }
             }

@@ -67,6 +67,7 @@ pub(super) async fn play(stage: Arc<Stage>, index: usize) -> Result<Played, Erro
             Action::Migrate | Action::Split => relocate(&stage, event, &mut played).await,
             Action::Evict => evict(&stage, event).await,
             Action::Store => override_store(&stage, event).await,
+            Action::BusyCores | Action::BusyDisk => contend(&stage, event, &mut played).await,
             // A burst is among the arrivals.
             Action::Burst => Ok(()),
         }
@@ -77,8 +78,10 @@ pub(super) async fn play(stage: Arc<Stage>, index: usize) -> Result<Played, Erro
         run.progress.note(&format!("event {} failed", event.name), error);
         played.failed = true;
     }
-    let has_probes =
-        !matches!(event.action, Action::Damage | Action::Evict | Action::Store | Action::Burst);
+    let has_probes = matches!(
+        event.action,
+        Action::Kill | Action::Wipe | Action::Pause | Action::Migrate | Action::Split
+    );
     if has_probes && !played.figures.iter().any(|&(key, _)| key == "served_s") {
         played.figures.push(("served_s", f64::INFINITY));
     }
@@ -230,5 +233,21 @@ async fn override_store(stage: &Stage, event: &Event) -> Result<(), Error> {
     if stage.run.reach(event.at_s + event.for_s).await {
         store.apply(|in_force| in_force.retain(|other| other.name != event.name)).await?;
     }
+    Ok(())
+}
+
+/// Takes cores or the disk from the servers, and reports how much of them it got.
+async fn contend(stage: &Stage, event: &Event, played: &mut Played) -> Result<(), Error> {
+    let (run, contention) = (&stage.run, stage.own_for(event)?.contention.clone());
+    run.sleep_until(event.at_s).await;
+    let (end, event) = (run.time_of(run.plan.end_s().min(event.at_s + event.for_s)), event.clone());
+    let occupy = move || match event.action {
+        Action::BusyCores => Ok(vec![("cpu_cores", contention.occupy_cores(&event, end)?)]),
+        _ => {
+            let (reads_s, write_mb_s) = contention.occupy_disk(&event, end)?;
+            Ok(vec![("disk_reads_s", reads_s), ("disk_write_mb_s", write_mb_s)])
+        }
+    };
+    played.figures = blocking(occupy).await?.map_err(Error::System)?;
     Ok(())
 }

@@ -5,6 +5,7 @@
 mod ask;
 mod audit;
 mod backlog;
+mod contention;
 mod effort;
 mod events;
 pub mod guest;
@@ -22,6 +23,7 @@ mod timer;
 mod writers;
 
 pub use audit::audit;
+pub use contention::Contention;
 pub use phases::run_phases;
 pub use readers::Readers;
 pub use run::{Run, blocking};

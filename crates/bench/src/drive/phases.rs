@@ -38,6 +38,7 @@ pub async fn run_phases(
     let mut sampler = None;
     if let Some(own) = &stage.own {
         sampler = Some(Sampler::prepare(run, own).await?);
+        report.set("setup.rss_peak_mb", own.servers.reset_resident_peaks() as f64 / MB);
         own.store.apply(|_| {}).await?;
     }
     let origin = start_clock(run, start_at, report)?;

@@ -8,7 +8,7 @@ use super::run::{Run, blocking};
 use super::servers::node;
 use super::stage::OwnCluster;
 use crate::Error;
-use crate::observe::{Survey, Usage, resident_bytes, unlinked_files};
+use crate::observe::{Survey, Usage, unlinked_files};
 use crate::record::{Sample, Totals};
 
 pub(super) struct Sampler<'a> {
@@ -46,9 +46,12 @@ impl<'a> Sampler<'a> {
             samples.iter_mut().zip(of_server).for_each(|(sample, it)| sample.effort.add(&it));
         }
         for of_server in held {
-            for (sample, (disk_bytes, memory_bytes)) in samples.iter_mut().zip(of_server) {
+            for (sample, [disk_bytes, memory_bytes, resident_bytes]) in
+                samples.iter_mut().zip(of_server)
+            {
                 sample.disk_bytes = sample.disk_bytes.max(disk_bytes);
                 sample.memory_bytes = sample.memory_bytes.max(memory_bytes);
+                sample.resident_bytes = sample.resident_bytes.max(resident_bytes);
             }
         }
         Ok(samples)
@@ -80,23 +83,23 @@ async fn follow_totals(run: &Run, own: &OwnCluster, times: &[f64]) -> Result<Vec
     Ok(samples)
 }
 
-/// A server's bytes of disk and of memory at each of `times`.
+/// A server's bytes of disk, of memory, and of that memory without its files' pages, at each of `times`.
 async fn follow_server(
     run: &Run,
     own: &OwnCluster,
     server: usize,
     mut survey: Survey,
     times: &[f64],
-) -> Result<Vec<(u64, u64)>, Error> {
+) -> Result<Vec<[u64; 3]>, Error> {
     let mut held = Vec::new();
     for &at_s in times {
         run.sleep_until(at_s).await;
         let pid = own.servers.cluster.pid(node(server));
+        let resident = own.servers.take_resident_peak(server);
         let measure = move || {
-            let resident = pid.map_or(0, resident_bytes);
             let mut files = pid.map(unlinked_files).unwrap_or_default();
             files.add(survey.sample());
-            (survey, (files.disk_bytes, resident + files.cached_bytes))
+            (survey, [files.disk_bytes, resident + files.cached_bytes, resident])
         };
         let sample;
         (survey, sample) = blocking(measure).await?;

@@ -6,7 +6,7 @@
 use parking_lot::Mutex;
 use tidewell_local::{Cluster, LaunchError, Node};
 
-use crate::observe::Usage;
+use crate::observe::{ResidentPeak, Usage};
 
 pub struct Servers {
     pub cluster: Cluster,
@@ -14,6 +14,7 @@ pub struct Servers {
     holds: Vec<tokio::sync::Mutex<Holds>>,
     /// For each server, the last reading of each process that it has had.
     meters: Mutex<Vec<Vec<(u32, Usage)>>>,
+    peaks: Vec<Mutex<ResidentPeak>>,
 }
 
 #[derive(Default)]
@@ -29,7 +30,8 @@ pub(super) fn node(server: usize) -> Node {
 impl Servers {
     pub(super) fn new(cluster: Cluster, count: usize) -> Servers {
         let holds = (0..count).map(|_| Default::default()).collect();
-        Servers { cluster, holds, meters: Mutex::new(vec![Vec::new(); count]) }
+        let peaks = (0..count).map(|_| Default::default()).collect();
+        Servers { cluster, holds, peaks, meters: Mutex::new(vec![Vec::new(); count]) }
     }
 
     /// Kills a server, which stays down until [`Servers::release`].
@@ -37,6 +39,7 @@ impl Servers {
         let mut holds = self.holds[server].lock().await;
         holds.down += 1;
         self.usage();
+        self.observe_memory(server);
         self.cluster.kill(node(server)).await;
     }
 
@@ -83,6 +86,30 @@ impl Servers {
             }
         }
         crashes
+    }
+
+    fn observe_memory(&self, server: usize) {
+        if let Some(pid) = self.cluster.pid(node(server)) {
+            self.peaks[server].lock().observe(pid);
+        }
+    }
+
+    /// The most memory that a process of the server is known to have had since the last call.
+    pub(super) fn take_resident_peak(&self, server: usize) -> u64 {
+        self.observe_memory(server);
+        self.peaks[server].lock().take()
+    }
+
+    /// The most memory that any server has had so far. Later peaks will leave this time out.
+    pub(super) fn reset_resident_peaks(&self) -> u64 {
+        let peaks = (0..self.peaks.len()).map(|server| {
+            let peak = self.take_resident_peak(server);
+            if let Some(pid) = self.cluster.pid(node(server)) {
+                self.peaks[server].lock().reset(pid);
+            }
+            peak
+        });
+        peaks.max().unwrap_or(0)
     }
 
     /// What every process of every server has used so far.

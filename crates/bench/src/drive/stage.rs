@@ -7,6 +7,7 @@ use tidewell_client::{Client, ClientOptions, ReadConnections, Tenant};
 use tidewell_emulator::Control;
 use tidewell_local::{Cluster, Node};
 
+use super::contention::Contention;
 use super::run::Run;
 use super::servers::Servers;
 use super::store::StoreFaults;
@@ -33,14 +34,20 @@ pub struct OwnCluster {
     pub servers: Servers,
     pub store: StoreFaults,
     pub indexes: Indexes,
+    pub contention: Arc<Contention>,
 }
 
 impl OwnCluster {
     /// Takes over a cluster that has no tenants yet.
-    pub async fn new(cluster: Cluster, workload: &Workload) -> Result<OwnCluster, Error> {
+    pub async fn new(
+        cluster: Cluster,
+        workload: &Workload,
+        contention: Contention,
+    ) -> Result<OwnCluster, Error> {
         let control = Control::new(&cluster.url_of(Node::Emulator))?;
         Ok(OwnCluster {
             servers: Servers::new(cluster, workload.cluster.servers),
+            contention: Arc::new(contention),
             indexes: Indexes::watch(control.clone()).await?,
             store: StoreFaults::calm(control, workload.store).await?,
         })

@@ -7,4 +7,4 @@ mod process;
 
 pub use files::{Survey, flip_a_byte, layer_copies, local_layers};
 pub use indexes::Indexes;
-pub use process::{Usage, field as proc_field, resident_bytes, unlinked_files};
+pub use process::{ResidentPeak, Usage, field as proc_field, unlinked_files};

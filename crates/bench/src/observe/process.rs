@@ -35,10 +35,38 @@ pub fn field(text: &str, name: &str) -> Option<u64> {
     text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
 }
 
-/// Its memory, swapped out or not.
-pub fn resident_bytes(pid: u32) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    ["VmRSS:", "VmSwap:"].iter().flat_map(|name| field(&status, name)).sum::<u64>() * 1024
+/// Follows the resident memory of one server, through all the processes that it has.
+///
+/// A reading each second would miss short peaks, so this also follows the kernel's high-water mark.
+/// If the mark has risen since the last reading, the peak of that interval is the new mark.
+#[derive(Debug, Default)]
+pub struct ResidentPeak {
+    /// The process of the last reading, and its high-water mark then.
+    mark: Option<(u32, u64)>,
+    bytes: u64,
+}
+
+impl ResidentPeak {
+    /// Takes a reading. Memory that is swapped out counts too.
+    pub fn observe(&mut self, pid: u32) {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let [resident, swapped, mark] =
+            ["VmRSS:", "VmSwap:", "VmHWM:"].map(|name| field(&status, name).unwrap_or(0) * 1024);
+        let earlier = self.mark.replace((pid, mark)).filter(|&(earlier, _)| earlier == pid);
+        let has_risen = earlier.is_none_or(|(_, earlier)| mark > earlier);
+        self.bytes = self.bytes.max(resident + swapped).max(if has_risen { mark } else { 0 });
+    }
+
+    /// The highest reading since the last call.
+    pub fn take(&mut self) -> u64 {
+        std::mem::take(&mut self.bytes)
+    }
+
+    /// Has the kernel forget the process's peak so far. If it refuses, that peak counts again.
+    pub fn reset(&mut self, pid: u32) {
+        _ = fs::write(format!("/proc/{pid}/clear_refs"), "5");
+        *self = ResidentPeak::default();
+    }
 }
 
 /// The files that it holds open and that no directory shows any more.
@@ -53,4 +81,34 @@ pub fn unlinked_files(pid: u32) -> Footprint {
         }
     }
     total
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn a_peak_between_two_readings_is_reported_once_and_forgotten_at_a_reset() {
+        const SCRIPT: &str =
+            "import sys\nfor _ in sys.stdin: b'x' * 200_000_000; print(flush=True)";
+        let mut command = Command::new("python3");
+        command.args(["-c", SCRIPT]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut child = command.spawn().unwrap();
+        let (pid, mut peak) = (child.id(), ResidentPeak::default());
+        let reading = |peak: &mut ResidentPeak| {
+            peak.observe(pid);
+            peak.take()
+        };
+        assert!(reading(&mut peak) < 100_000_000);
+        child.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+        BufReader::new(child.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+        assert!(reading(&mut peak) >= 200_000_000);
+        assert!(reading(&mut peak) < 100_000_000);
+        peak.reset(pid);
+        assert!(reading(&mut peak) < 100_000_000);
+        child.wait().unwrap();
+    }
 }

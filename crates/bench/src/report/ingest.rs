@@ -32,6 +32,14 @@ impl Cell {
         self.lags.add(&other.lags).expect("the histogram grows as needed");
     }
 
+    fn lag_max_ms(&self) -> f64 {
+        if self.unacknowledged_records > 0 {
+            f64::INFINITY
+        } else {
+            self.lags.max() as f64 / 1000.0
+        }
+    }
+
     fn lag_p99_ms(&self) -> f64 {
         let rank = ((self.lags.len() + self.unacknowledged_records) * 99).div_ceil(100);
         if rank > self.lags.len() {
@@ -123,7 +131,7 @@ impl<'a> Ingest<'a> {
         &self,
         scope: &Scope,
         samples: &[(f64, Vec<Undurable>)],
-    ) -> [(&'static str, f64); 4] {
+    ) -> [(&'static str, f64); 5] {
         let groups = || (0..self.cells.len()).filter(|&group| scope.has_group(group));
         let mut sum = Cell::new();
         groups().flat_map(|g| &self.cells[g][scope.phases.clone()]).for_each(|c| sum.merge(c));
@@ -135,6 +143,7 @@ impl<'a> Ingest<'a> {
         [
             ("ingest_mb", sum.acknowledged_bytes as f64 / MB),
             ("ingest_lag_p99_ms", sum.lag_p99_ms()),
+            ("ingest_lag_max_ms", sum.lag_max_ms()),
             ("undurable_peak_mb", peak.bytes as f64 / MB),
             ("durable_lag_max_s", peak.age_s),
         ]

@@ -11,6 +11,7 @@ mod summary;
 pub(crate) mod table;
 #[cfg(test)]
 mod tests;
+mod throughput;
 
 pub use figures::Report;
 pub use series::Series;

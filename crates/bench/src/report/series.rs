@@ -55,7 +55,7 @@ impl Series {
             let used = ends.into_iter().flat_map(|ends| resources::figures(&ends[0], &ends[1..]));
             let used = used.map(|(key, value)| match key {
                 "store_mb" | "store_objects" | "store_usd_month" => (key, value),
-                "disk_peak_mb" | "mem_peak_mb" | "cpu_cores" => (key, value),
+                "disk_peak_mb" | "mem_peak_mb" | "rss_peak_mb" | "cpu_cores" => (key, value),
                 _ if key.starts_with("read_") => (key, value),
                 _ => (key, value / seconds),
             });

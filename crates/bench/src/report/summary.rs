@@ -6,7 +6,7 @@ use super::figures::{Report, Scope};
 use super::ingest::Ingest;
 use super::outages::Outages;
 use super::series::Series;
-use super::{reads, resources};
+use super::{reads, resources, throughput};
 use crate::plan::Plan;
 use crate::record::{Receipts, Sample, Sheet};
 use crate::workload::Action;
@@ -46,6 +46,7 @@ pub fn summarise(plan: &Plan, phases: &Phases, report: &mut Report) -> Series {
     };
     let scopes: Vec<_> = Scope::all(plan).into_iter().par_bridge().map(figures_of).collect();
     scopes.into_iter().for_each(|(prefix, figures)| report.set_under(&prefix, figures));
+    throughput::add_figures(plan, sheets, report);
 
     for (index, event) in plan.workload.events.iter().enumerate() {
         if event.action == Action::Burst && event.at_s < plan.end_s() {

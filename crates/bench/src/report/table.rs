@@ -15,8 +15,13 @@ const READ_COLUMNS: [&str; 10] = [
     "remote_frac",
     "remote_p99_ms",
 ];
-const LOG_COLUMNS: [&str; 4] =
-    ["ingest_mb", "ingest_lag_p99_ms", "undurable_peak_mb", "durable_lag_max_s"];
+const LOG_COLUMNS: [&str; 5] = [
+    "ingest_mb",
+    "ingest_lag_p99_ms",
+    "ingest_lag_max_ms",
+    "undurable_peak_mb",
+    "durable_lag_max_s",
+];
 const EFFORT_COLUMNS: [&str; 4] =
     ["read_layers_mean", "read_layers_p99", "read_records_mean", "read_records_p99"];
 const OUTAGE_COLUMNS: [&str; 2] = ["unanswered_max_s", "unanswered_tenants"];

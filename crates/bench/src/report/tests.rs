@@ -168,3 +168,25 @@ fn totals_and_the_bill_count_only_their_own_phase() {
         ],
     );
 }
+
+#[test]
+fn an_answer_counts_towards_the_throughput_of_the_phase_in_which_it_arrived() {
+    let mut phases = quiet();
+    let sheet = &mut phases.sheets[0];
+    (0..8).for_each(|_| add(sheet, 0.5, 0, &[(Outcome::Answered, 1)]));
+    (0..2).for_each(|_| add(sheet, 1.5, 0, &[(Outcome::Answered, 1000)]));
+    (0..4).for_each(|_| add(sheet, 2.5, 0, &[(Outcome::Answered, 1)]));
+    (0..8).for_each(|_| add(sheet, 3.5, 0, &[(Outcome::Answered, 1000)]));
+    (0..20).for_each(|_| add(sheet, 3.5, 0, &[(Outcome::Failed, 1)]));
+    expect(
+        &phases,
+        &[
+            ("phase.p.offered_reads_s", 5.0),
+            ("phase.p.answered_reads_s", 4.0),
+            ("phase.q.offered_reads_s", 16.0),
+            ("phase.q.answered_reads_s", 3.0),
+            ("run.throughput_drop", 0.25),
+            ("run.overload_factor", 4.0),
+        ],
+    );
+}

@@ -243,6 +243,12 @@ pub struct Event {
     pub count: usize,
     #[serde(default)]
     pub set: toml::Table,
+    #[serde(default = "one")]
+    pub threads: usize,
+    #[serde(default)]
+    pub readers: usize,
+    #[serde(default)]
+    pub writers: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -257,6 +263,8 @@ pub enum Action {
     Evict,
     Burst,
     Store,
+    BusyCores,
+    BusyDisk,
 }
 
 impl Action {
@@ -269,6 +277,8 @@ impl Action {
             Action::Evict => &["group"],
             Action::Burst => &["group", "count"],
             Action::Store => &["set"],
+            Action::BusyCores => &["server", "count", "for_s"],
+            Action::BusyDisk => &["for_s"],
         }
     }
 }

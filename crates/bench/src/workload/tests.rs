@@ -54,6 +54,8 @@ fn what_the_format_does_not_allow_is_refused_by_name() {
         (format!("{borrower}warm = true"), "warm"),
         (format!("{borrower}[[phase]]\nname = 'q'\nseconds = 1\ningest = {{ b = 1 }}"), "ingest"),
         (format!("{event}action = 'kill'"), "server"),
+        (format!("{event}action = 'busy_cores'\nserver = 0\nfor_s = 1\ncount = 17"), "count"),
+        (format!("{event}action = 'busy_disk'\nfor_s = 1"), "readers or writers"),
         (format!("{event}action = 'explode'"), "explode"),
         (format!("{event}action = 'migrate'\ngroup = 'a'\nto = 1"), "to must"),
         (format!("{event}action = 'store'\nset = {{ up = true }}"), "up"),

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use tidewell_types::PAGE_BYTES;
 
-use super::keys::{Event, Group, Mix, Phase, Position, Store, Workload};
+use super::keys::{Action, Event, Group, Mix, Phase, Position, Store, Workload};
 
 type Checked = Result<(), String>;
 
@@ -124,7 +124,19 @@ fn event(workload: &Workload, event: &Event, has: impl Fn(&str) -> bool) -> Chec
         ("server", event.server as f64, 0.0..=last_server),
         ("to", event.to as f64, 0.0..=last_server),
         ("count", event.count as f64, NOT_NEGATIVE),
+        ("threads", event.threads as f64, 1.0..=16.0),
+        ("readers", event.readers as f64, 0.0..=1024.0),
+        ("writers", event.writers as f64, 0.0..=1024.0),
     ])?;
+    match event.action {
+        Action::BusyCores => {
+            within(&[("count", event.count as f64, 1.0..=workload.cluster.cores as f64)])?;
+        }
+        Action::BusyDisk => {
+            require(event.readers + event.writers > 0, "its action needs readers or writers")?;
+        }
+        _ => {}
+    }
     if has("group") {
         named(workload, &event.group)?;
     }

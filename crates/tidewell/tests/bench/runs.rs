@@ -28,6 +28,7 @@ fn the_smoke_workload_passes() {
     assert!(finished.figure("audit.reads") >= 10_040.0);
     for measured in [
         "mem_peak_mb",
+        "rss_peak_mb",
         "disk_peak_mb",
         "cpu_cores",
         "store_gets",
@@ -62,6 +63,19 @@ fn every_event_and_every_kind_of_read_passes_with_tokens_and_tls() {
     assert_eq!(bench.run().failures(), [""; 0]);
     let metrics = fs::read_to_string(bench.path("kept/controller.metrics")).unwrap();
     assert!(metrics.contains("token_seconds_left"));
+}
+
+#[test]
+fn another_process_can_take_the_servers_cores_and_disk() {
+    let events = "event = [
+        { name = 'spin', at_s = 0, for_s = 9, action = 'busy_cores', server = 0, count = 1 },
+        { name = 'io', at_s = 0, for_s = 9, action = 'busy_disk', readers = 1, writers = 1 },
+    ]";
+    let finished = Bench::new(&format!("{SMALL}{ONE_SECOND}{events}")).run();
+    assert_eq!(finished.failures(), [""; 0]);
+    for key in ["event.spin.cpu_cores", "event.io.disk_reads_s", "event.io.disk_write_mb_s"] {
+        assert!(finished.figure(key) > 0.0, "{key}");
+    }
 }
 
 #[test]
