@@ -27,6 +27,9 @@ amends the library's request and signs it again. Building these requests ourselv
 settings that the library takes from the `AWS_*` variables. This has been run against the emulator and moto, but not
 against S3 itself.
 
+The simulation garbles uploads, and its store verifies their checksums. With `planted/put-without-a-checksum.patch`, two
+of the first eight seeds fail the rule *Bucket*. Without it, 2,000 seeds passed with 16,905 garbled uploads.
+
 ## A store that ignores checksums
 
 The start-up probe sends one write with a wrong checksum. A store that ignores *conditions* is refused, because it

@@ -6,6 +6,7 @@ use std::process::Stdio;
 use tidewell_client::WriterOptions;
 use tidewell_emulator::aws_variables;
 use tidewell_local::{Node, Store};
+use tidewell_remote::{Bucket, Payload, S3Bucket};
 use tidewell_types::{ErrorCode, Lsn, Mark, PageNo};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -80,6 +81,25 @@ async fn live_a_life(rig: Rig) {
 #[tokio::test]
 async fn the_promises_hold_on_the_emulator() {
     live_a_life(Rig::start(2).await).await;
+}
+
+/// The layers of the other tests are too small to go up in parts.
+#[tokio::test]
+async fn moto_understands_a_multipart_upload_with_checksums() {
+    let (_moto, url) = start_moto().await;
+    reqwest::Client::new().put(format!("{url}/parts")).send().await.unwrap();
+    let variables = tidewell_emulator::aws_variables(&url, "test").into_iter();
+    let variables = variables.map(|(name, value)| (name.into(), value));
+    let bucket = S3Bucket::open("s3://parts", variables, 1).unwrap();
+    let parts = [vec![1; 5 << 20], vec![2; 100]].map(|part| Payload::new(vec![part.into()]));
+    let whole = Payload::new(parts.iter().flat_map(|part| part.pieces.clone()).collect());
+
+    let (upload, mut receipts) = (bucket.begin_upload("key").await.unwrap(), Vec::new());
+    for (number, part) in parts.into_iter().enumerate() {
+        receipts.push(bucket.put_part(&upload, number, part).await.unwrap());
+    }
+    bucket.complete_upload(&upload, &receipts, whole.checksum).await.unwrap();
+    assert_eq!(bucket.head("key").await.unwrap().bytes, whole.bytes());
 }
 
 #[tokio::test]
