@@ -19,6 +19,8 @@ returns only once all that it saw is saved. That is one rule in one function, an
 lookup at most two commits. Tracking which records a reader saw would be quicker under heavy change;
 nothing has needed it yet.
 
+Creations and deletions were later [taken out of the saved records](exact-deletion.md), since a backup replayed them.
+
 ## Measured
 
 A release build on a shared 32-core VM (load average about 26), `redb` on ext4, and ten stand-in

@@ -85,6 +85,7 @@ Two things could go wrong that the fence does not stop.
   tombstone is refused as too low. Jumping past the stored generation, as attaches do, would bury the new
   tenant. Restarts raised that generation blindly too. Now the record says which incarnation it means, and
   the generation rises only to pass that one. Purges need no generation at all: the index says what is dead.
+  That was not enough, and [a deletion is no longer saved at all](exact-deletion.md).
 - **An old owner.** A reader with only a position asks the controller whether the server that answered is
   the owner. Old records and a replaced owner agreed, and the history check caught three reads with wrong
   bytes. Now a route is `unconfirmed` until its server has read the index in this term. Having the server

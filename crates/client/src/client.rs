@@ -67,7 +67,8 @@ impl Client {
         self.context.router.pools.open_connections()
     }
 
-    /// Creates a tenant unless it exists, and returns a handle to it.
+    /// Creates a tenant unless it exists, and returns a handle to it. A tenant that exists with
+    /// other settings is a `conflict`.
     pub async fn create_tenant(
         &self,
         name: &TenantName,
@@ -83,21 +84,34 @@ impl Client {
     /// Deletes a tenant and, in time, its objects.
     ///
     /// Each request names the incarnation, so none that comes late deletes the name's next tenant.
+    /// After a retryable error the tenant may or may not be deleted, so repeat the call.
     pub async fn delete_tenant(&self, name: &TenantName) -> Result<(), Error> {
+        self.delete(name, false).await
+    }
+
+    /// Deletes a tenant even if its index cannot be read, which [`Client::delete_tenant`] refuses
+    /// as `corrupt`.
+    pub async fn force_delete_tenant(&self, name: &TenantName) -> Result<(), Error> {
+        self.delete(name, true).await
+    }
+
+    async fn delete(&self, name: &TenantName, force: bool) -> Result<(), Error> {
         let Context { router, backoff, .. } = &self.context;
         let (whereabouts, meant) = (router.whereabouts(name), OnceLock::new());
         let attempts = AtomicU32::new(0);
         let attempt = || async {
             attempts.fetch_add(1, Relaxed);
             // Naming none, it waits for a deletion or a creation that is under way, and deletes only
-            // a tenant that has no route because its index is unreadable.
+            // a tenant whose index is unreadable. An unconfirmed route may name an earlier tenant.
             if meant.get().is_none()
                 && let Ok(owner) = router.look_up(&whereabouts).await
+                && whereabouts.is_confirmed()
             {
                 meant.get_or_init(|| owner.route.incarnation);
             }
             let incarnation = meant.get().copied().unwrap_or_default();
-            let path = format!("/v1/tenants/{name}?incarnation={incarnation}");
+            let force = if force { "&force=true" } else { "" };
+            let path = format!("/v1/tenants/{name}?incarnation={incarnation}{force}");
             match router.controllers.ask::<IgnoredAny>(&Call::new(Method::DELETE, path)).await {
                 Err(error) if error.code == ErrorCode::Conflict && meant.get().is_none() => {
                     Err(Error::unavailable(error.message))

@@ -147,7 +147,7 @@ async fn routes(
     let missed = query.map_err(Error::invalid)?.servers()?;
     let located = api.lifecycle.ledger.with(|placement| {
         placement.note_misses(&missed, &names, Instant::now());
-        let locate = |name| match placement.knows_route(&name) {
+        let locate = |name| match placement.knows(&name) {
             true => placement.answer(&name).map(Located::At),
             false => Some(Located::Undecided { undecided: name }),
         };
@@ -159,7 +159,7 @@ async fn routes(
 async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {
     let Lifecycle { ledger, timing, .. } = &*api.lifecycle;
     let route = ledger.wait_for(&name, Instant::now() + timing.hold, |placement| {
-        Ok(placement.knows_route(&name).then(|| placement.answer(&name)))
+        Ok(placement.knows(&name).then(|| placement.answer(&name)))
     });
     let route = route.await?;
     Ok(Json(route.ok_or_else(|| no_such_tenant(&name))?))
@@ -171,7 +171,7 @@ async fn create(api: Shared, Named(name): Named, body: Body) -> Answer<TenantSta
 
 async fn delete(api: Shared, Named(name): Named, uri: Uri) -> Answer<Deleted> {
     let Query(meant) = Query::<DeleteQuery>::try_from_uri(&uri).map_err(Error::invalid)?;
-    api.lifecycle.delete(&name, meant.incarnation).await?;
+    api.lifecycle.delete(&name, meant.incarnation, meant.force == Some(true)).await?;
     Ok(Json(Deleted { tenant: name, deleted: true }))
 }
 

@@ -107,7 +107,7 @@ impl Candidate {
                 converger.run(),
                 mover.keep_balancing(),
                 keep_probing(&ledger, servers, timing.silence),
-                take_census(&ledger, servers, timing.silence),
+                take_census(&ledger, servers, timing),
             )
         });
         let term = async { tokio::join!(ledger.keep_saving(storage), working).0 };

@@ -48,6 +48,10 @@ pub struct Timing {
     #[arg(long = "failover-ms", value_name = "MS")]
     #[arg(default_value = "4500", value_parser = milliseconds)]
     pub failover: Duration,
+    /// How long a new leader waits for servers that its records lack, before it calls one unknown
+    #[arg(long = "registration-ms", value_name = "MS")]
+    #[arg(default_value = "6000", value_parser = milliseconds)]
+    pub registration: Duration,
     /// How long a request is held while its tenant is between owners
     #[arg(long = "hold-ms", value_name = "MS")]
     #[arg(default_value = "5000", value_parser = milliseconds)]
@@ -56,7 +60,7 @@ pub struct Timing {
     #[arg(long = "handover-ms", value_name = "MS")]
     #[arg(default_value = "2000", value_parser = milliseconds)]
     pub handover: Duration,
-    /// How long a create, delete or move is waited for; it goes on afterwards
+    /// How long a create, delete or move is waited for; it may go on afterwards
     #[arg(long = "operation-ms", value_name = "MS")]
     #[arg(default_value = "20000", value_parser = milliseconds)]
     pub operation: Duration,

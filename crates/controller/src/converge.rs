@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_types::{Error, ServerId, TenantName};
+use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -100,7 +100,11 @@ impl Converger {
                 let Call { tenant, action, run, .. } = &call;
                 tracing::warn!(%tenant, ?action, server = %run.server, "{why}; trying until it works");
             }
+            let is_damage = why.code == ErrorCode::Corrupt;
             self.ledger.with(|placement| placement.failed(&call, why)).await?;
+            if is_damage {
+                self.ledger.wake(&call.tenant);
+            }
             sleep(pause).await;
             pause = SLOWEST_RETRY.min(pause * 2);
         }

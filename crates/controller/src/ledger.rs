@@ -95,6 +95,11 @@ impl Ledger {
         }
     }
 
+    /// Has the waiters for one name check again, after a change that is in no record.
+    pub(crate) fn wake(&self, name: &TenantName) {
+        self.bell(name).notify_waiters();
+    }
+
     /// Has every waiter check again, after a change that is in no record.
     pub(crate) fn wake_everybody(&self) {
         self.bells.iter().for_each(Notify::notify_waiters);

@@ -1,8 +1,9 @@
 //! The controller: it places tenants on servers, hands out generations and tells clients where to go.
 //!
 //! It keeps the *wanted* placement, and a loop makes the servers agree with it. A request only
-//! changes what is wanted and waits for the loop, so whatever a crash interrupts is finished after
-//! the restart. It is off the data path and never touches the object store.
+//! changes what is wanted and waits for the loop, so a move that a crash interrupts is finished after
+//! the restart. A creation or deletion is not: it is never saved, and its caller repeats it. The
+//! controller is off the data path and never touches the object store.
 //!
 //! | Module | Owns |
 //! |---|---|

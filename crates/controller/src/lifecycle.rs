@@ -1,6 +1,7 @@
 //! Create, delete and migrate, as a user sees them: change what is wanted, then wait for it.
 //!
-//! Giving up the wait undoes nothing, and repeating the request takes the wait up again.
+//! Giving up the wait undoes nothing, and repeating the request takes the wait up again. A creation
+//! or deletion that has not been answered may be dropped, so its caller must repeat it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::config::Timing;
 use crate::ledger::Ledger;
 use crate::mover::Mover;
-use crate::placement::{Action, Placement};
+use crate::placement::{Action, Deletion, Placement};
 use crate::records::Life;
 use crate::servers::Servers;
 
@@ -40,6 +41,9 @@ impl Lifecycle {
         request: &CreateTenant,
     ) -> Result<TenantState, Error> {
         let deadline = Instant::now() + self.timing.operation;
+        if let Some(server) = request.server {
+            self.know_server(server).await?;
+        }
         loop {
             let wanted = self.ledger.wait_for(name, deadline, |placement| {
                 let is_wanted = placement.create(name, request, Instant::now())?;
@@ -51,7 +55,10 @@ impl Lifecycle {
             let state = self.state_once_served(name, deadline, |placement| {
                 let is_confirmed = placement.is_confirmed(name);
                 was_doubted |= !is_confirmed;
-                is_confirmed
+                if placement.record(name).is_some_and(|it| matches!(it.life, Life::Deleting(_))) {
+                    return Err(Error::conflict(format!("another request is deleting {name}")));
+                }
+                Ok(is_confirmed)
             });
             match state.await {
                 // The record was older than a deletion, so there is a tenant to create after all.
@@ -60,35 +67,28 @@ impl Lifecycle {
                     let why = format!("tenant {name} was deleted while it was being created");
                     return Err(Error::conflict(why));
                 }
+                Ok(state) if state.settings != request.settings => {
+                    let settings = serde_json::to_string(&state.settings).unwrap_or_default();
+                    let why = format!("tenant {name} exists with other settings: {settings}");
+                    return Err(Error::conflict(why));
+                }
                 state => return state,
             }
         }
     }
 
-    /// Answers once the tombstone is in the store. A later tenant than is `meant` is spared.
+    /// Answers once the tombstone is in the store. Another tenant than is `meant` is spared.
     pub(crate) async fn delete(
         &self,
         name: &TenantName,
         meant: Option<Incarnation>,
+        force: bool,
     ) -> Result<(), Error> {
-        let deadline = Instant::now() + self.timing.operation;
-        let wanted = self.ledger.wait_for(name, deadline, |placement| {
-            match meant.and_then(|meant| placement.later_than(name, meant)) {
-                Some(later) if placement.knows_route(name) => Err(spared(name, later)),
-                // A create that an earlier controller began may have made the tenant that is meant.
-                Some(_) => Ok(None),
-                None => Ok(placement.delete(name)?.then_some(())),
-            }
-        });
-        wanted.await?;
-        let buried = self.ledger.wait_for(name, deadline, |placement| {
-            match placement.record(name).map(|record| record.life) {
-                None | Some(Life::Deleting(_)) => Ok(None),
-                Some(Life::Attaching(later) | Life::Attached(later)) => Err(spared(name, later)),
-                Some(_) => Ok(Some(())),
-            }
-        });
-        buried.await
+        let (deadline, mut request) =
+            (Instant::now() + self.timing.operation, Deletion::new(meant, force));
+        let step =
+            |placement: &mut Placement| Ok(placement.delete(name, &mut request)?.then_some(()));
+        self.ledger.wait_for(name, deadline, step).await
     }
 
     /// Answers once the target serves the tenant.
@@ -98,19 +98,30 @@ impl Lifecycle {
         request: &Migrate,
     ) -> Result<TenantState, Error> {
         self.know(name).await?;
+        self.know_server(request.server).await?;
         self.mover.prepare(name, request).await?;
         let deadline = Instant::now() + self.timing.operation;
-        let has_moved = self.ledger.with(|placement| placement.migrate(name, request)).await??;
-        // A move's attach goes through the index. Without one, nothing may have checked the record.
-        let state = self.state_once_served(name, deadline, |placement| {
-            let is_there = placement.record(name).is_some_and(|it| it.server == request.server);
-            has_moved && is_there || placement.is_confirmed(name)
-        });
-        let state = state.await?;
-        if state.server != request.server {
-            let other = state.server;
-            return Err(Error::conflict(format!("another request moved {name} to server {other}")));
-        }
+        let state = loop {
+            let moved = self.ledger.with(|placement| {
+                let was_confirmed = placement.is_confirmed(name);
+                placement.migrate(name, request).map(|has_moved| (has_moved, was_confirmed))
+            });
+            let (has_moved, was_confirmed) = moved.await??;
+            // A move's attach goes through the index. Without one, nothing may have checked the record.
+            let state = self.state_once_served(name, deadline, |placement| {
+                let is_there = placement.record(name).is_some_and(|it| it.server == request.server);
+                Ok(has_moved && is_there || placement.is_confirmed(name))
+            });
+            match state.await? {
+                state if state.server == request.server => break state,
+                // The record was old, and mending it undid the move.
+                _ if !was_confirmed => {}
+                TenantState { server: other, .. } => {
+                    let why = format!("another request moved {name} to server {other}");
+                    return Err(Error::conflict(why));
+                }
+            }
+        };
         // The index has fenced the former owner already, so one that is slow is not waited for.
         let is_told = |placement: &mut Placement| {
             let call = placement.next_call(name, Instant::now());
@@ -125,11 +136,11 @@ impl Lifecycle {
         &self,
         name: &TenantName,
         deadline: Instant,
-        mut is_trusted: impl FnMut(&Placement) -> bool,
+        mut is_trusted: impl FnMut(&Placement) -> Result<bool, Error>,
     ) -> Result<TenantState, Error> {
         loop {
             let route = self.ledger.wait_for(name, deadline, |placement| {
-                let is_trusted = is_trusted(placement);
+                let is_trusted = is_trusted(placement)?;
                 Ok(placement.served_route(name)?.filter(|_| is_trusted))
             });
             let route = route.await?;
@@ -157,10 +168,4 @@ impl Lifecycle {
             }
         }
     }
-}
-
-fn spared(name: &TenantName, later: Incarnation) -> Error {
-    Error::conflict(format!(
-        "{name} is now a later tenant, incarnation {later}; delete again to remove that"
-    ))
 }

@@ -1,14 +1,16 @@
 //! The wanted placement, and every decision about it. Nothing here does I/O or reads a clock.
 //!
 //! - A name's generation never falls, and rises whenever the tenant is given to another server or
-//!   another run of its server, and when it is created or deleted. So an answer that names any
+//!   another run of its server, and when it is created. So an answer that names any
 //!   generation but the record's is late, and changes nothing.
 //! - A name is created again only once its tombstone is in, or the create would adopt the old tenant.
 //! - The records may be older than the store. So nobody is told that a tenant does not exist until
-//!   the bucket has been listed, and a tombstone's generation rises only to pass the tenant it is for.
+//!   the bucket has been listed, and nobody is told which tenant it is until its route is confirmed.
+//! - Only a request to this leader creates or deletes a tenant. `records` says how that is ensured.
 
 mod balance;
 mod calls;
+mod deletion;
 mod duty;
 mod failover;
 mod rebuild;
@@ -22,14 +24,15 @@ use tidewell_protocol::control::{
     Assignments, Attach, Heartbeat, HeartbeatReply, Intent, Load, Register,
 };
 use tidewell_protocol::http::{CreateTenant, Migrate, Route};
-use tidewell_types::{Error, Generation, Incarnation, ServerId, TenantName};
+use tidewell_types::{Error, Generation, ServerId, TenantName};
 use tokio::time::Instant;
 
 pub(crate) use self::balance::{Balancer, Move};
 pub(crate) use self::calls::{Action, Call};
+pub(crate) use self::deletion::Deletion;
 use crate::config::Timing;
 use crate::health::Probed;
-use crate::records::{Life, Records, TenantRecord, UNSEEN};
+use crate::records::{Life, Records, TenantRecord};
 use crate::roster::{Roster, Run};
 use crate::weight::{IDLE, Weight, weigh};
 
@@ -52,6 +55,8 @@ pub(crate) struct Placement {
     unconfirmed: HashSet<TenantName>,
     /// The tenants whose clients cannot reach their owner: which server, and when they last said so.
     reports: BTreeMap<TenantName, (ServerId, Instant)>,
+    /// The tenants that an earlier order may still delete, until their next attach has committed.
+    unfenced: HashSet<TenantName>,
 }
 
 impl Placement {
@@ -68,6 +73,7 @@ impl Placement {
             has_census: false,
             reports: BTreeMap::new(),
             unconfirmed: saved.tenants.iter().map(|(name, _)| name.clone()).collect(),
+            unfenced: HashSet::new(),
         };
         for (name, mut record) in saved.tenants {
             // Tenants are saved before servers, so a term may have ended between the two.
@@ -90,7 +96,7 @@ impl Placement {
         now: Instant,
     ) -> Result<bool, Error> {
         request.server.map(|server| self.roster.check_known(server)).transpose()?;
-        if self.record(name).is_some_and(|record| record.life.is_wanted()) {
+        if self.wanted(name).is_ok() {
             return Ok(true);
         }
         let server = request.server.or_else(|| self.roster.first_owner(now)).ok_or_else(|| {
@@ -101,38 +107,9 @@ impl Placement {
             return Ok(false);
         }
         request.server.map(|server| self.roster.check_open(server)).transpose()?;
+        tracing::info!(tenant = %name, "creating on request");
         let (life, generation) = (Life::Creating(request.settings), after(record.generation));
         self.put(name, TenantRecord { life, server, generation, pin: request.server, ..record });
-        Ok(true)
-    }
-
-    /// The name's tenant, if it is later than `meant`.
-    pub(crate) fn later_than(&self, name: &TenantName, meant: Incarnation) -> Option<Incarnation> {
-        let record = self.record(name)?;
-        match record.life {
-            Life::Attaching(present) | Life::Attached(present) => Some(present),
-            Life::Creating(_) => Some(Incarnation(record.generation.0)),
-            _ => None,
-        }
-        .filter(|&present| present > meant)
-    }
-
-    /// Wants the tenant gone. False if that must wait until the name is known.
-    pub(crate) fn delete(&mut self, name: &TenantName) -> Result<bool, Error> {
-        let mut record = match self.tenants.get(name) {
-            Some(TenantRecord { life: Life::Deleting(_), .. }) => return Ok(true),
-            // Deleting is the only way to be rid of an index that cannot be read.
-            Some(record) if self.is_unreadable(name) => record.clone(),
-            _ if !self.knows(name) => return Ok(false),
-            _ => self.wanted(name)?.clone(),
-        };
-        release(&mut record);
-        record.life = Life::Deleting(match record.life {
-            Life::Attaching(seen) | Life::Attached(seen) => seen,
-            _ => UNSEEN,
-        });
-        record.generation = after(record.generation);
-        self.put(name, record);
         Ok(true)
     }
 
@@ -184,11 +161,14 @@ impl Placement {
             let Some(record) = self.tenants.get_mut(name) else { continue };
             if is_new && held.get(name) != Some(&record.generation) {
                 record.generation = after(record.generation);
+                if let Life::Deleting(incarnation) = record.life {
+                    record.life = Life::Attaching(incarnation);
+                }
                 self.unsaved.insert(name.clone());
             }
             let (tenant, generation, boot) = (name.clone(), record.generation, run.boot);
             let attach = |intent| Attach { tenant, generation, boot, attempt: None, intent };
-            tenants.extend(intent(record.life).map(attach));
+            tenants.extend(intent(record).map(attach));
         }
         Ok(Assignments { tenants })
     }
@@ -257,7 +237,9 @@ impl Placement {
             Some((Life::Creating(_), id)) => format!("is still being created on server {id}"),
             Some((Life::Attaching(_), id)) => format!("is still attaching to server {id}"),
             Some((Life::Attached(_), id)) => format!("is not served by server {id} at the moment"),
-            Some((Life::Deleting(_), _)) => "is still being deleted".into(),
+            Some((Life::Deleting(_) | Life::ForceDeleting(_), _)) => {
+                "is still being deleted".into()
+            }
             _ => "is still being looked for in the store, through a server".into(),
         };
         Error::unavailable(match self.unfinished.get(name) {
@@ -321,8 +303,10 @@ impl Placement {
         self.put(name, record);
     }
 
+    /// The record of a tenant that is to have an owner. A deletion that is under way is waited for,
+    /// since any new generation would cancel it.
     fn wanted(&self, name: &TenantName) -> Result<&TenantRecord, Error> {
-        let record = self.tenants.get(name).filter(|record| record.life.is_wanted());
+        let record = self.record(name).filter(|it| it.life.is_wanted() && self.knows(name));
         record.ok_or_else(|| {
             if self.knows(name) { no_such_tenant(name) } else { self.explain_delay(name) }
         })
@@ -336,6 +320,9 @@ impl Placement {
         }
         if matches!(record.life, Life::Deleted | Life::Unknown) {
             self.unconfirmed.remove(name);
+        }
+        if !matches!(record.life, Life::Attaching(_) | Life::Deleting(_)) {
+            self.unfenced.remove(name);
         }
         let is_settled = matches!(record.life, Life::Attached(_) | Life::Deleted);
         if is_settled && record.former.is_empty() && !self.needs_purge(name, &record) {
@@ -367,18 +354,19 @@ fn after(generation: Generation) -> Generation {
     Generation(generation.0.saturating_add(1))
 }
 
-fn intent(life: Life) -> Option<Intent> {
+fn intent(&TenantRecord { life, seen, .. }: &TenantRecord) -> Option<Intent> {
     match life {
-        Life::Creating(settings) => Some(Intent::Create(settings)),
+        Life::Creating(settings) => Some(Intent::Create { settings, seen }),
         Life::Attaching(tenant) | Life::Attached(tenant) => Some(Intent::Existing(tenant)),
-        Life::Deleting(_) | Life::Deleted | Life::Unknown => None,
+        Life::Deleting(_) | Life::ForceDeleting(_) | Life::Deleted | Life::Unknown => None,
     }
 }
 
 /// Takes a generation above both the record's and `stored`, which the server has yet to confirm.
+/// Its attach settles a deletion that was under way: it finds the tombstone, or keeps it out.
 fn reissue(record: &mut TenantRecord, stored: Generation) {
     record.generation = after(record.generation.max(stored));
-    if let Life::Attached(incarnation) = record.life {
+    if let Life::Attached(incarnation) | Life::Deleting(incarnation) = record.life {
         record.life = Life::Attaching(incarnation);
     }
 }

@@ -1,11 +1,13 @@
 //! What the controller saves: one record for each tenant's name, and one for each server.
+//!
+//! Saved records can come back at any age, from a backup. So they hold no request to create or to
+//! delete a tenant: such a request lives in the memory of the leader that received it, and ends
+//! with that leader's term. [`SavedLife`] is all that reaches the storage.
 
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tidewell_protocol::http::Duty;
 use tidewell_types::{Generation, Incarnation, ServerId, TenantName, TenantSettings};
-
-/// What a deletion means until the index has shown which tenant there is, if any. It buries none.
-pub(crate) const UNSEEN: Incarnation = Incarnation(0);
 
 /// Some records, or all of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -25,6 +27,9 @@ pub struct TenantRecord {
     pub server: ServerId,
     /// The highest generation handed out. No run but the current one of `server` may attach with it.
     pub generation: Generation,
+    /// A generation that the name's index has been seen to have. That stays true in any backup.
+    #[serde(default)]
+    pub seen: Generation,
     /// The server that a user chose. Rebalancing leaves such a tenant wherever it is.
     pub pin: Option<ServerId>,
     /// Former owners that have yet to be told to let go, each with the generation that it had.
@@ -35,46 +40,74 @@ pub struct TenantRecord {
 
 /// The stages of a name. After `Deleted` it may begin again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[serde(from = "SavedLife", into = "SavedLife")]
 pub enum Life {
-    /// Its index may not be in the store yet.
+    /// Its index may not be in the store yet. This is saved as `Unknown`.
     Creating(TenantSettings),
     /// It exists, and its server has yet to confirm this generation.
     Attaching(Incarnation),
     /// Its server has it, or has undertaken to attach it and to report a failure.
     Attached(Incarnation),
-    /// Its tombstone may not be in the store yet. No incarnation above this one is meant.
-    ///
-    /// It is one that the index has had, or 0 while none has been seen. A generation would not do:
-    /// if the records are lost, one that never reached the index is given out again.
+    /// Its owner is being told to delete it, in this generation. This is saved as `Attached`.
     Deleting(Incarnation),
+    /// Its index cannot be read, and is being replaced by force unless it belonged to a later
+    /// incarnation than this. This is saved as `Unknown`.
+    ForceDeleting(Option<Incarnation>),
     /// Its tombstone is in.
     Deleted,
-    /// The store disagrees with what the record said, so its index has to be read.
+    /// Its index has to be read, to tell whether it exists.
     Unknown,
+}
+
+/// A [`Life`] as the storage has it.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum SavedLife {
+    Attaching(Incarnation),
+    Attached(Incarnation),
+    Deleted,
+    Unknown,
+    /// Earlier versions saved their requests, and backups may still hold them.
+    #[serde(skip_serializing, rename = "creating", alias = "deleting")]
+    Request(IgnoredAny),
+}
+
+impl From<Life> for SavedLife {
+    fn from(life: Life) -> SavedLife {
+        match life {
+            Life::Attaching(incarnation) => SavedLife::Attaching(incarnation),
+            Life::Attached(incarnation) | Life::Deleting(incarnation) => {
+                SavedLife::Attached(incarnation)
+            }
+            Life::Deleted => SavedLife::Deleted,
+            Life::Creating(_) | Life::ForceDeleting(_) | Life::Unknown => SavedLife::Unknown,
+        }
+    }
+}
+
+impl From<SavedLife> for Life {
+    fn from(saved: SavedLife) -> Life {
+        match saved {
+            SavedLife::Attaching(incarnation) => Life::Attaching(incarnation),
+            SavedLife::Attached(incarnation) => Life::Attached(incarnation),
+            SavedLife::Deleted => Life::Deleted,
+            SavedLife::Unknown | SavedLife::Request(_) => Life::Unknown,
+        }
+    }
 }
 
 impl TenantRecord {
     /// The record of a name that nothing is known of.
     pub(crate) fn blank(server: ServerId) -> TenantRecord {
-        let (life, generation) = (Life::Deleted, Generation(0));
-        TenantRecord { life, server, generation, pin: None, former: Vec::new(), purges: 0 }
-    }
-
-    /// Whether that tenant is to be deleted.
-    pub(crate) fn dooms(&self, tenant: Incarnation) -> bool {
-        match self.life {
-            Life::Deleting(UNSEEN) => tenant.0 < self.generation.0,
-            Life::Deleting(meant) => tenant <= meant,
-            _ => false,
-        }
+        let (life, generation, seen) = (Life::Deleted, Generation(0), Generation(0));
+        TenantRecord { life, server, generation, seen, pin: None, former: Vec::new(), purges: 0 }
     }
 }
 
 impl Life {
-    /// Whether the tenant is to have an owner.
+    /// Whether the tenant is to have an owner. It has one until its deletion is confirmed.
     pub(crate) fn is_wanted(self) -> bool {
-        matches!(self, Life::Creating(_) | Life::Attaching(_) | Life::Attached(_))
+        !matches!(self, Life::ForceDeleting(_) | Life::Deleted | Life::Unknown)
     }
 }
 

@@ -36,9 +36,10 @@ pub(crate) async fn locate(
     let is_read = uri.path().split('/').nth(4) == Some("pages");
     let route = ledger.wait_for(name, Instant::now() + hold, |placement| {
         let route = placement.served_route(name)?.filter(|route| {
-            // An old record knows nothing of the later tenants of its name.
-            let is_for_later = asked.incarnation > Some(route.incarnation);
-            !(is_read || is_for_later) || placement.is_confirmed(name)
+            // An old record knows nothing of the later tenants of its name. Its incarnation is
+            // neither put in a URL nor held against one, unless the request names it or an earlier one.
+            let may_be_for_later = asked.incarnation.is_none_or(|it| it > route.incarnation);
+            !(is_read || may_be_for_later) || placement.is_confirmed(name)
         });
         Ok(route.filter(|route| Some(route.generation) != asked.routed))
     });

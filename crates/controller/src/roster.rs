@@ -226,7 +226,8 @@ impl Roster {
     pub(crate) fn check_known(&self, id: ServerId) -> Result<(), Error> {
         match self.duty(id) {
             Some(_) => Ok(()),
-            None if !self.is_complete && self.record(id).is_none() => {
+            // An old record may say that it was removed, although it has been started again since.
+            None if !self.is_complete => {
                 Err(Error::unavailable(format!("server {id} has not registered yet")))
             }
             None => Err(Error::invalid(format!("there is no server {id}"))),

@@ -8,7 +8,8 @@ use tidewell_access::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
     ATTACH_PATH, Attach, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete, Detach,
-    INSPECT_PATH, Outcome, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Subject, WARM_PATH, Warm,
+    FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH, Outcome, PUBLISH_HEAT_PATH, PURGE_PATH,
+    PublishHeat, Subject, WARM_PATH, Warm,
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
@@ -56,9 +57,16 @@ impl Servers {
                 post(ATTACH_PATH).json(&Attach { tenant, generation, boot, attempt, intent })
             }
             Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
-            Action::Tombstone(incarnation) => {
+            Action::Delete(incarnation) => {
                 post(DELETE_PATH).json(&Delete { tenant, incarnation, generation, boot, attempt })
             }
+            Action::ForceDelete(incarnation) => post(FORCE_DELETE_PATH).json(&ForceDelete {
+                tenant,
+                incarnation,
+                generation,
+                boot,
+                attempt,
+            }),
             Action::Purge { .. } => {
                 post(PURGE_PATH).json(&Subject { tenant }).timeout(LISTING_LIMIT)
             }
@@ -69,7 +77,7 @@ impl Servers {
             None => matches!(action, Action::Detach | Action::Purge { .. }),
             Some(Outcome::Attached { .. }) => matches!(action, Action::Attach(_)),
             Some(Outcome::Superseded { .. }) => action != Action::Inspect,
-            Some(Outcome::Deleted | Outcome::Found { .. }) => true,
+            Some(Outcome::Deleted { .. } | Outcome::Found { .. }) => true,
         };
         let misfit =
             || Error::unavailable(format!("server {server} answered {outcome:?} to {action:?}"));

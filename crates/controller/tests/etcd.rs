@@ -53,7 +53,15 @@ async fn campaign(storage: &mut dyn Storage, url: &str) -> Standing {
 
 fn records(count: u32, generation: u64) -> Records {
     let (life, server, generation) = (Life::Deleted, ServerId(0), Generation(generation));
-    let record = TenantRecord { life, server, generation, pin: None, former: vec![], purges: 0 };
+    let record = TenantRecord {
+        life,
+        server,
+        generation,
+        seen: generation,
+        pin: None,
+        former: vec![],
+        purges: 0,
+    };
     let tenants = (0..count).map(|it| (format!("t{it:05}").parse().unwrap(), record.clone()));
     Records { tenants: tenants.collect(), servers: vec![] }
 }

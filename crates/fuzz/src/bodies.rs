@@ -63,7 +63,7 @@ const KINDS: &[Kind] = &[
     (
         "attach",
         parses::<Attach>,
-        r#"{"tenant":"t","generation":1,"boot":7,"intent":{"create":{"retention":{"seconds":1}}}}"#,
+        r#"{"tenant":"t","generation":1,"boot":7,"intent":{"create":{"settings":{},"seen":2}}}"#,
     ),
     (
         "assignments",

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use tidewell_layer::{Layer, PageMask, Stratum, StratumKind, Tile};
 use tidewell_remote::testing::{TestBucket, pretend_uploaded};
 use tidewell_remote::{
-    Committer, Edit, Expect, Index, ScrubOptions, Store, attach, delete_tenant, keys, read_index,
-    scrub, summarize_chunk, summarize_root,
+    Committer, Edit, Expect, Index, ScrubOptions, Store, attach, delete_tenant, delete_unreadable,
+    keys, read_index, scrub, summarize_chunk, summarize_root,
 };
 use tidewell_types::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, TenantSettings};
 
@@ -40,6 +40,8 @@ async fn use_index(input: &[u8]) -> bool {
     }
     let root = bucket.object(&keys::index(&tenant())).and_then(|it| summarize_root(&it).ok());
     _ = delete_tenant(&store, &tenant(), Incarnation(1), Generation(9)).await;
+    let (meant, permission) = (Some(Incarnation(1)), async { Ok::<_, ()>(()) });
+    _ = delete_unreadable(&store, &tenant(), meant, Generation(9), permission).await;
     root.is_some_and(|root| root.incarnation.is_none())
 }
 
@@ -117,7 +119,7 @@ fn add(owner: &Committer, start: Lsn, end: Lsn) -> Edit {
 /// One tenant at each stage of its life.
 async fn seeds() -> Vec<Vec<u8>> {
     let bucket = TestBucket::new(1);
-    let (store, expect) = (bucket.store(), Expect::Create(TenantSettings::default()));
+    let (store, expect) = (bucket.store(), Expect::first(TenantSettings::default()));
     let mut owner = attach(&store, &tenant(), Generation(1), expect).await.unwrap();
     let mut seeds = vec![bucket::dump(&bucket)];
     for plan in [flush, image, collect, flush, image, flush] {

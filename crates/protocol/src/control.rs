@@ -18,8 +18,10 @@ pub const HEARTBEAT_PATH: &str = "/v1/internal/heartbeat";
 pub const ATTACH_PATH: &str = "/v1/internal/attach";
 /// On a server: takes [`Detach`], answers `null`.
 pub const DETACH_PATH: &str = "/v1/internal/detach";
-/// On any server: takes [`Delete`], answers [`Outcome`] or a retryable error.
+/// On a tenant's owner: takes [`Delete`], answers [`Outcome`] or a retryable error.
 pub const DELETE_PATH: &str = "/v1/internal/delete";
+/// On any server: takes [`ForceDelete`], answers [`Outcome`] or a retryable error.
+pub const FORCE_DELETE_PATH: &str = "/v1/internal/force-delete";
 /// On any server: takes [`Subject`], and answers `null` once its dead incarnations have no objects.
 pub const PURGE_PATH: &str = "/v1/internal/purge";
 /// On any server: takes [`Subject`], reads its index, and answers [`Outcome`] or an error.
@@ -185,7 +187,13 @@ pub struct Attach {
 #[serde(rename_all = "snake_case")]
 pub enum Intent {
     /// Makes the tenant if the name has no index or a tombstone, and adopts it if it exists.
-    Create(TenantSettings),
+    Create {
+        /// The settings of a new tenant.
+        settings: TenantSettings,
+        /// A generation that the sender knows the index to have reached. A later tombstone is left
+        /// in place, so an order that arrives late cannot undo a deletion that came after it.
+        seen: Generation,
+    },
     /// Attaches this incarnation and nothing else. A missing index is an error.
     Existing(Incarnation),
 }
@@ -201,19 +209,35 @@ pub struct Detach {
     pub generation: Generation,
 }
 
-/// Tells a server to replace a tenant's index with a tombstone. Repeating it is harmless.
+/// Tells a tenant's owner to end its attachment, and to replace its index with a tombstone of the
+/// next generation. Any later attach cancels the order for ever. Repeating it is harmless.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delete {
     /// The tenant.
     pub tenant: TenantName,
-    /// The latest tenant of that name that is meant. A later one is left alone. It has been seen in
-    /// the index, or is 0, so every tenant that is created afterwards is a later one.
+    /// The attachment's incarnation.
     pub incarnation: Incarnation,
+    /// The attachment's generation.
+    pub generation: Generation,
+    /// As in [`Attach`].
+    pub boot: u64,
+    /// As in [`Attach`]. A later controller does not know of the deletion, and may vouch for the owner.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attempt: Option<u64>,
+}
+
+/// Tells any server to replace an index with a tombstone, provided that the index cannot be read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForceDelete {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The latest incarnation that is meant, if the user named one.
+    pub incarnation: Option<Incarnation>,
     /// The tombstone's generation.
     pub generation: Generation,
     /// As in [`Attach`].
     pub boot: u64,
-    /// As in [`Attach`]. A later controller may not know of the deletion, and vouch for the tenant.
+    /// As in [`Attach`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attempt: Option<u64>,
 }
@@ -260,16 +284,21 @@ pub enum Outcome {
         /// Which tenant of that name.
         incarnation: Incarnation,
     },
-    /// The index is a tombstone, or belongs to another incarnation than the one asked for.
-    Deleted,
-    /// An inspection found this tenant, or a delete did and was meant for an earlier one.
+    /// The index is a tombstone, or belongs to another incarnation than the one asked for. To an
+    /// inspection, a missing index is a tombstone of generation 0.
+    Deleted {
+        /// The generation in the index.
+        #[serde(default)]
+        stored: Generation,
+    },
+    /// An inspection found this tenant, or a deletion found it and left it alone.
     Found {
         /// Which tenant of that name.
         incarnation: Incarnation,
         /// The generation in the index.
         stored: Generation,
     },
-    /// The index already has this generation or a higher one.
+    /// The index or the server has moved past the order, which needs a generation above `stored`.
     Superseded {
         /// The generation in the index.
         stored: Generation,

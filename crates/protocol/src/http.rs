@@ -58,6 +58,8 @@ pub struct TargetQuery {
 pub struct DeleteQuery {
     /// Which tenant of that name (0 if it has no route), so that a delayed request spares the next.
     pub incarnation: Option<Incarnation>,
+    /// Deletes the tenant even if its index cannot be read, which is otherwise refused as `corrupt`.
+    pub force: Option<bool>,
 }
 
 /// A tenant as its owner sees it.
@@ -97,7 +99,7 @@ pub struct TenantState {
 pub struct CreateTenant {
     /// Places the tenant on this server and pins it there.
     pub server: Option<ServerId>,
-    /// Its first settings. `POST /v1/tenants/T/settings` replaces them.
+    /// Its first settings. If it exists with others, that is a `conflict`. `POST /v1/tenants/T/settings` replaces them.
     pub settings: TenantSettings,
 }
 

@@ -78,7 +78,7 @@ async fn set_up_and_measure() -> Result<()> {
 
 async fn attach_all(store: &Store, generation: u64) -> Result<Vec<Committer>> {
     let attaches = (0..TENANTS).map(|tenant| {
-        let (store, expect) = (store.clone(), Expect::Create(TenantSettings::default()));
+        let (store, expect) = (store.clone(), Expect::first(TenantSettings::default()));
         tokio::spawn(async move {
             let tenant = format!("tenant-{tenant}").parse()?;
             Ok(attach(&store, &tenant, Generation(generation), expect).await?)

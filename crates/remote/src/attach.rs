@@ -17,9 +17,22 @@ use crate::stored::{Corruption, Found, IndexError, IndexKey};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expect {
     /// Makes the tenant if the name has no index or a tombstone, and adopts it if it exists.
-    Create(TenantSettings),
+    Create {
+        /// The settings of a new tenant.
+        settings: TenantSettings,
+        /// A generation that the caller knows the index to have reached. A later tombstone is
+        /// refused, so a creation that arrives late cannot undo a deletion that came after it.
+        seen: Generation,
+    },
     /// Attaches this incarnation and nothing else. A missing index is an error.
     Existing(Incarnation),
+}
+
+impl Expect {
+    /// The creation of a name that has never been deleted.
+    pub fn first(settings: TenantSettings) -> Expect {
+        Expect::Create { settings, seen: Generation(0) }
+    }
 }
 
 /// Why the index refused an attach. Trying again will not help.
@@ -31,7 +44,8 @@ pub enum AttachError {
         /// The generation in the index.
         stored: Generation,
     },
-    /// The index is a tombstone, or belongs to another incarnation than the one asked for.
+    /// The index is a tombstone that may not be replaced, or belongs to another incarnation than
+    /// the one asked for.
     #[error("the tenant has been deleted; its index has generation {stored}")]
     Deleted {
         /// The generation in the index.
@@ -111,7 +125,7 @@ impl Attach<'_> {
             let head = Head::first(Namespace { tenant, incarnation }, nonce, settings, seconds);
             Ok(Step::Propose(Root { head, chunks: Vec::new(), top: Vec::new() }))
         };
-        if let (Found::Missing, Expect::Create(settings)) = (&found, expect) {
+        if let (Found::Missing, Expect::Create { settings, .. }) = (&found, expect) {
             return create(settings);
         }
         let (version, decoded) = found.required(|| keys::index(key.tenant))?;
@@ -123,13 +137,16 @@ impl Attach<'_> {
             (Decoded::Tombstone { .. }, Expect::Existing(_)) => {
                 Err(AttachError::Deleted { stored })
             }
+            (Decoded::Tombstone { .. }, Expect::Create { seen, .. }) if stored > seen => {
+                Err(AttachError::Deleted { stored })
+            }
             (Decoded::Live(root), Expect::Existing(wanted))
                 if root.head.namespace.incarnation != wanted =>
             {
                 Err(AttachError::Deleted { stored })
             }
             _ if stored >= generation => Err(AttachError::Superseded { stored }),
-            (Decoded::Tombstone { .. }, Expect::Create(settings)) => create(settings),
+            (Decoded::Tombstone { .. }, Expect::Create { settings, .. }) => create(settings),
             (Decoded::Live(root), _) => {
                 let sequence = root.head.sequence.wrapping_add(1);
                 let head = Head { generation, nonce, sequence, ..root.head };

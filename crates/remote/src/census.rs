@@ -19,17 +19,25 @@ pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
     Ok(names.collect())
 }
 
-/// The incarnation and generation of the tenant that has this name now, however long that takes.
-pub async fn identify(
-    store: &Store,
-    tenant: &TenantName,
-) -> Result<Option<(Incarnation, Generation)>, Corruption> {
+/// What a name's index says of its tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// The tenant that has the name, unless the index is a tombstone or missing.
+    pub incarnation: Option<Incarnation>,
+    /// The generation in the index, or 0 if the index is missing.
+    pub generation: Generation,
+}
+
+/// Reads which tenant has this name now, however long that takes.
+pub async fn identify(store: &Store, tenant: &TenantName) -> Result<Identity, Corruption> {
     let found = IndexKey { store, tenant }.read().await;
     if matches!(found, Found::Missing) {
-        return Ok(None);
+        return Ok(Identity { incarnation: None, generation: Generation(0) });
     }
-    Ok(match found.required(|| keys::index(tenant))?.1 {
-        Decoded::Live(root) => Some((root.head.namespace.incarnation, root.head.generation)),
+    let (_, decoded) = found.required(|| keys::index(tenant))?;
+    let incarnation = match &decoded {
+        Decoded::Live(root) => Some(root.head.namespace.incarnation),
         Decoded::Tombstone { .. } => None,
-    })
+    };
+    Ok(Identity { incarnation, generation: decoded.generation() })
 }

@@ -29,7 +29,7 @@ mod tombstone;
 mod upload;
 
 pub use attach::{AttachError, Expect, attach};
-pub use census::{census, identify};
+pub use census::{Identity, census, identify};
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
 pub use deleter::{Deleter, Deletion};
 pub use heat::{HeatMap, HeatNotWritten, HeatVersion, MOST_ZONES, Zone, read_heat, write_heat};
@@ -45,5 +45,5 @@ pub use store::{
 };
 pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index};
 pub use sweep::{SweepError, Sweeper, Swept};
-pub use tombstone::{DeleteError, Tombstone, delete_tenant, purge, purge_dead};
+pub use tombstone::{DeleteError, Tombstone, delete_tenant, delete_unreadable, purge, purge_dead};
 pub use upload::{Upload, UploadError, Uploaded};

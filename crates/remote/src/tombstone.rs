@@ -1,5 +1,8 @@
 //! Deletes a tenant: first its index becomes a tombstone, and then its objects are purged.
 //!
+//! A tombstone replaces only a root of the one attachment that the deletion names. Any later attach
+//! therefore cancels the deletion for ever, however late the deletion arrives.
+//!
 //! An incarnation is the generation that created it, so every incarnation below a tombstone's
 //! generation is dead for ever, and every later one is above it. A purge can therefore run at any
 //! time, any number of times, on any server.
@@ -8,8 +11,8 @@ use tidewell_types::{Generation, Incarnation, TenantName};
 
 use crate::index::{Decoded, encode_tombstone};
 use crate::keys;
-use crate::store::{Failure, Store, Tries};
-use crate::stored::{Found, IndexKey};
+use crate::store::{Condition, Failure, Store, Tries};
+use crate::stored::{Corruption, Found, IndexError, IndexKey};
 
 /// The proof that a tenant's index has been a tombstone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,7 +27,7 @@ impl Tombstone {
         &self.tenant
     }
 
-    /// The tombstone's generation, which is above the one asked for if it was there already.
+    /// The tombstone's generation, which may differ from the one asked for if it was there already.
     pub fn generation(&self) -> Generation {
         self.generation
     }
@@ -36,26 +39,33 @@ impl Tombstone {
 }
 
 /// Why a tenant was not deleted. Asking the same again will not help.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeleteError {
-    /// The tenant lives in the tombstone's generation or a higher one.
-    #[error("the index already has generation {stored}")]
+    /// The tenant lives in another generation than the deletion was meant for.
+    #[error("the index has generation {stored}")]
     Superseded {
         /// The generation in the index.
         stored: Generation,
     },
-    /// The name belongs to a later tenant than was meant, which no generation may bury.
-    #[error("the name now belongs to incarnation {incarnation}, in generation {stored}")]
+    /// The name belongs to another tenant than was meant, or a forced deletion found a sound index.
+    #[error("the name belongs to incarnation {incarnation}, in generation {stored}")]
     Spared {
         /// That tenant.
         incarnation: Incarnation,
         /// The generation in the index.
         stored: Generation,
     },
+    /// The root is missing or unreadable, so nothing shows whose it is.
+    #[error(transparent)]
+    Corrupt(#[from] Corruption),
 }
 
-/// Replaces the index of incarnation `meant`, or of an earlier one, with a tombstone of `generation`,
-/// however long that takes. Repeating it is harmless.
+/// Replaces the index of incarnation `meant` with a tombstone of `generation`, provided that the
+/// index has the generation just before that. It waits for the store however long that takes, and
+/// repeating it is harmless.
+///
+/// The caller is the owner of that attachment, and has ended it. A commit that the owner sent
+/// earlier may still land, and so the tombstone is proposed again over any root of the attachment.
 pub async fn delete_tenant(
     store: &Store,
     tenant: &TenantName,
@@ -65,34 +75,19 @@ pub async fn delete_tenant(
     let (key, body) = (IndexKey { store, tenant }, encode_tombstone(tenant, generation));
     let mut refused = None;
     loop {
-        let found = key.read().await;
-        let living = match &found {
-            Found::Whole(_, Decoded::Tombstone { generation: stored, .. })
-                if *stored >= generation =>
-            {
-                return Ok(Tombstone { tenant: tenant.clone(), generation: *stored });
-            }
-            Found::Whole(_, Decoded::Tombstone { .. }) => None,
-            Found::Whole(_, Decoded::Live(root)) => {
-                Some((root.head.namespace.incarnation, root.head.generation))
-            }
-            // The objects still show whose index it was, and which generations must not come again.
-            Found::Missing | Found::Unreadable(..) => {
-                let prefix = keys::objects_of(tenant);
-                let objects = insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver));
-                let names = objects.await.into_iter().filter_map(|o| keys::parse_object(&o.key));
-                names.map(|name| (name.namespace.incarnation, name.generation)).max()
-            }
+        let (version, decoded) = key.read().await.required(|| keys::index(tenant))?;
+        let stored = decoded.generation();
+        let Decoded::Live(root) = decoded else {
+            return Ok(Tombstone { tenant: tenant.clone(), generation: stored });
         };
-        if let Some((incarnation, stored)) = living {
-            if incarnation > meant {
-                return Err(DeleteError::Spared { incarnation, stored });
-            }
-            if stored >= generation {
-                return Err(DeleteError::Superseded { stored });
-            }
+        let incarnation = root.head.namespace.incarnation;
+        if incarnation != meant {
+            return Err(DeleteError::Spared { incarnation, stored });
         }
-        let condition = found.condition();
+        if stored.0.checked_add(1) != Some(generation.0) {
+            return Err(DeleteError::Superseded { stored });
+        }
+        let condition = Condition::Matches(version);
         if refused.as_ref() == Some(&condition) {
             store.pause(u32::MAX).await;
         }
@@ -101,6 +96,57 @@ pub async fn delete_tenant(
         }
         refused = Some(condition);
     }
+}
+
+/// Replaces an index that is missing or unreadable with a tombstone of `generation`. It refuses an
+/// index that can be read, and one that belonged to a later incarnation than `meant`.
+///
+/// `permission` is awaited after the index has been read. The tombstone is then proposed over the
+/// version that was read, and over no other.
+pub async fn delete_unreadable<E>(
+    store: &Store,
+    tenant: &TenantName,
+    meant: Option<Incarnation>,
+    generation: Generation,
+    permission: impl Future<Output = Result<(), E>>,
+) -> Result<Result<Tombstone, DeleteError>, E> {
+    let key = IndexKey { store, tenant };
+    let found = key.read().await;
+    let condition = found.condition();
+    let living = match found {
+        Found::Whole(_, Decoded::Tombstone { generation, .. }) => {
+            return Ok(Ok(Tombstone { tenant: tenant.clone(), generation }));
+        }
+        Found::Whole(_, Decoded::Live(root)) => {
+            let (incarnation, stored) = (root.head.namespace.incarnation, root.head.generation);
+            // If a chunk is missing because a commit dropped it, the condition no longer holds.
+            if !matches!(key.load(root, Tries::ForEver).await, Err(IndexError::Corrupt(_))) {
+                return Ok(Err(DeleteError::Spared { incarnation, stored }));
+            }
+            Some((incarnation, stored))
+        }
+        // The objects still show whose index it was, and which generations must not come again.
+        Found::Missing | Found::Unreadable(..) => {
+            let prefix = keys::objects_of(tenant);
+            let objects = insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver));
+            let names = objects.await.into_iter().filter_map(|o| keys::parse_object(&o.key));
+            names.map(|name| (name.namespace.incarnation, name.generation)).max()
+        }
+    };
+    if let Some((incarnation, stored)) = living {
+        if meant.is_some_and(|meant| incarnation > meant) {
+            return Ok(Err(DeleteError::Spared { incarnation, stored }));
+        }
+        if stored >= generation {
+            return Ok(Err(DeleteError::Superseded { stored }));
+        }
+    }
+    permission.await?;
+    Ok(match key.replace(&encode_tombstone(tenant, generation), &condition).await {
+        Some(_) => Ok(Tombstone { tenant: tenant.clone(), generation }),
+        // This very tombstone may be what changed the index. Another order will find that out.
+        None => Err(DeleteError::Superseded { stored: generation }),
+    })
 }
 
 /// Removes the objects, unfinished uploads and heat maps of every incarnation before the tombstone,

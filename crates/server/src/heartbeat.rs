@@ -45,7 +45,7 @@ pub fn attach(
     Attach { tenant, generation, intent, .. }: Attach,
 ) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<> {
     let expect = match intent {
-        Intent::Create(settings) => Expect::Create(settings),
+        Intent::Create { settings, seen } => Expect::Create { settings, seen },
         Intent::Existing(incarnation) => Expect::Existing(incarnation),
     };
     let begin = || {

@@ -2,7 +2,7 @@
 //!
 //! It stands for a whole cluster of members: whatever it has answered is saved.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use axum::extract::Path;
@@ -21,7 +21,11 @@ use crate::{dice, network};
 
 pub const PORT: u16 = 2379;
 
-thread_local!(static DATA: RefCell<Data> = RefCell::default());
+thread_local! {
+    static DATA: RefCell<Data> = RefCell::default();
+    static IS_BACKUP_DUE: Cell<bool> = const { Cell::new(false) };
+    static TIMELY_BACKUPS: RefCell<Vec<Data>> = RefCell::default();
+}
 
 #[derive(Clone, Default)]
 pub struct Data {
@@ -33,6 +37,16 @@ pub struct Data {
 
 pub fn backup() -> Data {
     DATA.with_borrow(Data::clone)
+}
+
+/// A backup at a random moment would seldom fall in the middle of a creation or a deletion.
+pub fn back_up_after_next_write() {
+    IS_BACKUP_DUE.set(true);
+}
+
+/// One of the backups that [`back_up_after_next_write`] has had taken.
+pub fn any_timely_backup() -> Option<Data> {
+    TIMELY_BACKUPS.with_borrow(|backups| (!backups.is_empty()).then(|| dice::one_of(backups)))
 }
 
 pub fn restore(data: Data) {
@@ -115,6 +129,9 @@ impl Data {
                 return None;
             }
             self.keys.insert(bytes(&put["key"])?, (put["value"].clone(), lease));
+        }
+        if succeeded && IS_BACKUP_DUE.take() {
+            TIMELY_BACKUPS.with_borrow_mut(|backups| backups.push(self.clone()));
         }
         Some(json!({"succeeded": succeeded}))
     }

@@ -47,6 +47,10 @@ const FAULTS: &[(&str, Fault)] = &[
     ("etcd: restored from a backup", |it, cluster| restore_etcd(cluster, one_of(&it.backups))),
     ("etcd: wiped", |_, cluster| restore_etcd(cluster, etcd::Data::default())),
     ("etcd: its records lost in the middle of a move", Nemesis::forget_a_move),
+    ("etcd: restored to the middle of a creation or deletion", |_, cluster| {
+        restore_etcd(cluster, etcd::any_timely_backup().unwrap_or_default())
+    }),
+    ("etcd: set back and then forward around a deletion", Nemesis::forget_and_recall_a_deletion),
     ("cluster: every power cut at once", |_, cluster| {
         cluster.plan.nodes().into_iter().for_each(|host| cluster.crash(host, scale(4000), true));
     }),
@@ -281,6 +285,25 @@ impl Nemesis {
         if chance(0.5) {
             self.part_for(held + scale(4000), &[target], &controllers(cluster), true);
         }
+    }
+
+    /// A deletion is asked for while no server can hear of it. The records are then set back, and
+    /// once the next leader may have confirmed the tenant, a backup from during the deletion is
+    /// restored.
+    fn forget_and_recall_a_deletion(&mut self, cluster: &mut Cluster) {
+        let plan = cluster.plan.clone();
+        let mortal = plan.tenants.iter().filter(|tenant| tenant.is_mortal);
+        let Some(tenant) = dice::any(Vec::from_iter(mortal)) else { return };
+        let before = if chance(0.5) { etcd::backup() } else { etcd::Data::default() };
+        let servers: Vec<_> = (0..plan.servers).map(Host::Server).collect();
+        self.part_for(RESTORATION + scale(1000), &controllers(cluster), &servers, true);
+        model::name(&tenant.name, |name| name.requests.is_deletion_wanted = true);
+        self.run_for(cluster, number(300..1000));
+
+        let during = etcd::backup();
+        restore_etcd(cluster, before);
+        let pause = RESTORATION + number(4000..12_000);
+        self.undo_after(pause, move |cluster| restore_etcd(cluster, during));
     }
 
     fn jump_a_clock(&mut self, cluster: &mut Cluster) {

@@ -10,9 +10,9 @@ use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 
-use crate::model;
 use crate::tally::{count, demand, trace};
 use crate::world::{self, Host};
+use crate::{etcd, model};
 
 /// Part of a message, and what it shows.
 const BRANCHES: [(&str, &str); 11] = [
@@ -55,6 +55,7 @@ impl<S: Subscriber> Layer<S> for Listener {
         if let Some(fields) = line.strip_prefix(" message=moving by force") {
             note_move_by_force(fields).expect("it names a tenant, a server and a generation");
         }
+        note_request(&line);
         // A disk may damage a layer before its upload. Nothing else here is beyond repair.
         demand!(level != Level::ERROR || line.contains("only copy"), "Logs", "an error:{line}");
     }
@@ -66,5 +67,17 @@ fn note_move_by_force(fields: &str) -> Option<()> {
     let from = Host::Server(field("from=")?.parse().ok()?);
     let generation = Generation(field("generation=")?.parse().ok()?);
     model::name(&field("tenant=")?.parse().ok()?, |name| name.moved_by_force(from, generation));
+    Some(())
+}
+
+/// Tells the model of a creation or deletion that a leader takes, and has its records backed up.
+fn note_request(line: &str) -> Option<()> {
+    let (verb, fields) = line.strip_prefix(" message=")?.split_once(" on request tenant=")?;
+    let tenant = fields.split(' ').next()?.parse().ok()?;
+    model::name(&tenant, |name| match verb {
+        "creating" => name.requests.creation_ordered(),
+        _ => name.requests.deletion_ordered(),
+    });
+    etcd::back_up_after_next_write();
     Some(())
 }

@@ -31,6 +31,7 @@ pub struct Plan {
 pub struct TenantPlan {
     pub name: TenantName,
     pub pages: Vec<PageNo>,
+    /// Those of its first incarnation. Each later one has a retention of its own.
     pub settings: TenantSettings,
     pub build: Build,
     /// Two writers that never resend, in place of the library's. Their log forks.
@@ -140,15 +141,7 @@ impl TenantPlan {
         };
         let gap = one_of(&[1, 1, 700, u64::MAX / count]);
         let first = one_of(&[0, u64::MAX - gap * (count - 1)]);
-        let retention = match number(0..5) {
-            0 => {
-                // Half of these have a minimum period, which the same draw decides.
-                let positions = scale(4000) - 1;
-                Retention::Positions { positions, min_seconds: positions % 2 * (positions % 8) }
-            }
-            1 => Retention::Seconds(scale(16)),
-            _ => Retention::default(),
-        };
+        let retention = draw_retention();
         TenantPlan {
             name: format!("t{ordinal}").parse().expect("it is a valid name"),
             pages: (0..count).map(|step| PageNo(first + step * gap)).collect(),
@@ -162,5 +155,17 @@ impl TenantPlan {
                 _ => 4000,
             },
         }
+    }
+}
+
+pub fn draw_retention() -> Retention {
+    match number(0..5) {
+        0 => {
+            // Half of these have a minimum period, which the same draw decides.
+            let positions = scale(4000) - 1;
+            Retention::Positions { positions, min_seconds: positions % 2 * (positions % 8) }
+        }
+        1 => Retention::Seconds(scale(16)),
+        _ => Retention::default(),
     }
 }

@@ -48,9 +48,9 @@ pub enum AttachFailure {
     /// The index, or this server, already has this generation or a higher one.
     #[error("generation {0} has the tenant")]
     Superseded(Generation),
-    /// The tenant has been deleted.
+    /// The tenant has been deleted, and the index has this generation.
     #[error("the tenant has been deleted")]
-    Deleted,
+    Deleted(Generation),
     /// The index cannot be read, or the attach was called off.
     #[error(transparent)]
     Failed(Error),
@@ -412,7 +412,7 @@ impl Host {
                 lost_to
             }
             Err(AttachFailure::Superseded(stored)) => Some(stored),
-            Err(AttachFailure::Deleted) => Some(slot.generation),
+            Err(AttachFailure::Deleted(_)) => Some(slot.generation),
             Err(AttachFailure::Failed(_)) => {
                 let waited = slot.ended.run_until_cancelled(sleep(RETRY_CORRUPT_AFTER)).await;
                 waited.map(|()| slot.generation)
@@ -455,7 +455,7 @@ impl Host {
                 Ok(Tenant::start(Attachment::new(context, committer, ended)))
             }
             Err(AttachError::Superseded { stored }) => Err(AttachFailure::Superseded(stored)),
-            Err(AttachError::Deleted { .. }) => Err(AttachFailure::Deleted),
+            Err(AttachError::Deleted { stored }) => Err(AttachFailure::Deleted(stored)),
             Err(error @ AttachError::Corrupt(_)) => {
                 tracing::error!(tenant = %name, %error, "could not attach");
                 Err(AttachFailure::Failed(Error::corrupt(error)))

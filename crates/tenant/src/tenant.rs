@@ -65,6 +65,12 @@ impl Tenant {
         self.0.generation
     }
 
+    /// Ends the attachment at once, so that it never again passes a check of its index. The end is
+    /// reported as a loss.
+    pub fn resign(&self) {
+        self.0.lose(self.0.generation);
+    }
+
     /// Its three marks.
     pub fn progress(&self) -> Progress {
         self.0.progress()

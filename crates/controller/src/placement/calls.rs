@@ -7,7 +7,7 @@ use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::time::Instant;
 
 use super::{Placement, after, intent, reissue, release};
-use crate::records::{Life, TenantRecord, UNSEEN};
+use crate::records::{Life, TenantRecord};
 use crate::roster::Run;
 
 /// One purge follows the tombstone. Another, much later, finds the writes that were still under way.
@@ -28,7 +28,8 @@ pub(crate) struct Call {
 pub(crate) enum Action {
     Attach(Intent),
     Detach,
-    Tombstone(Incarnation),
+    Delete(Incarnation),
+    ForceDelete(Option<Incarnation>),
     Purge { left: u8 },
     Inspect,
 }
@@ -64,7 +65,8 @@ impl Placement {
         let record = self.tenants.get(name)?;
         let call = |action, server, generation| {
             let run = self.roster.run(server)?;
-            let writes = matches!(action, Action::Attach(_) | Action::Tombstone(_));
+            let writes =
+                matches!(action, Action::Attach(_) | Action::Delete(_) | Action::ForceDelete(_));
             let attempt = writes.then(|| self.roster.attempt(server));
             Some(Call { tenant: name.clone(), generation, action, run, attempt })
         };
@@ -75,9 +77,10 @@ impl Placement {
         };
         match record.life {
             Life::Creating(_) | Life::Attaching(_) => {
-                call(Action::Attach(intent(record.life)?), record.server, record.generation)
+                call(Action::Attach(intent(record)?), record.server, record.generation)
             }
-            Life::Deleting(meant) => of_anyone(Action::Tombstone(meant)),
+            Life::Deleting(meant) => call(Action::Delete(meant), record.server, record.generation),
+            Life::ForceDeleting(meant) => of_anyone(Action::ForceDelete(meant)),
             Life::Unknown => of_anyone(Action::Inspect),
             Life::Attached(_) | Life::Deleted => {
                 match record.former.iter().find(|(id, _)| self.roster.is_in_touch(*id, now)) {
@@ -101,42 +104,47 @@ impl Placement {
             _ if record.generation != call.generation => return,
             (Action::Purge { left }, ..) if left == record.purges => record.purges -= 1,
 
-            (Action::Attach(_), life, Some(outcome)) if life.is_wanted() => match outcome {
+            (Action::Attach(_), Life::Creating(_), Some(Outcome::Deleted { stored })) => {
+                // This leader has confirmed no deletion since the request, so the request stands.
+                record.seen = record.seen.max(stored);
+                reissue(&mut record, stored);
+            }
+            (
+                Action::Attach(_),
+                Life::Creating(_) | Life::Attaching(_) | Life::Attached(_),
+                Some(outcome),
+            ) => match outcome {
                 Outcome::Attached { incarnation } => record.life = Life::Attached(incarnation),
                 Outcome::Superseded { stored } => reissue(&mut record, stored),
                 // The record is older than a deletion, and perhaps than a later create.
-                Outcome::Deleted | Outcome::Found { .. } => record.life = Life::Unknown,
+                Outcome::Deleted { .. } | Outcome::Found { .. } => {
+                    (record.life, record.pin) = (Life::Unknown, None);
+                }
             },
 
-            (Action::Tombstone(_), Life::Deleting(meant), Some(outcome)) => match outcome {
-                Outcome::Found { incarnation, .. }
-                    if meant == UNSEEN && record.dooms(incarnation) =>
-                {
-                    record.life = Life::Deleting(incarnation);
+            (Action::Delete(_), Life::Deleting(_), Some(outcome))
+            | (Action::ForceDelete(_), Life::ForceDeleting(_), Some(outcome))
+            | (Action::Inspect, Life::Unknown, Some(outcome)) => match outcome {
+                Outcome::Deleted { stored } => {
+                    release(&mut record);
+                    (record.life, record.purges) = (Life::Deleted, PURGES);
+                    record.generation = record.generation.max(stored);
+                    record.seen = record.seen.max(stored);
                 }
-                Outcome::Found { incarnation, stored } if incarnation > meant => {
-                    self.revive(&mut record, incarnation, stored, now);
+                Outcome::Found { incarnation, stored } => {
+                    self.adopt(&mut record, incarnation, stored, now);
+                    self.unfenced.insert(call.tenant.clone());
                 }
-                Outcome::Found { stored, .. } | Outcome::Superseded { stored } => {
-                    reissue(&mut record, stored);
-                }
-                Outcome::Deleted => (record.life, record.purges) = (Life::Deleted, PURGES),
+                Outcome::Superseded { stored } => reissue(&mut record, stored),
                 Outcome::Attached { .. } => return,
             },
-
-            (Action::Inspect, Life::Unknown, Some(Outcome::Found { incarnation, stored })) => {
-                self.revive(&mut record, incarnation, stored, now);
-            }
-            (Action::Inspect, Life::Unknown, Some(Outcome::Deleted)) => {
-                (record.life, record.purges) = (Life::Deleted, PURGES);
-            }
             _ => return,
         }
         self.put(&call.tenant, record);
     }
 
     /// Gives an owner to a tenant that the store has and the records had not.
-    fn revive(
+    fn adopt(
         &self,
         record: &mut TenantRecord,
         found: Incarnation,
@@ -144,11 +152,14 @@ impl Placement {
         now: Instant,
     ) {
         if record.generation > Generation(0) {
-            // The name has been deleted since the record was true, and nobody may have purged it.
+            // The name may have been deleted since the record was true, and not purged.
             record.purges = PURGES;
         }
-        (record.life, record.pin) = (Life::Attaching(found), None);
-        record.server = self.roster.first_owner(now).unwrap_or(record.server);
+        release(record);
+        record.life = Life::Attaching(found);
+        // A creation that a restart interrupted still has the pin that its user chose.
+        let pinned = self.roster.takers(now).find(|&id| Some(id) == record.pin);
+        record.server = pinned.or_else(|| self.roster.first_owner(now)).unwrap_or(record.server);
         reissue(record, stored);
     }
 

@@ -9,7 +9,7 @@
 
 use tidewell_protocol::control::{Census, Held};
 use tidewell_protocol::http::RouteAnswer;
-use tidewell_types::{ErrorCode, ServerId, TenantName};
+use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 
 use super::{Placement, release};
 use crate::records::{Life, TenantRecord};
@@ -19,23 +19,14 @@ impl Placement {
     pub(crate) fn knows(&self, name: &TenantName) -> bool {
         match self.record(name).map(|record| record.life) {
             None | Some(Life::Deleted) => self.has_census,
-            // The deletion may be long over, and the name in use again.
-            Some(Life::Deleting(_)) => self.is_confirmed(name),
-            Some(life) => life != Life::Unknown,
+            Some(Life::Creating(_) | Life::Attaching(_) | Life::Attached(_)) => true,
+            Some(Life::Deleting(_) | Life::ForceDeleting(_) | Life::Unknown) => false,
         }
     }
 
-    /// Whether a lack of a route means that the tenant does not exist. A create that an earlier
-    /// controller began may have been finished, and confirmed to its user.
-    pub(crate) fn knows_route(&self, name: &TenantName) -> bool {
-        let is_creating = self.record(name).is_some_and(|it| matches!(it.life, Life::Creating(_)));
-        self.knows(name) && (!is_creating || self.is_confirmed(name))
-    }
-
-    pub(super) fn is_unreadable(&self, name: &TenantName) -> bool {
-        let failure = self.unfinished.get(name).and_then(Option::as_ref);
-        self.record(name).is_some_and(|record| record.life == Life::Unknown)
-            && failure.is_some_and(|failure| failure.code == ErrorCode::Corrupt)
+    /// Why the name's index cannot be read, if that is what stopped the last call for it.
+    pub(super) fn index_damage(&self, name: &TenantName) -> Option<&Error> {
+        self.unfinished.get(name)?.as_ref().filter(|failure| failure.code == ErrorCode::Corrupt)
     }
 
     /// Takes a server's word for a tenant, unless the record is as new.
@@ -43,7 +34,7 @@ impl Placement {
         let &Held { ref tenant, incarnation, generation } = held;
         let mut record = self.record(tenant).cloned().unwrap_or(TenantRecord::blank(server));
         let is_its_own = record.server == server && record.life.is_wanted();
-        if generation > record.generation && !record.dooms(incarnation) {
+        if generation > record.generation {
             if !is_its_own {
                 release(&mut record);
             }
@@ -58,9 +49,10 @@ impl Placement {
         self.put(tenant, record);
     }
 
-    /// Whether no server can have a higher generation of the tenant than its record.
+    /// Whether no server can have a higher generation of the tenant than its record, and no earlier
+    /// order can still delete it.
     pub(crate) fn is_confirmed(&self, name: &TenantName) -> bool {
-        !self.unconfirmed.contains(name)
+        !self.unconfirmed.contains(name) && !self.unfenced.contains(name)
     }
 
     pub(crate) fn unconfirmed_count(&self) -> usize {
@@ -95,8 +87,13 @@ impl Placement {
     pub(crate) fn accept_census(&mut self, census: &Census, lister: ServerId) {
         for name in self.unaccounted(census) {
             let record = self.record(name).cloned().unwrap_or(TenantRecord::blank(lister));
-            self.put(name, TenantRecord { life: Life::Unknown, ..record });
+            self.put(name, TenantRecord { life: Life::Unknown, pin: None, ..record });
         }
-        (self.has_census, self.roster.is_complete) = (true, true);
+        self.has_census = true;
+    }
+
+    /// Notes that every server that is running has had the time to register.
+    pub(crate) fn end_registration(&mut self) {
+        self.roster.is_complete = true;
     }
 }

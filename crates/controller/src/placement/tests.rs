@@ -1,14 +1,14 @@
 mod balance;
+mod deletion;
 mod failover;
+mod late_calls;
 mod rebuild;
 mod survey;
 
 use std::time::Duration;
 
-use proptest::prelude::*;
-use proptest::sample::Index;
 use tidewell_protocol::control::{Census, Lost, Outcome, StoreReach};
-use tidewell_types::ErrorCode;
+use tidewell_types::{ErrorCode, Incarnation};
 
 use super::*;
 
@@ -17,6 +17,7 @@ const HOUR: Duration = Duration::from_secs(3600);
 const TIMING: Timing = Timing {
     silence: SILENCE,
     failover: Duration::from_millis(4500),
+    registration: Duration::from_secs(6),
     hold: HOUR,
     handover: HOUR,
     operation: HOUR,
@@ -38,6 +39,7 @@ impl World {
         let mut world = World { placement, now, boots: vec![0; servers as usize] };
         (0..servers).for_each(|server| _ = world.register(server, 100).unwrap());
         world.placement.accept_census(&Census::default(), ServerId(0));
+        world.placement.end_registration();
         world
     }
 
@@ -187,40 +189,6 @@ fn a_former_owner_is_told_when_it_comes_back() {
     assert_eq!((call.action, call.run.server.0, call.generation.0), (Action::Detach, 0, 1));
 }
 
-#[derive(Clone, Debug)]
-enum Event {
-    Create,
-    Delete,
-    Migrate {
-        server: u32,
-        force: bool,
-    },
-    RestartServer(u32),
-    /// The servers of these bits register again at once. The others are known only by their records.
-    RestartController(u8),
-    OnlyHear(u32),
-    /// Sends the call that is due.
-    Send,
-    /// Runs any call that was ever sent, however late and often, and may lose the answer.
-    Land {
-        call: Index,
-        answer: bool,
-    },
-}
-
-fn event() -> impl Strategy<Value = Event> {
-    prop_oneof![
-        2 => Just(Event::Create),
-        1 => Just(Event::Delete),
-        1 => (0..3u32, any::<bool>()).prop_map(|(server, force)| Event::Migrate { server, force }),
-        1 => (0..3u32).prop_map(Event::RestartServer),
-        1 => prop_oneof![Just(0), Just(7), 1..7u8].prop_map(Event::RestartController),
-        1 => (0..3u32).prop_map(Event::OnlyHear),
-        4 => Just(Event::Send),
-        8 => any::<(Index, bool)>().prop_map(|(call, answer)| Event::Land { call, answer }),
-    ]
-}
-
 /// One name's remote index, by its rules, and the incarnations that have objects.
 #[derive(Default)]
 struct Bucket {
@@ -230,140 +198,68 @@ struct Bucket {
 }
 
 impl Bucket {
-    fn found(&self) -> Option<Outcome> {
-        self.tenant.map(|incarnation| Outcome::Found { incarnation, stored: self.generation })
+    fn inspect(&self) -> Outcome {
+        let stored = self.generation;
+        let found = |incarnation| Outcome::Found { incarnation, stored };
+        self.tenant.map_or(Outcome::Deleted { stored }, found)
     }
 
     fn run(&mut self, call: &Call) -> Option<Outcome> {
-        let attach = match call.action {
+        let stored = self.generation;
+        Some(match call.action {
             Action::Detach => return None,
             Action::Purge { .. } => {
                 self.objects.retain(|&incarnation| Some(incarnation) == self.tenant);
                 return None;
             }
-            Action::Inspect => return Some(self.found().unwrap_or(Outcome::Deleted)),
-            Action::Attach(intent) => Some(intent),
-            Action::Tombstone(meant) if self.tenant > Some(meant) => return self.found(),
-            Action::Tombstone(_) => None,
-        };
-        if attach.is_none() && call.generation <= self.generation {
-            let superseded = Outcome::Superseded { stored: self.generation };
-            return Some(if self.tenant.is_some() { superseded } else { Outcome::Deleted });
-        }
-        if call.generation < self.generation {
-            return Some(Outcome::Superseded { stored: self.generation });
-        }
-        self.tenant = match attach {
-            Some(Intent::Existing(tenant)) if self.tenant != Some(tenant) => {
-                return Some(Outcome::Deleted);
+            Action::Inspect | Action::ForceDelete(_) => self.inspect(),
+            Action::Delete(meant) if self.tenant != Some(meant) => self.inspect(),
+            Action::Delete(_) if call.generation != stored => Outcome::Superseded { stored },
+            Action::Delete(_) => {
+                (self.tenant, self.generation) = (None, after(stored));
+                self.inspect()
             }
-            Some(_) => self.tenant.or(Some(Incarnation(call.generation.0))),
-            None => None,
-        };
-        self.generation = call.generation;
-        self.objects.extend(self.tenant);
-        Some(self.tenant.map_or(Outcome::Deleted, |incarnation| Outcome::Attached { incarnation }))
+            Action::Attach(Intent::Existing(tenant)) if self.tenant != Some(tenant) => {
+                Outcome::Deleted { stored }
+            }
+            Action::Attach(Intent::Create { seen, .. })
+                if self.tenant.is_none() && stored > seen =>
+            {
+                Outcome::Deleted { stored }
+            }
+            Action::Attach(_) if call.generation < stored => Outcome::Superseded { stored },
+            Action::Attach(_) => {
+                let incarnation = *self.tenant.get_or_insert(Incarnation(call.generation.0));
+                self.generation = call.generation;
+                self.objects.insert(incarnation);
+                Outcome::Attached { incarnation }
+            }
+        })
     }
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(2000))]
+impl World {
+    /// Starts the controller again on these records, as a storage gives them back.
+    fn restore(&mut self, Records { tenants, servers }: Records) {
+        let tenants = serde_json::from_value(serde_json::to_value(tenants).unwrap()).unwrap();
+        self.placement = Placement::new(Records { tenants, servers }, TIMING, self.now);
+    }
 
-    #[test]
-    fn late_calls_and_restarts_never_share_a_generation_nor_mix_up_incarnations(
-        events in prop::collection::vec(event(), 0..120),
-    ) {
-        let (mut world, mut bucket, tenant) = (World::new(3), Bucket::default(), name("a"));
-        let mut saved = world.placement.take_changed();
-        let mut holders = HashMap::new();
-        let mut sent: Vec<Call> = Vec::new();
-        // While the user wants the tenant: the generation of its create.
-        let mut created = None;
-        let mut registered = [true; 3];
-
-        for (event, boot) in events.into_iter().zip(1000..) {
-            let mut given = None;
-            match event {
-                Event::Create if world.create(&tenant, None) => {
-                    created = created.or(world.placement.record(&tenant).map(|it| it.generation));
-                }
-                Event::Delete if world.placement.delete(&tenant).is_ok() => created = None,
-                Event::Migrate { server, force } => {
-                    _ = world.placement.migrate(&tenant, &Migrate { server: ServerId(server), force });
-                }
-                Event::RestartServer(server) => {
-                    registered[server as usize] = true;
-                    given = world.register(server, boot).unwrap().pop().map(|attach| Call {
-                        tenant: attach.tenant,
-                        generation: attach.generation,
-                        action: Action::Attach(attach.intent),
-                        run: Run { server: ServerId(server), boot, url: String::new() },
-                        attempt: attach.attempt,
-                    });
-                }
-                Event::RestartController(back) => {
-                    let mut latest = saved.clone();
-                    latest.tenants.drain(..latest.tenants.len().saturating_sub(1));
-                    world.placement = Placement::new(latest, TIMING, world.now);
-                    world.placement.accept_census(&Census::default(), ServerId(0));
-                    for (server, boot) in (0..).zip(world.boots.clone()) {
-                        registered[server as usize] = back & (1 << server) != 0;
-                        if registered[server as usize] {
-                            world.register(server, boot).unwrap();
-                        }
-                    }
-                }
-                Event::OnlyHear(server) => {
-                    world.now += SILENCE;
-                    let is_known = world.heartbeat(server, world.boots[server as usize], vec![]);
-                    prop_assert_eq!(is_known, registered[server as usize]);
-                }
-                Event::Send => given = world.next_call(&tenant),
-                Event::Land { call, answer } if !sent.is_empty() => {
-                    // Recent calls are likelier, or little would ever finish.
-                    let call = &sent[sent.len() - 1 - call.index(sent.len()).pow(2) / sent.len()];
-                    let outcome = bucket.run(call);
-                    if answer {
-                        world.placement.answered(call, outcome, world.now);
-                    }
-                }
-                Event::Create | Event::Delete | Event::Land { .. } => {}
-            }
-            let changed = world.placement.take_changed();
-            saved.tenants.extend(changed.tenants);
-            saved.servers.extend(changed.servers);
-
-            let writes = |call: &&Call| matches!(call.action, Action::Attach(_) | Action::Tombstone(_));
-            if let Some(call) = given.as_ref().filter(writes) {
-                // Any server may write a tombstone, but none in a generation that one attaches with.
-                let run = (call.run.server, world.boots[call.run.server.0 as usize]);
-                prop_assert_eq!(call.run.boot, run.1, "the call is for a run that was replaced");
-                let holder = Some(run).filter(|_| !matches!(call.action, Action::Tombstone(_)));
-                prop_assert_eq!(*holders.entry(call.generation).or_insert(holder), holder);
-            }
-            sent.extend(given);
-            if let Some(route) = world.placement.route(&tenant) {
-                prop_assert_eq!(Some(route.incarnation), bucket.tenant);
-                prop_assert!(created.is_some_and(|created| route.incarnation.0 >= created.0));
-            }
+    fn converge(&mut self, bucket: &mut Bucket) {
+        while let Some(call) = self.next_call(&name("a")) {
+            self.placement.answered(&call, bucket.run(&call), self.now);
         }
+    }
 
-        for (server, boot) in (0..).zip(world.boots.clone()) {
-            if !world.heartbeat(server, boot, vec![]) {
-                world.register(server, boot).unwrap();
-            }
-        }
-        for _ in 0..10 {
-            if let Some(call) = world.next_call(&tenant) {
-                world.placement.answered(&call, bucket.run(&call), world.now);
-            }
-        }
-        prop_assert_eq!(world.placement.unfinished().len(), 0);
-        prop_assert_eq!(world.placement.route(&tenant).is_some(), created.is_some());
-        prop_assert_eq!(bucket.tenant.is_some(), created.is_some());
-        prop_assert_eq!(bucket.objects, bucket.tenant.into_iter().collect());
-        let servers = world.placement.roster().describe(world.now);
-        let load: u64 = servers.iter().map(|server| server.tenants).sum();
-        prop_assert_eq!(load, u64::from(created.is_some()));
+    fn take_census(&mut self, bucket: &Bucket) {
+        let mut census = Census::default();
+        if bucket.tenant.is_some() { &mut census.living } else { &mut census.deleted }
+            .push(name("a"));
+        self.placement.accept_census(&census, ServerId(0));
+    }
+
+    /// Takes the first step of a request that names no incarnation.
+    fn delete(&mut self, name: &TenantName) -> Result<bool, Error> {
+        self.placement.delete(name, &mut Deletion::new(None, false))
     }
 }

@@ -102,3 +102,19 @@ async fn an_old_record_of_a_create_does_not_pass_its_tenant_off_as_a_later_one()
     let deleted = rig.ask("DELETE", &format!("{TENANT}?incarnation=1"), Value::Null).await;
     assert_eq!(deleted.status, 503);
 }
+
+#[tokio::test]
+async fn an_unconfirmed_record_leads_to_no_final_refusal() {
+    let timing = Timing { hold: BRIEF, operation: BRIEF, registration: TIMELESS.hold, ..TIMELESS };
+    let rig = Rig::new(timing).await;
+    let mut server = rig.add_server(0).await;
+    claim(&rig, &server).await;
+    // With incarnation 23 in its URL, the request would be refused by the owner of a later tenant.
+    assert_eq!(rig.get(TENANT).await.status, 503);
+    let delete = rig.ask("DELETE", &format!("{TENANT}?incarnation=34"), Value::Null).await;
+    assert_eq!(delete.status, 503);
+    assert!(server.requests.try_recv().is_err(), "a deletion was ordered from an old record");
+    // The bucket has been listed, but other servers may still be on their way.
+    let moved = rig.ask("POST", "/v1/tenants/a/migrate", json!({"server": 1})).await;
+    assert_eq!(moved.status, 503);
+}

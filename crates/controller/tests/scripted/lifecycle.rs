@@ -12,8 +12,8 @@ const TENANT: &str = "/v1/tenants/a";
 const MIGRATE: &str = "/v1/tenants/a/migrate";
 const FLUSH: &str = "/v1/tenants/a/flush";
 
-fn deleted() -> Value {
-    json!({"outcome": "deleted"})
+fn deleted(stored: u64) -> Value {
+    json!({"outcome": "deleted", "stored": stored})
 }
 
 #[tokio::test]
@@ -59,11 +59,15 @@ async fn a_delete_is_answered_at_the_tombstone_and_its_purge_survives_a_restart(
     let mut server = rig.add_server(0).await;
     rig.create(&mut server).await;
     let deleting = rig.start("DELETE", TENANT, Value::Null);
-    let tombstone = server.expect(DELETE_PATH, Some(2)).await;
-    assert_eq!(rig.get(TENANT).await.status, 404);
+    let tombstone = server.expect(DELETE_PATH, Some(1)).await;
+    // Until the tombstone is confirmed the tenant may live on, so it is neither routed nor denied.
+    let routes = rig.ask("POST", "/v1/routes", json!(["a"])).await;
+    assert_eq!(routes.body, json!([{"undecided": "a"}]));
+    let held = rig.start("GET", TENANT, Value::Null);
     assert!(!deleting.is_finished());
-    tombstone.answer(deleted());
+    tombstone.answer(deleted(2));
     assert_eq!(deleting.await.unwrap().status, 200);
+    assert_eq!(held.await.unwrap().status, 404);
 
     server.expect(DETACH_PATH, Some(1)).await.answer(Value::Null);
     let _interrupted = server.expect(PURGE_PATH, None).await;
@@ -78,15 +82,23 @@ async fn a_create_that_races_a_delete_neither_revives_nor_adopts_the_old_tenant(
     let rig = Rig::new(TIMELESS).await;
     let mut server = rig.add_server(0).await;
     let first = rig.start("PUT", TENANT, Value::Null);
-    let late = server.expect(ATTACH_PATH, Some(1)).await;
+    let attach = server.expect(ATTACH_PATH, Some(1)).await;
     let deleting = rig.start("DELETE", TENANT, Value::Null);
-    let tombstone = server.expect(DELETE_PATH, Some(2)).await;
-    late.answer(attached(1));
+    // Only an owner deletes, so the creation is finished first. Its state is never told.
+    attach.answer(attached(1));
+    let mut unanswered = Vec::new();
+    let tombstone = loop {
+        match server.requests.recv().await.unwrap() {
+            state if state.path == TENANT => unanswered.push(state),
+            order => break order,
+        }
+    };
+    assert_eq!((&*tombstone.path, &tombstone.body["generation"]), (DELETE_PATH, &json!(1)));
     assert_eq!(first.await.unwrap().body["code"], "conflict");
 
     let second = rig.start("PUT", TENANT, Value::Null);
     assert_eq!(rig.get("/v1/tenants").await.body, json!([]));
-    tombstone.answer(deleted());
+    tombstone.answer(deleted(2));
     assert_eq!(deleting.await.unwrap().status, 200);
     // The create does not wait for the purge, which is never answered, so they come in any order.
     let (mut purges, mut has_answered) = (Vec::new(), false);
@@ -193,12 +205,26 @@ async fn a_delete_that_finds_a_later_tenant_spares_it_and_says_so() {
     let mut server = rig.add_server(0).await;
     rig.create(&mut server).await;
     let deleting = rig.start("DELETE", TENANT, Value::Null);
-    server.expect(DELETE_PATH, Some(2)).await.answer(json!({"outcome": "superseded", "stored": 2}));
-    let raised = server.expect(DELETE_PATH, Some(3)).await;
-    assert_eq!(raised.body["incarnation"], 1);
-    raised.answer(json!({"outcome": "found", "incarnation": 4, "stored": 6}));
+    server.expect(DELETE_PATH, Some(1)).await.answer(json!({"outcome": "superseded", "stored": 2}));
+    // No order is raised past the index. The tenant is attached again, and its new owner is asked.
+    server.attaches(3, 1).await;
+    let repeated = server.expect(DELETE_PATH, Some(3)).await;
+    assert_eq!(repeated.body["incarnation"], 1);
+    repeated.answer(json!({"outcome": "found", "incarnation": 4, "stored": 6}));
+    let attach = server.expect(ATTACH_PATH, Some(7)).await;
+    assert_eq!(attach.body["intent"], json!({"existing": 4}));
+    attach.answer(attached(4));
     assert_eq!(deleting.await.unwrap().body["code"], "conflict");
-    assert_eq!(server.expect(ATTACH_PATH, Some(7)).await.body["intent"], json!({"existing": 4}));
+}
+
+#[tokio::test]
+async fn a_create_that_asks_for_other_settings_than_the_tenant_has_is_a_conflict() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    let other = rig.start("PUT", TENANT, json!({"settings": {"retention": {"positions": 1}}}));
+    server.tells_state(1).await;
+    assert_eq!(other.await.unwrap().body["code"], "conflict");
 }
 
 #[tokio::test]
@@ -229,5 +255,6 @@ async fn a_delete_that_comes_late_spares_a_later_tenant_than_it_names() {
     assert_eq!(rig.get("/v1/tenants/a/route").await.body["incarnation"], 5);
 
     assert_eq!(delete(5).await, 503, "no server writes the tombstone");
-    assert_eq!(rig.get("/v1/tenants/a/route").await.status, 404);
+    let routes = rig.ask("POST", "/v1/routes", json!(["a"])).await;
+    assert_eq!(routes.body, json!([{"undecided": "a"}]));
 }

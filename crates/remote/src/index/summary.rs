@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tidewell_layer::{LayerId, Stratum};
-use tidewell_types::{Generation, Incarnation, Lsn, Malformed, Mark, TenantName};
+use tidewell_types::{Generation, Incarnation, Lsn, Malformed, Mark, TenantName, TenantSettings};
 
 use super::format::{Decoded, Root, decode_chunk, decode_root};
 
@@ -33,6 +33,8 @@ pub struct RootSummary {
     pub durable: Mark,
     /// The lowest position that can be read.
     pub horizon: Lsn,
+    /// The tenant's settings, or the defaults if it is deleted.
+    pub settings: TenantSettings,
     /// The chunks, which name the older layers: see [`summarize_chunk`].
     pub chunks: Vec<NamedObject>,
     /// The layers that the root itself names. A shared image layer may be here more than once.
@@ -49,6 +51,7 @@ pub fn summarize_root(body: &[u8]) -> Result<RootSummary, Malformed> {
             sequence: head.sequence,
             durable: head.durable(),
             horizon: head.horizon,
+            settings: head.settings,
             chunks: chunks
                 .iter()
                 .map(|c| NamedObject { key: c.key(), bytes: c.bytes, layer: None })
@@ -62,6 +65,7 @@ pub fn summarize_root(body: &[u8]) -> Result<RootSummary, Malformed> {
             sequence: 0,
             durable: Mark::default(),
             horizon: Lsn(0),
+            settings: TenantSettings::default(),
             chunks: Vec::new(),
             layers: Vec::new(),
         },

@@ -54,10 +54,12 @@ async fn a_creation_that_lands_after_the_deletion_does_not_revive_the_tenant() {
     let (held, mut create) =
         (creator.hold(Logged::is_write), pin!(Owner::try_attach(creator.store(), 1)));
     until_caught(&held, &mut create).await;
-    delete_tenant(&bucket.store(), &tenant(), Incarnation(1), Generation(2)).await.unwrap();
+    // Only an owner deletes, so another finishes the creation first.
+    Owner::attach(bucket.store(), 2).await;
+    delete_tenant(&bucket.store(), &tenant(), Incarnation(2), Generation(3)).await.unwrap();
     held.release();
-    assert_eq!(create.await.err(), Some(AttachError::Superseded { stored: Generation(2) }));
-    assert_eq!(existing(&bucket, 3).await, Some(AttachError::Deleted { stored: Generation(2) }));
+    assert_eq!(create.await.err(), Some(AttachError::Deleted { stored: Generation(3) }));
+    assert_eq!(existing(&bucket, 4).await, Some(AttachError::Deleted { stored: Generation(3) }));
 }
 
 #[tokio::test(start_paused = true)]

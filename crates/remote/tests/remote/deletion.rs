@@ -3,7 +3,10 @@
 use std::sync::mpsc;
 
 use tidewell_remote::testing::{Kind, TestBucket};
-use tidewell_remote::{CommitError, DeleteError, Deleter, Edit, delete_tenant, purge, purge_dead};
+use tidewell_remote::{
+    AttachError, CommitError, DeleteError, Deleter, Edit, Expect, Store, Tombstone, attach,
+    delete_tenant, delete_unreadable, purge, purge_dead,
+};
 use tidewell_types::{Generation, Incarnation};
 use tokio_util::sync::CancellationToken;
 
@@ -105,6 +108,54 @@ async fn a_purge_that_comes_late_removes_the_old_tenant_and_spares_the_new_one()
     assert_eq!(bucket.keys(), ["indexes/t", "objects/t/10/10-0"]);
 }
 
+async fn force(store: &Store, meant: u64, generation: u64) -> Result<Tombstone, DeleteError> {
+    let (meant, permission) = (Some(Incarnation(meant)), async { Ok::<_, ()>(()) });
+    delete_unreadable(store, &tenant(), meant, Generation(generation), permission).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_later_attach_cancels_a_deletion_for_ever() {
+    let bucket = TestBucket::new(1);
+    let store = bucket.store();
+    Owner::attach(store.clone(), 1).await;
+    Owner::attach(store.clone(), 2).await;
+    for generation in [2, 4, 99] {
+        let late = delete_tenant(&store, &tenant(), Incarnation(1), Generation(generation)).await;
+        assert_eq!(late, Err(DeleteError::Superseded { stored: Generation(2) }));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn force_replaces_only_the_unreadable_version_that_it_read() {
+    let bucket = TestBucket::new(1);
+    let (store, name) = (bucket.store(), tenant());
+    Owner::attach(store.clone(), 1).await;
+    let sound = bucket.object("indexes/t").unwrap();
+    assert!(matches!(force(&store, 1, 2).await, Err(DeleteError::Spared { .. })));
+
+    bucket.plant("indexes/t", "garbage");
+    let repair = async {
+        bucket.plant("indexes/t", sound.clone());
+        Ok::<_, ()>(())
+    };
+    delete_unreadable(&store, &name, None, Generation(2), repair).await.unwrap().unwrap_err();
+    assert_eq!(bucket.object("indexes/t"), Some(sound));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_creation_does_not_replace_a_tombstone_that_its_sender_never_saw() {
+    let bucket = TestBucket::new(1);
+    let (store, name) = (bucket.store(), tenant());
+    Owner::attach(store.clone(), 1).await;
+    delete_tenant(&store, &name, Incarnation(1), Generation(2)).await.unwrap();
+    let create = async |seen| {
+        let expect = Expect::Create { settings: Default::default(), seen: Generation(seen) };
+        attach(&store, &name, Generation(9), expect).await.map(drop)
+    };
+    assert_eq!(create(1).await, Err(AttachError::Deleted { stored: Generation(2) }));
+    assert_eq!(create(2).await, Ok(()));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_tenant_whose_index_is_unreadable_or_gone_can_be_deleted_above_its_objects() {
     for lost in [false, true] {
@@ -116,13 +167,11 @@ async fn a_tenant_whose_index_is_unreadable_or_gone_can_be_deleted_above_its_obj
         } else {
             bucket.plant("indexes/t", "garbage")
         }
-        let too_low = delete_tenant(&store, &tenant(), Incarnation(5), Generation(4)).await;
+        let unforced = delete_tenant(&store, &tenant(), Incarnation(5), Generation(6)).await;
+        assert!(matches!(unforced, Err(DeleteError::Corrupt(_))), "{unforced:?}");
+        let too_low = force(&store, 5, 4).await;
         assert_eq!(too_low, Err(DeleteError::Superseded { stored: Generation(5) }));
-        purge(
-            &store,
-            &delete_tenant(&store, &tenant(), Incarnation(5), Generation(6)).await.unwrap(),
-        )
-        .await;
+        purge(&store, &force(&store, 5, 6).await.unwrap()).await;
         assert_eq!(bucket.keys(), ["indexes/t"]);
     }
 }
@@ -135,7 +184,10 @@ async fn no_generation_lifts_a_tombstone_over_a_later_tenant_even_if_its_index_i
     let spared = DeleteError::Spared { incarnation: Incarnation(3), stored: Generation(3) };
     for index in [bucket.object("indexes/t").unwrap(), "garbage".into()] {
         bucket.plant("indexes/t", index.clone());
-        assert_eq!(delete_tenant(&store, &name, Incarnation(1), Generation(99)).await, Err(spared));
+        for generation in [4, 99] {
+            delete_tenant(&store, &name, Incarnation(1), Generation(generation)).await.unwrap_err();
+            assert_eq!(force(&store, 1, generation).await.as_ref(), Err(&spared));
+        }
         assert_eq!(bucket.object("indexes/t"), Some(index));
     }
 }

@@ -16,7 +16,7 @@ use crate::transfer::{noise, plant, upload};
 const AT_ONCE: Duration = Duration::from_millis(100);
 
 async fn create(store: &Store, tenant: usize) -> Owner {
-    let (tenant, expect) = (format!("t{tenant}"), Expect::Create(TenantSettings::default()));
+    let (tenant, expect) = (format!("t{tenant}"), Expect::first(TenantSettings::default()));
     let committer = attach(store, &tenant.parse().unwrap(), Generation(1), expect).await.unwrap();
     Owner { store: store.clone(), committer }
 }

@@ -44,7 +44,8 @@ pub struct Owner {
 impl Owner {
     /// Creates the tenant, or takes it over.
     pub async fn try_attach(store: Store, generation: u64) -> Result<Owner, AttachError> {
-        let expect = Expect::Create(TenantSettings::default());
+        let expect =
+            Expect::Create { settings: TenantSettings::default(), seen: Generation(generation) };
         let committer = attach(&store, &tenant(), Generation(generation), expect).await?;
         Ok(Owner { store, committer })
     }

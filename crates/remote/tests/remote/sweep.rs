@@ -62,7 +62,8 @@ async fn a_sweep_that_is_overtaken_by_commits_or_by_a_new_owner_spares_all_they_
 #[tokio::test(start_paused = true)]
 async fn higher_generations_and_foreign_keys_are_left_alone_and_all_that_is_older_goes() {
     let bucket = TestBucket::new(1);
-    delete_tenant(&bucket.store(), &tenant(), Incarnation(1), Generation(3)).await.unwrap();
+    Owner::attach(bucket.store(), 2).await;
+    delete_tenant(&bucket.store(), &tenant(), Incarnation(2), Generation(3)).await.unwrap();
     Owner::attach(bucket.store(), 4).await;
     let owner = Owner::attach(bucket.store(), 6).await;
     let kept = ["t/4/10-0", "t/4/6-0", "t/4/7-0.chunk", "t/4/notes", "t/9/9-0", "t2/1/1-0"];

@@ -8,12 +8,14 @@ use axum::body::Body;
 use axum::extract::State;
 use parking_lot::MutexGuard;
 use tidewell_protocol::control::{
-    Attach, Census, Delete, Detach, Outcome, PublishHeat, Subject, WARM_LIMIT, Warm,
+    Attach, Census, Delete, Detach, ForceDelete, Outcome, PublishHeat, Subject, WARM_LIMIT, Warm,
 };
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
-use tidewell_remote::{DeleteError, delete_tenant, identify, purge_dead};
+use tidewell_remote::{
+    DeleteError, Identity, Tombstone, delete_tenant, delete_unreadable, identify, purge_dead,
+};
 use tidewell_tenant::{AttachFailure, Loss};
-use tidewell_types::{Error, Generation, TenantName};
+use tidewell_types::{Error, ErrorCode, Generation, TenantName};
 
 use crate::heartbeat;
 use crate::server::Server;
@@ -56,7 +58,7 @@ pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, 
     Ok(Json(match attached.await {
         Ok(tenant) => Outcome::Attached { incarnation: tenant.namespace().incarnation },
         Err(AttachFailure::Superseded(stored)) => Outcome::Superseded { stored },
-        Err(AttachFailure::Deleted) => Outcome::Deleted,
+        Err(AttachFailure::Deleted(stored)) => Outcome::Deleted { stored },
         Err(AttachFailure::Failed(error)) => return Err(error.into()),
     }))
 }
@@ -79,18 +81,53 @@ pub async fn warm(State(server): Shared, body: Body) -> Result<Json<()>, Refusal
     Ok(Json(server.host.warm(tenant, incarnation, WARM_LIMIT).await?))
 }
 
+/// The attachment ends before the server can register again. So no later leader vouches for it, and
+/// that leader's first attach either finds the tombstone or keeps the tombstone out for ever.
 pub async fn delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
     let Delete { tenant, incarnation, generation, boot, attempt } =
         parse_body(body, SMALL_BODY_BYTES).await?;
-    drop(admit(&server, boot, attempt).await?);
-    Ok(Json(match delete_tenant(&server.store, &tenant, incarnation, generation).await {
-        Ok(_) => {
-            let_go(&server, tenant, generation).await;
-            Outcome::Deleted
+    let owner = server.find(&tenant, None, None, START_LIMIT).await;
+    {
+        let _attempt = admit(&server, boot, attempt).await?;
+        match owner {
+            Ok(it)
+                if (it.namespace().incarnation, it.generation()) == (incarnation, generation) =>
+            {
+                it.resign();
+            }
+            Err(attaching) if attaching.code == ErrorCode::Unavailable => {
+                return Err(attaching.into());
+            }
+            _ => return Ok(Json(Outcome::Superseded { stored: generation })),
         }
+    }
+    let next = Generation(generation.0.saturating_add(1));
+    let deleted = delete_tenant(&server.store, &tenant, incarnation, next).await;
+    Ok(Json(outcome_of_deletion(deleted, generation)))
+}
+
+/// The leader must still lead after the index has been read, or the order could be for an earlier
+/// tenant of the name than the one whose index that is.
+pub async fn force_delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
+    let ForceDelete { tenant, incarnation, generation, boot, attempt } =
+        parse_body(body, SMALL_BODY_BYTES).await?;
+    drop(admit(&server, boot, attempt).await?);
+    let permission = async {
+        server.leader_check.goes_on().await;
+        admit(&server, boot, attempt).await.map(drop)
+    };
+    let deleted = delete_unreadable(&server.store, &tenant, incarnation, generation, permission);
+    Ok(Json(outcome_of_deletion(deleted.await?, generation)))
+}
+
+fn outcome_of_deletion(deleted: Result<Tombstone, DeleteError>, ordered: Generation) -> Outcome {
+    match deleted {
+        Ok(tombstone) => Outcome::Deleted { stored: tombstone.generation() },
         Err(DeleteError::Superseded { stored }) => Outcome::Superseded { stored },
         Err(DeleteError::Spared { incarnation, stored }) => Outcome::Found { incarnation, stored },
-    }))
+        // The attach that follows will report the damage.
+        Err(DeleteError::Corrupt(_)) => Outcome::Superseded { stored: ordered },
+    }
 }
 
 pub async fn purge(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
@@ -101,9 +138,11 @@ pub async fn purge(State(server): Shared, body: Body) -> Result<Json<()>, Refusa
 
 pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
     let Subject { tenant } = parse_body(body, SMALL_BODY_BYTES).await?;
-    Ok(Json(match identify(&server.store, &tenant).await.map_err(Error::corrupt)? {
-        Some((incarnation, stored)) => Outcome::Found { incarnation, stored },
-        None => Outcome::Deleted,
+    let Identity { incarnation, generation: stored } =
+        identify(&server.store, &tenant).await.map_err(Error::corrupt)?;
+    Ok(Json(match incarnation {
+        Some(incarnation) => Outcome::Found { incarnation, stored },
+        None => Outcome::Deleted { stored },
     }))
 }
 

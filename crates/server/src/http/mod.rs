@@ -16,8 +16,8 @@ use axum::response::Response;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use tidewell_protocol::control::{
-    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, INSPECT_PATH, PUBLISH_HEAT_PATH,
-    PURGE_PATH, WARM_PATH,
+    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, FORCE_DELETE_PATH, INSPECT_PATH,
+    PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
@@ -49,6 +49,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route(ATTACH_PATH, post(control::attach))
         .route(DETACH_PATH, post(control::detach))
         .route(DELETE_PATH, post(control::delete))
+        .route(FORCE_DELETE_PATH, post(control::force_delete))
         .route(PUBLISH_HEAT_PATH, post(control::publish_heat))
         .route(WARM_PATH, post(control::warm))
         .route(PURGE_PATH, post(control::purge))

@@ -66,7 +66,6 @@ pub fn start(cluster: &mut Cluster) {
         });
     };
     for tenant in plan.tenants.iter().cloned().map(Arc::new) {
-        model::name(&tenant.name, |name| name.set_retention(tenant.settings.retention));
         employ(&|user| Box::pin(operator::create_and_delete(user, tenant.clone())));
         employ(&|user| Box::pin(routes::ask(user, tenant.clone())));
         employ(&|user| Box::pin(routes::knock(user, tenant.clone())));

@@ -1,5 +1,6 @@
 //! Operators, who create, delete, move and meddle with tenants while they are in use.
 
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,49 +8,93 @@ use tidewell_client::Client;
 use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Error, ErrorCode, Lsn, Mark, ServerId, TenantName, TenantSettings};
-use tokio::time::sleep;
 
 use super::{Job, User, rest};
 use crate::dice::{chance, number, one_of, scale};
 use crate::model::{self, Id};
-use crate::plan::{Build, Plan, TenantPlan};
+use crate::plan::{Build, Plan, TenantPlan, draw_retention};
 use crate::tally::{count, demand, trace};
+use crate::world;
+
+const HASTE: Duration = Duration::from_secs(1);
 
 /// The tenant exists when this returns.
 pub async fn create_and_delete(User { client, .. }: User, plan: Arc<TenantPlan>) {
-    let (name, request) = (&plan.name, CreateTenant { server: None, settings: plan.settings });
+    let (name, mut settings) = (&plan.name, plan.settings);
     loop {
-        while let Err(error) = client.create_tenant(name, &request).await {
-            demand!(error.code.is_retryable(), "RetryableRefusals", "creating {name}: {error}");
-            trace!("creating {name}: {error}");
-            rest(1000).await;
-        }
-        trace!("{name} has been created");
-        model::name(name, |it| it.created(name));
+        create(&client, name, settings).await;
         if !plan.is_mortal {
             return;
         }
-        sleep(Duration::from_millis(number(0..6000))).await;
-        if !rest(8000).await {
+        let is_wanted = || model::name(name, |it| it.requests.is_deletion_wanted);
+        if !pause(number(0..6000) + scale(8000), is_wanted).await {
             return;
         }
-        trace!("{name} is to be deleted");
-        let meant = model::name(name, |it| it.begin_deleting());
-        while let Err(error) = client.delete_tenant(name).await {
-            trace!("deleting {name}: {error}");
-            if error.code == ErrorCode::NoSuchTenant {
-                break;
-            }
-            demand!(
-                error.code.is_retryable() || error.code == ErrorCode::Conflict,
-                "RetryableRefusals",
-                "deleting {name}: {error}"
-            );
-        }
-        trace!("{name} has been deleted");
-        model::name(name, |it| it.deleted(name, meant));
-        rest(2000).await;
+        delete(&client, name).await;
+        // Now and then the name stays free for long enough to meet a restoration.
+        pause(scale(if chance(0.3) { 16_000 } else { 2000 }), || false).await;
+        settings.retention = draw_retention();
     }
+}
+
+/// Waits for that long or until `is_over`, and says whether the load goes on.
+async fn pause(duration: u64, is_over: impl Fn() -> bool) -> bool {
+    let end = world::now() + duration;
+    while rest(200).await {
+        if world::now() >= end || is_over() {
+            return true;
+        }
+    }
+    false
+}
+
+async fn create(client: &Client, name: &TenantName, mut settings: TenantSettings) {
+    loop {
+        let lowest = model::name(name, |it| it.lowest_alive());
+        let request = CreateTenant { server: None, settings };
+        let Err(error) = client.create_tenant(name, &request).await else { break };
+        trace!("creating {name}: {error}");
+        // Another operator has changed the settings, or a delayed request has made the tenant.
+        if error.code == ErrorCode::Conflict
+            && model::name(name, |it| it.has_differed(lowest, settings))
+        {
+            count("reached: a creation met other settings");
+            settings = model::name(name, |it| it.settings()).unwrap_or(settings);
+        } else {
+            demand!(error.code.is_retryable(), "RetryableRefusals", "creating {name}: {error}");
+        }
+        rest(1000).await;
+    }
+    trace!("{name} has been created");
+    model::name(name, |it| it.created(name, settings));
+}
+
+async fn delete(client: &Client, name: &TenantName) {
+    trace!("{name} is to be deleted");
+    let meant = model::name(name, |it| it.begin_deleting());
+    let mut is_hasty = model::name(name, |it| mem::take(&mut it.requests.is_deletion_wanted));
+    loop {
+        let (hasty, before) = (client.with_deadline(HASTE), model::name(name, |it| it.living()));
+        let Err(error) = if is_hasty { &hasty } else { client }.delete_tenant(name).await else {
+            break;
+        };
+        trace!("deleting {name}: {error}");
+        if error.code == ErrorCode::NoSuchTenant {
+            break;
+        }
+        let is_replaced = model::name(name, |it| it.living()) != before;
+        demand!(
+            error.code.is_retryable() || error.code == ErrorCode::Conflict && is_replaced,
+            "RetryableRefusals",
+            "deleting {name}: {error}"
+        );
+        // While the operator has given up, nothing but an order that is under way may delete.
+        if mem::take(&mut is_hasty) || chance(0.3) {
+            pause(number(10_000..30_000), || false).await;
+        }
+    }
+    trace!("{name} has been deleted");
+    model::name(name, |it| it.deleted(name, meant));
 }
 
 pub async fn tend(Job { plan, tenant, id, .. }: Job) {
@@ -60,8 +105,8 @@ pub async fn tend(Job { plan, tenant, id, .. }: Job) {
             4 | 5 => ("evictions", tenant.evict().await),
             6 => ("sweeps", tenant.sweep().await),
             7 if plan.build == Build::Small => {
-                let settings =
-                    TenantSettings { layer_bytes: Some(scale(1 << 18)), ..plan.settings };
+                let retention = model::tenant(&id, |it| it.retention());
+                let settings = TenantSettings { layer_bytes: Some(scale(1 << 18)), retention };
                 ("changes of settings", tenant.set_settings(settings).await)
             }
             _ => {
@@ -123,5 +168,11 @@ pub async fn move_tenants(User { client, .. }: User, plan: Plan) {
 pub async fn move_tenant(client: &Client, name: &TenantName, to: Migrate) -> Result<(), Error> {
     trace!("{name} is to move to server {}; by force: {}", to.server, to.force);
     model::name(name, |name| name.force_was_asked |= to.force);
-    client.migrate(name, &to).await.map(drop)
+    let confirmed = || model::name(name, |it| it.confirmed());
+    let before = confirmed();
+    let moved = client.migrate(name, &to).await.map(drop);
+    let is_denied = moved.as_ref().is_err_and(|error| error.code == ErrorCode::NoSuchTenant);
+    let has_lived = before.is_some() && before == confirmed();
+    demand!(!(is_denied && has_lived), "RetryableRefusals", "moving {name}: {moved:?}");
+    moved
 }

@@ -29,11 +29,20 @@ impl Name {
         if let Some(old) = self.living.filter(|&old| Some(old) != root.incarnation) {
             let is_wanted = root.incarnation.is_none() && self.tenants[&old].may_be_deleted;
             demand!(is_wanted, "Names", "{name}/{old} is gone, which nobody asked for");
+            self.requests.tombstone_written(name);
         }
         if let Some(incarnation) = root.incarnation {
             let is_new = Some(incarnation) != self.living;
             demand!(!is_new || !self.has_had(incarnation), "Names", "{name}/{incarnation} is back");
+            if is_new {
+                self.requests.tenant_written(name);
+            }
             let tenant = self.tenants.entry(incarnation).or_default();
+            if tenant.settings.last() != Some(&root.settings) {
+                tenant.settings.push(root.settings);
+            }
+            let retention = tenant.retention();
+            demand!(root.settings.retention == retention, "Horizon", "{name} lost its retention");
             tenant.may_be_deleted |= self.is_being_deleted;
             demand!(
                 is_new || root.sequence == tenant.sequence + 1,
@@ -43,7 +52,7 @@ impl Name {
                 tenant.sequence
             );
             match is_commit {
-                true => tenant.committed(by, root, self.retention),
+                true => tenant.committed(by, root, retention),
                 false => tenant.attached(by, root),
             }
             tenant.sequence = root.sequence;

@@ -7,17 +7,21 @@
 mod answers;
 mod history;
 mod indexes;
+mod requests;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt;
 
 use tidewell_protocol::http::{Route, RouteAnswer};
-use tidewell_types::{Entry, Generation, Incarnation, Lsn, Mark, Retention, ServerId, TenantName};
+use tidewell_types::{
+    Entry, Generation, Incarnation, Lsn, Mark, Retention, ServerId, TenantName, TenantSettings,
+};
 
 pub use self::answers::Question;
 use self::history::{History, Point};
 pub use self::indexes::index_written;
+use self::requests::Requests;
 use crate::tally::{count, demand, fail};
 use crate::world::{Host, Life};
 
@@ -35,7 +39,7 @@ impl fmt::Display for Id {
 
 #[derive(Default)]
 pub struct Name {
-    retention: Retention,
+    pub requests: Requests,
     /// That of the stored index or tombstone.
     generation: Generation,
     /// The incarnation of the stored index.
@@ -59,6 +63,8 @@ pub struct Name {
 #[derive(Default)]
 pub struct Tenant {
     history: History,
+    /// Every value that its settings have had, oldest first.
+    settings: Vec<TenantSettings>,
     /// These three are what the store has.
     durable: Point,
     horizon: Lsn,
@@ -91,8 +97,23 @@ pub fn tenant<T>(id: &Id, act: impl FnOnce(&mut Tenant) -> T) -> T {
 }
 
 impl Name {
-    pub fn set_retention(&mut self, retention: Retention) {
-        self.retention = retention;
+    pub fn living(&self) -> Option<Incarnation> {
+        self.living
+    }
+
+    /// The settings of the tenant that the store has now.
+    pub fn settings(&self) -> Option<TenantSettings> {
+        self.tenants[&self.living?].settings.last().copied()
+    }
+
+    /// The lowest incarnation that can be alive from now on.
+    pub fn lowest_alive(&self) -> Incarnation {
+        self.living.unwrap_or(Incarnation(self.generation.0))
+    }
+
+    /// Whether a tenant from incarnation `lowest` on has had other settings than these.
+    pub fn has_differed(&self, lowest: Incarnation, asked: TenantSettings) -> bool {
+        self.tenants.range(lowest..).any(|(_, it)| it.settings.iter().any(|&had| had != asked))
     }
 
     pub fn has_had(&self, incarnation: Incarnation) -> bool {
@@ -103,10 +124,12 @@ impl Name {
         self.confirmed
     }
 
-    pub fn created(&mut self, name: &TenantName) {
+    pub fn created(&mut self, name: &TenantName, asked: TenantSettings) {
         let living = self.living.and_then(|living| self.tenants.get_mut(&living));
         let missing = || fail("Names", format!("{name} was created, but has no index"));
-        living.unwrap_or_else(missing).may_be_deleted = false;
+        let living = living.unwrap_or_else(missing);
+        demand!(living.settings.contains(&asked), "Names", "{name} was created without {asked:?}");
+        living.may_be_deleted = false;
         self.confirmed = self.living;
     }
 
@@ -169,6 +192,11 @@ impl Tenant {
         let previous = self.history.find(previous).expect("marks are judged before they are used");
         let end = entries.iter().fold(previous, |end, entry| self.history.extend(end, entry));
         self.history.mark(end)
+    }
+
+    /// No client changes it once the tenant exists.
+    pub fn retention(&self) -> Retention {
+        self.settings[0].retention
     }
 
     pub fn asking_for_horizon(&mut self, lsn: Lsn) {

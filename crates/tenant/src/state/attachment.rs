@@ -329,7 +329,7 @@ impl Attachment {
         self.lose(stored)
     }
 
-    fn lose(&self, stored: Generation) -> Error {
+    pub fn lose(&self, stored: Generation) -> Error {
         self.lost_to.get_or_init(|| stored);
         self.ended.cancel();
         self.moved()

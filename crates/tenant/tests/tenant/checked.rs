@@ -32,7 +32,7 @@ impl Checked {
     }
 
     pub async fn create_in(server: &Server, name: &str, generation: Generation) -> Checked {
-        let expect = Expect::Create(TenantSettings::default());
+        let expect = Expect::Create { settings: TenantSettings::default(), seen: generation };
         let tenant = server.host.attach(name.parse().unwrap(), generation, expect).await.unwrap();
         let random = Rng::with_seed(name.bytes().map(u64::from).sum::<u64>() + generation.0);
         Checked { tenant, model: Model::default(), random, marks: vec![Mark::default()] }

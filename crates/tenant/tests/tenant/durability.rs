@@ -174,20 +174,23 @@ fn a_replaced_owner_finds_out_from_a_request_a_check_or_a_missing_layer() {
 fn a_tenant_is_not_served_before_its_index_is_stored_nor_after_a_deletion_overtakes_that() {
     simulate(async {
         let server = Server::new(Setup::roomy());
-        let (name, create) = ("a".parse().unwrap(), Expect::Create(TenantSettings::default()));
+        let (name, create) = ("a".parse().unwrap(), Expect::first(TenantSettings::default()));
         let creation = server.bucket.hold(Logged::is_index_put);
         let attach = server.host.attach("a".parse().unwrap(), Generation(1), create);
         let found = server.host.find(&name, None, None, MINUTE).await;
         assert_eq!(refusal(found), ErrorCode::Unavailable);
 
-        delete_tenant(&server.neighbour().store, &name, Incarnation(1), Generation(2))
-            .await
-            .unwrap();
+        // Only an owner deletes, so another server finishes the creation first.
+        let neighbour = server.neighbour();
+        Checked::create_in(&neighbour, "a", Generation(2)).await;
+        delete_tenant(&neighbour.store, &name, Incarnation(2), Generation(3)).await.unwrap();
         creation.release();
-        assert!(matches!(attach.await, Err(AttachFailure::Superseded(Generation(2)))));
-        Checked::create_in(&server, "a", Generation(3)).await;
-        let found = server.host.find(&name, Some(Incarnation(1)), None, MINUTE).await;
-        assert_eq!(refusal(found), ErrorCode::NoSuchTenant);
+        assert!(matches!(attach.await, Err(AttachFailure::Deleted(Generation(3)))));
+        Checked::create_in(&server, "a", Generation(4)).await;
+        for earlier in [1, 2].map(Incarnation) {
+            let found = server.host.find(&name, Some(earlier), None, MINUTE).await;
+            assert_eq!(refusal(found), ErrorCode::NoSuchTenant);
+        }
     });
 }
 
@@ -195,7 +198,7 @@ fn a_tenant_is_not_served_before_its_index_is_stored_nor_after_a_deletion_overta
 fn an_attach_that_was_called_off_is_not_served_on_a_leave_that_came_afterwards() {
     simulate(async {
         let server = Server::new(Setup::roomy());
-        let (name, create) = ("a".parse().unwrap(), Expect::Create(TenantSettings::default()));
+        let (name, create) = ("a".parse().unwrap(), Expect::first(TenantSettings::default()));
         let (give_leave, leave) = tokio::sync::oneshot::channel();
         let leave = async { leave.await.unwrap() };
         drop(server.host.attach_with_leave("a".parse().unwrap(), Generation(1), create, leave));

@@ -183,7 +183,7 @@ fn a_tenant_that_is_asked_for_does_not_wait_behind_a_stuck_attach() {
         let server = Server::new(Setup::roomy().with(|config| config.concurrent_attaches = 1));
         let _stuck = server.bucket.hold(|request| request.key == "indexes/stuck");
         for name in ["stuck", "wanted"] {
-            let create = Expect::Create(TenantSettings::default());
+            let create = Expect::first(TenantSettings::default());
             drop(server.host.attach(name.parse().unwrap(), Generation(1), create));
         }
         settle().await;

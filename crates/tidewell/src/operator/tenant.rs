@@ -51,6 +51,9 @@ enum Action {
     Delete {
         /// The tenant
         tenant: TenantName,
+        /// Delete it even if its index cannot be read
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         confirm: Confirm,
     },
@@ -98,10 +101,13 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         Action::List(args) => return list::run(&client, args, format).await,
         Action::Layers(name) => return layers::run(&name.at(&client), format).await,
         Action::LsnAt(args) => return lsn_at::run(&client, args, format).await,
-        Action::Delete { tenant, confirm } => {
+        Action::Delete { tenant, force, confirm } => {
             let consequence = format!("This deletes {tenant} and all of its history, for good.");
             confirm.ask(&consequence, tenant.as_str())?;
-            doing("deleting", client.delete_tenant(&tenant)).await?;
+            match force {
+                true => doing("deleting", client.force_delete_tenant(&tenant)).await?,
+                false => doing("deleting", client.delete_tenant(&tenant)).await?,
+            }
             let answer = json!({"tenant": tenant, "deleted": true});
             return format.print(&answer, format!("deleted {tenant}"));
         }

@@ -3,12 +3,13 @@
 use std::path::Path;
 use std::process::Command;
 
+use reqwest::StatusCode;
 use reqwest::redirect::Policy;
 use tidewell_client::WriterOptions;
 use tidewell_emulator::{Hold, HoldId, Method};
 use tidewell_local::Node;
-use tidewell_protocol::http::{Migrate, Route, RouteAnswer, TenantState};
-use tidewell_types::{PageNo, ServerId, TenantName};
+use tidewell_protocol::http::{CreateTenant, Migrate, Route, RouteAnswer, TenantState};
+use tidewell_types::{ErrorCode, PageNo, Retention, ServerId, TenantName, TenantSettings};
 use tokio::time::timeout;
 
 use crate::rig::{A_MOMENT, PATIENCE, Rig, Subject, durable, eventually, outage, refusal};
@@ -177,11 +178,12 @@ async fn begin_forgotten_move(rig: &Rig, name: &TenantName) -> HoldId {
 }
 
 /// The first owner has by then found its own generation in the index, and will not look again.
-async fn confirmed_route(rig: &Rig) -> Route {
+pub async fn confirmed_route(rig: &Rig) -> Route {
     let route = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
-    let route = async || reqwest::get(&route).await.unwrap().json::<RouteAnswer>().await.unwrap();
-    eventually("the route is confirmed", async || !route().await.unconfirmed).await;
-    route().await.route
+    let route = async || reqwest::get(&route).await.unwrap().json::<RouteAnswer>().await;
+    eventually("the route is confirmed", async || route().await.is_ok_and(|it| !it.unconfirmed))
+        .await;
+    route().await.unwrap().route
 }
 
 /// Server 1 may answer for the tenant only in a generation that the controller has vouched for.
@@ -249,7 +251,8 @@ async fn an_attach_serves_nothing_while_its_leader_may_have_been_replaced() {
 async fn a_restored_controller_takes_no_deleted_tenants_old_owner_for_a_creation() {
     let rig = Rig::start(2).await;
     let old = rig.create("shop", 0).await;
-    let (name, deleted) = (old.tenant.name(), old.state().await.incarnation);
+    let TenantState { incarnation: deleted, settings, .. } = old.state().await;
+    let name = old.tenant.name();
     back_up(&rig).await;
     rig.store().set_faults_for("server-0", &outage()).await.unwrap();
     rig.migrate(&old, 1, true).await;
@@ -258,7 +261,8 @@ async fn a_restored_controller_takes_no_deleted_tenants_old_owner_for_a_creation
 
     restore(&rig).await;
     let create = reqwest::Client::new()
-        .put(format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Controller)));
+        .put(format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Controller)))
+        .json(&CreateTenant { server: None, settings });
     let (created, ()) = tokio::join!(create.send(), async {
         tokio::time::sleep(5 * A_MOMENT).await;
         rig.store().set_faults(&Default::default()).await.unwrap();
@@ -267,4 +271,79 @@ async fn a_restored_controller_takes_no_deleted_tenants_old_owner_for_a_creation
         assert!(state.incarnation > deleted, "{state:?}");
     }
     rig.create("shop", 1).await;
+}
+
+/// Waits until the controller can say whether `shop` exists.
+async fn shop_exists(rig: &Rig) -> bool {
+    let route = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
+    let status = async || reqwest::get(&route).await.unwrap().status();
+    eventually("it is known", async || status().await != StatusCode::SERVICE_UNAVAILABLE).await;
+    status().await != StatusCode::NOT_FOUND
+}
+
+/// Asks for `shop` while the store is down, and gives up.
+async fn begin_creation(rig: &Rig, create: &CreateTenant) {
+    assert!(!shop_exists(rig).await);
+    rig.store().set_faults(&outage()).await.unwrap();
+    let hasty = rig.client.with_deadline(5 * A_MOMENT);
+    assert!(refusal(hasty.create_tenant(&"shop".parse().unwrap(), create).await).is_retryable());
+}
+
+#[tokio::test]
+async fn a_backup_from_the_middle_of_a_deletion_deletes_no_tenant_that_was_made_afterwards() {
+    let rig = Rig::start(1).await;
+    begin_creation(&rig, &CreateTenant::default()).await;
+    let url = format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Controller));
+    reqwest::Client::new().delete(url).timeout(5 * A_MOMENT).send().await.unwrap_err();
+    back_up(&rig).await;
+
+    // Without records, the next tenant gets the generations that the backup has given out.
+    rig.cluster.kill(Node::Controller).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().set_faults(&Default::default()).await.unwrap();
+    rig.wipe(Node::Controller).await;
+    rig.wipe(Node::Server(0)).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save_layered().await;
+
+    restore(&rig).await;
+    assert!(shop_exists(&rig).await);
+    confirmed_route(&rig).await;
+    rig.wipe(Node::Server(0)).await;
+    assert_eq!(durable(&shop.state().await), shop.tip);
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn a_backup_from_the_middle_of_a_creation_does_not_bring_the_deleted_tenant_back() {
+    let (rig, name) = (Rig::start(1).await, "shop".parse().unwrap());
+    let settings = TenantSettings { retention: Retention::Seconds(1), ..Default::default() };
+    let forgetful = CreateTenant { server: None, settings };
+    begin_creation(&rig, &forgetful).await;
+    back_up(&rig).await;
+    rig.store().set_faults(&Default::default()).await.unwrap();
+    rig.client.create_tenant(&name, &forgetful).await.unwrap();
+    let other = rig.client.create_tenant(&name, &CreateTenant::default()).await;
+    assert_eq!(refusal(other), ErrorCode::Conflict);
+    rig.client.delete_tenant(&name).await.unwrap();
+
+    restore(&rig).await;
+    assert!(!shop_exists(&rig).await);
+    let shop = rig.client.create_tenant(&name, &CreateTenant::default()).await.unwrap();
+    assert_eq!(shop.state().await.unwrap().settings, TenantSettings::default());
+}
+
+#[tokio::test]
+async fn a_restored_controller_deletes_the_tenant_that_has_the_name_now() {
+    let rig = Rig::start(2).await;
+    let name = rig.create("shop", 0).await.tenant.name().clone();
+    back_up(&rig).await;
+    rig.client.delete_tenant(&name).await.unwrap();
+    rig.create("shop", 1).await;
+
+    // The client meets the old record first, since the owner cannot correct it yet.
+    rig.cluster.pause(Node::Server(1)).await.unwrap();
+    restore(&rig).await;
+    rig.new_client().delete_tenant(&name).await.unwrap();
+    assert!(!shop_exists(&rig).await);
 }

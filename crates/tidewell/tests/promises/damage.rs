@@ -134,3 +134,26 @@ async fn a_damaged_or_missing_index_is_an_error_and_never_an_empty_tenant() {
         shop.assert_exact().await;
     }
 }
+
+#[tokio::test]
+async fn a_tenant_whose_index_is_damaged_is_deleted_only_by_force() {
+    for loses_records in [false, true] {
+        let rig = Rig::start(1).await;
+        let mut shop = rig.create("shop", 0).await;
+        shop.save_layered().await;
+        let (name, garbage) = (shop.tenant.name(), vec![7; 500]);
+        rig.store().put("indexes/shop", garbage.clone()).await.unwrap();
+        if loses_records {
+            rig.cluster.kill(Node::Server(0)).await;
+            rig.wipe(Node::Controller).await;
+            rig.wipe(Node::Server(0)).await;
+        }
+        assert_eq!(refusal(rig.client.delete_tenant(name).await), ErrorCode::Corrupt);
+        assert_eq!(rig.store().get("indexes/shop").await.unwrap().map(Vec::from), Some(garbage));
+
+        rig.client.force_delete_tenant(name).await.unwrap();
+        let mut next = rig.create("shop", 0).await;
+        next.save(10).await;
+        next.assert_exact().await;
+    }
+}

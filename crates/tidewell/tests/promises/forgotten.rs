@@ -10,16 +10,16 @@ use axum::http::{Method as Verb, StatusCode, Uri};
 use bytes::Bytes;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
-use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH, Delete, Detach};
-use tidewell_protocol::http::{CreateTenant, Migrate};
+use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH, Detach};
+use tidewell_protocol::http::{CreateTenant, Migrate, RouteAnswer};
 use tidewell_types::{ErrorCode, ServerId, TenantName};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::backup::{back_up, restore};
-use crate::rig::{PATIENCE, Rig, Subject, durable, eventually, refusal};
+use crate::backup::{back_up, confirmed_route, restore};
+use crate::rig::{A_MOMENT, PATIENCE, Rig, Subject, durable, eventually, refusal};
 
 /// A call that its sender takes for failed.
 #[derive(Clone)]
@@ -114,20 +114,23 @@ impl Site {
 
     /// Starts a controller without records, whose calls are not delayed.
     async fn forget(&self, servers: usize) {
+        self.forget_and_delay(servers, &[]).await;
+    }
+
+    async fn forget_and_delay(&self, servers: usize, paths: &'static [&'static str]) {
         self.rig.cluster.kill(Node::Controller).await;
-        self.delay(&[]);
+        self.delay(paths);
         self.rig.wipe(Node::Controller).await;
         let are_back = async || self.rig.client.servers().await.unwrap().len() == servers;
         eventually("the servers register", are_back).await;
     }
 
-    /// Delivers a deletion to server 1, which was frozen all through the new term, so that nothing
+    /// Delivers an order to server 1, which was frozen all through the new term, so that nothing
     /// but the index can stop it. Then reads the tenant that it would have hit from the store alone.
     async fn assert_is_spared(&self, late: &Late, later: &mut Subject) {
         let rig = &self.rig;
         later.save_layered().await;
-        let Delete { generation, .. } = serde_json::from_slice(&late.body).unwrap();
-        assert!(late.server == 1 && generation > later.state().await.generation);
+        assert_eq!(late.server, 1);
         rig.cluster.kill(Node::Controller).await;
         rig.cluster.resume(Node::Server(1)).unwrap();
         assert_eq!(late.deliver().await, StatusCode::OK);
@@ -188,9 +191,8 @@ async fn a_detach_from_a_forgotten_term_leaves_no_tenant_unserved() {
 #[tokio::test]
 async fn a_deletion_from_a_forgotten_term_spares_the_next_tenant_of_the_name() {
     let site @ Site { rig, .. } = &Site::start().await;
-    let name = rig.create("shop", 0).await.tenant.name().clone();
-    site.delay(&[ATTACH_PATH, DELETE_PATH]);
-    site.move_on_record(&name, &[1, 0, 1]).await;
+    let name = rig.create("shop", 1).await.tenant.name().clone();
+    site.delay(&[DELETE_PATH]);
     let late = site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(&name)).await;
 
     rig.cluster.pause(Node::Server(1)).await.unwrap();
@@ -200,13 +202,27 @@ async fn a_deletion_from_a_forgotten_term_spares_the_next_tenant_of_the_name() {
 }
 
 #[tokio::test]
-async fn a_deletion_from_a_forgotten_term_of_what_was_never_created_spares_what_is_then() {
+async fn a_deletion_from_a_forgotten_term_spares_its_own_tenant_once_a_route_is_confirmed() {
+    let site @ Site { rig, .. } = &Site::start().await;
+    let name = rig.create("shop", 1).await.tenant.name().clone();
+    site.delay(&[DELETE_PATH]);
+    let late = site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(&name)).await;
+
+    rig.cluster.pause(Node::Server(1)).await.unwrap();
+    site.forget(1).await;
+    site.assert_is_spared(&late, &mut rig.create("shop", 0).await).await;
+}
+
+#[tokio::test]
+async fn a_deletion_of_what_is_not_created_yet_orders_nothing_that_could_outlive_its_term() {
     let site @ Site { rig, .. } = &Site::start().await;
     site.delay(&[ATTACH_PATH, DELETE_PATH]);
     let create = CreateTenant { server: Some(ServerId(1)), ..Default::default() };
-    site.kept_from(ATTACH_PATH, rig.client.create_tenant(&"shop".parse().unwrap(), &create)).await;
+    let name = "shop".parse().unwrap();
+    let late = site.kept_from(ATTACH_PATH, rig.client.create_tenant(&name, &create)).await;
     let url = format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Controller));
-    let late = site.kept_from(DELETE_PATH, reqwest::Client::new().delete(url).send()).await;
+    reqwest::Client::new().delete(url).timeout(5 * A_MOMENT).send().await.unwrap_err();
+    assert!(site.delays.borrow().kept.iter().all(|call| call.url.ends_with(ATTACH_PATH)));
 
     rig.cluster.pause(Node::Server(1)).await.unwrap();
     site.forget(1).await;
@@ -243,14 +259,44 @@ async fn a_deletion_from_a_forgotten_term_that_was_under_way_leaves_the_name_usa
     let tombstone = rig.store().hold(Hold::before(Method::Put, "indexes/shop")).await.unwrap();
     let (status, ()) = tokio::join!(late.deliver(), async {
         rig.store().wait_until_held(tombstone, 1).await.unwrap();
-        site.forget(2).await;
-        rig.new_client().tenant(name).route().await.unwrap();
+        site.forget_and_delay(2, &[ATTACH_PATH]).await;
+        // Until the next attach, the tombstone may still land, so nobody vouches for a route.
+        let route = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
+        site.kept(ATTACH_PATH).await;
+        assert!(
+            reqwest::get(route).await.unwrap().json::<RouteAnswer>().await.unwrap().unconfirmed
+        );
         rig.store().release(tombstone).await.unwrap();
     });
     assert_eq!(status, StatusCode::OK);
+    site.delay(&[]);
 
     assert_eq!(refusal(old.tenant.state().await), ErrorCode::NoSuchTenant);
     let mut new = rig.create("shop", 0).await;
     new.save(10).await;
     new.assert_exact().await;
+}
+
+#[tokio::test]
+async fn a_tombstone_from_a_forgotten_term_that_is_on_its_way_cannot_land_after_a_confirmed_route()
+{
+    let site @ Site { rig, .. } = &Site::start().await;
+    let mut shop = rig.create("shop", 1).await;
+    shop.save_layered().await;
+    site.delay(&[DELETE_PATH]);
+    let late =
+        site.kept_from(DELETE_PATH, rig.new_client().delete_tenant(shop.tenant.name())).await;
+    let tombstone = Hold::before(Method::Put, "indexes/shop").sent_by("server-1");
+    let tombstone = rig.store().hold(tombstone).await.unwrap();
+    tokio::join!(late.deliver(), async {
+        rig.store().wait_until_held(tombstone, 1).await.unwrap();
+        // Of two idle servers, the next leader gives the tenant to server 0.
+        site.forget(2).await;
+        confirmed_route(rig).await;
+        rig.store().release(tombstone).await.unwrap();
+    });
+
+    rig.wipe(Node::Server(0)).await;
+    assert_eq!(durable(&shop.state().await), shop.tip);
+    shop.assert_exact().await;
 }

@@ -3,11 +3,6 @@ use tidewell_protocol::control::Held;
 use super::*;
 
 impl World {
-    /// Starts the controller again on these records.
-    fn restore(&mut self, backup: Records) {
-        self.placement = Placement::new(backup, TIMING, self.now);
-    }
-
     /// Registers a server's present run, which holds `a` in this incarnation and generation.
     fn claim(&mut self, server: u32, (incarnation, generation): (u64, u64)) -> Vec<Attach> {
         let (incarnation, generation) = (Incarnation(incarnation), Generation(generation));
@@ -20,19 +15,6 @@ impl World {
             holding: vec![Held { tenant: name("a"), incarnation, generation }],
         };
         self.placement.register(&run, self.now).unwrap().tenants
-    }
-
-    fn converge(&mut self, bucket: &mut Bucket) {
-        while let Some(call) = self.next_call(&name("a")) {
-            self.placement.answered(&call, bucket.run(&call), self.now);
-        }
-    }
-
-    fn take_census(&mut self, bucket: &Bucket) {
-        let mut census = Census::default();
-        if bucket.tenant.is_some() { &mut census.living } else { &mut census.deleted }
-            .push(name("a"));
-        self.placement.accept_census(&census, ServerId(0));
     }
 }
 
@@ -92,7 +74,7 @@ fn nobody_is_told_that_a_tenant_does_not_exist_before_the_bucket_is_listed() {
     world.restore(Records::default());
     world.register(0, 100).unwrap();
     assert_eq!(world.placement.served_route(&name("b")), Ok(None));
-    assert_eq!(world.placement.delete(&name("b")), Ok(false));
+    assert_eq!(world.delete(&name("b")), Ok(false));
     assert!(!world.create(&name("b"), None));
     world.take_census(&Bucket::default());
     assert_eq!(world.placement.served_route(&name("b")).unwrap_err().code, ErrorCode::NoSuchTenant);
@@ -106,6 +88,8 @@ fn nor_is_anybody_told_that_a_server_does_not_exist() {
         |world: &mut World| world.placement.fill(ServerId(0), world.now).unwrap_err().code;
     assert_eq!(refusal(&mut world), ErrorCode::Unavailable);
     world.take_census(&Bucket::default());
+    assert_eq!(refusal(&mut world), ErrorCode::Unavailable);
+    world.placement.end_registration();
     assert_eq!(refusal(&mut world), ErrorCode::Invalid);
 }
 
@@ -116,6 +100,8 @@ fn nor_that_a_server_is_the_last() {
     world.register(0, 100).unwrap();
     assert_eq!(world.placement.drain(ServerId(0)).unwrap_err().code, ErrorCode::Unavailable);
     world.take_census(&Bucket::default());
+    assert_eq!(world.placement.drain(ServerId(0)).unwrap_err().code, ErrorCode::Unavailable);
+    world.placement.end_registration();
     assert_eq!(world.placement.drain(ServerId(0)).unwrap_err().code, ErrorCode::Conflict);
 }
 
@@ -124,7 +110,7 @@ fn a_name_is_created_again_before_its_purges_and_both_are_still_made() {
     let (mut world, mut bucket, tenant) = (World::new(1), Bucket::default(), name("a"));
     world.create(&tenant, None);
     world.converge(&mut bucket);
-    world.placement.delete(&tenant).unwrap();
+    world.delete(&tenant).unwrap();
     let tombstone = world.next_call(&tenant).unwrap();
     world.placement.answered(&tombstone, bucket.run(&tombstone), world.now);
     assert!(world.create(&tenant, None));
@@ -155,7 +141,7 @@ fn a_backup_of_any_age_leads_back_to_the_tenant_that_the_store_has() {
                 1 => assert!(
                     world.placement.migrate(&tenant, &Migrate { server, force: false }).unwrap()
                 ),
-                2 => assert!(world.placement.delete(&tenant).unwrap()),
+                2 => assert!(!world.delete(&tenant).unwrap()),
                 _ => assert!(world.create(&tenant, Some(0))),
             }
             while let Some(call) = world.next_call(&tenant) {
@@ -171,7 +157,7 @@ fn a_backup_of_any_age_leads_back_to_the_tenant_that_the_store_has() {
         let is_denied = |world: &World| {
             let placement = &world.placement;
             placement.served_route(&tenant).is_err()
-                || placement.knows_route(&tenant) && placement.answer(&tenant).is_none()
+                || placement.knows(&tenant) && placement.answer(&tenant).is_none()
         };
         assert!(!is_denied(&world), "backup {age}");
 
@@ -209,7 +195,7 @@ fn a_tenant_whose_servers_record_was_not_saved_is_not_denied_and_finds_an_owner(
     world.converge(&mut bucket);
     let saved = world.placement.take_changed();
     world.restore(Records { servers: Vec::new(), ..saved });
-    assert!(!world.placement.knows_route(&tenant));
+    assert!(!world.placement.knows(&tenant));
 
     world.register(0, 100).unwrap();
     world.converge(&mut bucket);
@@ -239,6 +225,9 @@ fn a_heartbeat_from_before_a_registration_vouches_for_nobody() {
 fn an_attach_names_the_latest_registration_of_this_term() {
     let (mut world, tenant) = (World::new(1), name("a"));
     world.create(&tenant, None);
+    world.attach(&tenant);
+    let lost = Lost { tenant: name("a"), generation: Generation(1), stored: Generation(1) };
+    world.heartbeat(0, 100, vec![lost]);
     let Heartbeat { server, boot, .. } = world.plain_heartbeat(0);
     let saved = world.placement.take_changed();
     world.restore(saved);
@@ -265,7 +254,7 @@ fn a_claimed_tenant_whose_server_was_not_saved_is_not_denied_even_after_the_cens
     world.restore(Records { tenants, servers });
 
     world.take_census(&bucket);
-    assert!(!world.placement.knows_route(&tenant));
+    assert!(!world.placement.knows(&tenant));
     assert_eq!(world.placement.served_route(&tenant), Ok(None));
     world.claim(1, (1, 1));
     world.converge(&mut bucket);

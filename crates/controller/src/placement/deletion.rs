@@ -1,0 +1,101 @@
+//! Decides when a deletion may be ordered, and when it is over.
+//!
+//! The order goes to the confirmed owner and names its attachment. If the order fails, the tenant is
+//! attached again, and its route stays unconfirmed until then. So once a route has been confirmed
+//! after a deletion was ordered, that deletion has happened or never will.
+
+use tidewell_types::{Error, Generation, Incarnation, TenantName};
+
+use super::{Placement, after, no_such_tenant, release};
+use crate::records::{Life, TenantRecord};
+
+/// One user's request to delete a tenant, for as long as it waits.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Deletion {
+    /// The tenant that the user named, or else the first that the request met.
+    meant: Option<Incarnation>,
+    force: bool,
+    /// The record's generation at the first order. Any later tombstone fulfils the request.
+    ordered_in: Option<Generation>,
+}
+
+impl Deletion {
+    pub(crate) fn new(meant: Option<Incarnation>, force: bool) -> Deletion {
+        Deletion { meant, force, ordered_in: None }
+    }
+}
+
+impl Placement {
+    /// Takes the next step of a deletion. True once the tenant is gone, and false while the request
+    /// must wait for the record to change.
+    pub(crate) fn delete(
+        &mut self,
+        name: &TenantName,
+        request: &mut Deletion,
+    ) -> Result<bool, Error> {
+        let record = self.record(name).filter(|record| record.life != Life::Deleted).cloned();
+        let Some(record) = record else {
+            return match (self.knows(name), request.ordered_in) {
+                (true, None) => Err(no_such_tenant(name)),
+                (is_known, _) => Ok(is_known),
+            };
+        };
+        if request.ordered_in.is_some_and(|generation| record.seen > generation) {
+            // The name has been created again already.
+            return Ok(true);
+        }
+        let (damage, is_confirmed) = (self.index_damage(name).cloned(), self.is_confirmed(name));
+        let present = match record.life {
+            Life::Attaching(it) | Life::Attached(it) | Life::Deleting(it) => Some(it),
+            // A tenant that is being created has no route yet, so no user can have meant it.
+            Life::Creating(_) => Some(Incarnation(record.generation.0)),
+            _ => None,
+        };
+        if let Some((present, meant)) = present.zip(request.meant)
+            && (present != meant && is_confirmed && damage.is_none())
+        {
+            return Err(Error::conflict(format!(
+                "{name} is incarnation {present}, not {meant}; delete again to remove that"
+            )));
+        }
+        match (record.life, damage) {
+            (_, Some(damage)) if !request.force => {
+                let why = format!("{}; only force deletes such a tenant", damage.message);
+                return Err(Error::corrupt(why));
+            }
+            (_, Some(_)) => {
+                // A user who names 0 found no route, and means whichever tenant is unreadable.
+                let meant = request.meant.filter(|meant| meant.0 > 0);
+                if let Life::Attaching(present) = record.life
+                    && meant.is_some_and(|meant| present > meant)
+                {
+                    return Err(Error::conflict(format!("{name} is now incarnation {present}")));
+                }
+                request.ordered_in.get_or_insert(record.generation);
+                tracing::warn!(tenant = %name, "deleting an unreadable index by force");
+                let mut record = record;
+                release(&mut record);
+                let (life, generation) = (Life::ForceDeleting(meant), after(record.generation));
+                self.put(name, TenantRecord { life, generation, pin: None, ..record });
+            }
+            (Life::Attached(present), None) if is_confirmed => {
+                request.meant = Some(present);
+                request.ordered_in.get_or_insert(record.generation);
+                tracing::info!(tenant = %name, incarnation = %present, "deleting on request");
+                self.unfenced.insert(name.clone());
+                self.put(name, TenantRecord { life: Life::Deleting(present), ..record });
+            }
+            // This request shares the order of another.
+            (Life::Deleting(present), None) if request.meant.is_none_or(|it| it == present) => {
+                request.meant = Some(present);
+                request.ordered_in.get_or_insert(record.generation);
+            }
+            // Only an owner can delete it, so any server that is well may now finish the creation.
+            (Life::Creating(_), None) if record.pin.is_some() => {
+                self.put(name, TenantRecord { pin: None, ..record });
+            }
+            _ => {}
+        }
+        Ok(false)
+    }
+}

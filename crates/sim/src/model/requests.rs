@@ -1,0 +1,51 @@
+//! Which creations and deletions of one name may still take effect.
+//!
+//! A request can be delayed for any time on its way to a controller, so the clients cannot tell
+//! which are still open. The model therefore goes by the line that a leader logs as it takes one.
+
+use tidewell_types::TenantName;
+
+use crate::tally::{count, demand};
+
+#[derive(Default)]
+pub struct Requests {
+    /// Whether a leader has taken a request to create since the last tombstone was written.
+    may_create: bool,
+    /// Whether a leader has ordered a deletion, and no route has been confirmed since.
+    may_delete: bool,
+    deletions_ordered: u64,
+    /// Set by a fault that wants the operator to ask for a deletion at once, and then to give up.
+    pub is_deletion_wanted: bool,
+}
+
+impl Requests {
+    pub fn creation_ordered(&mut self) {
+        self.may_create = true;
+    }
+
+    pub fn deletion_ordered(&mut self) {
+        self.may_delete = true;
+        self.deletions_ordered += 1;
+    }
+
+    pub fn deletions_ordered(&self) -> u64 {
+        self.deletions_ordered
+    }
+
+    /// Notes a confirmed route, which was asked for after that many deletions had been ordered.
+    pub fn route_confirmed(&mut self, deletions_ordered: u64) {
+        if self.may_delete && deletions_ordered == self.deletions_ordered {
+            count("reached: a route was confirmed after a deletion had been dropped");
+            self.may_delete = false;
+        }
+    }
+
+    pub(super) fn tenant_written(&self, name: &TenantName) {
+        demand!(self.may_create, "Names", "{name} is back, and nobody has asked for that");
+    }
+
+    pub(super) fn tombstone_written(&mut self, name: &TenantName) {
+        demand!(self.may_delete, "Names", "{name} was deleted by an order that had been dropped");
+        (self.may_create, self.may_delete) = (false, false);
+    }
+}
