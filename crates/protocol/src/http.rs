@@ -147,13 +147,49 @@ pub struct JsonEntry {
 
 /// A change and its page, with data in Base64.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields, try_from = "ChangeFields")]
 #[expect(missing_docs, reason = "`Change` describes each variant and field")]
 pub enum JsonChange {
     Image { page: PageNo, data: String },
     Patch { page: PageNo, offset: u16, data: String },
     Add { page: PageNo, offset: u16, value: u64 },
     Shift { page: PageNo, offset: u16, data: String },
+}
+
+/// The fields of a [`JsonChange`] of any kind. Serde would buffer an object of a tagged enum before
+/// it looks at its fields, which takes 16 times the size of a body that is full of junk.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ChangeFields {
+    kind: String,
+    page: PageNo,
+    offset: Option<u16>,
+    data: Option<String>,
+    value: Option<u64>,
+}
+
+impl TryFrom<ChangeFields> for JsonChange {
+    type Error = &'static str;
+
+    fn try_from(fields: ChangeFields) -> Result<JsonChange, &'static str> {
+        let ChangeFields { kind, page, offset, data, value } = fields;
+        match (kind.as_str(), offset, data, value) {
+            ("image", None, Some(data), None) => Ok(JsonChange::Image { page, data }),
+            ("patch", Some(offset), Some(data), None) => {
+                Ok(JsonChange::Patch { page, offset, data })
+            }
+            ("shift", Some(offset), Some(data), None) => {
+                Ok(JsonChange::Shift { page, offset, data })
+            }
+            ("add", Some(offset), None, Some(value)) => Ok(JsonChange::Add { page, offset, value }),
+            ("image", ..) => Err("an image has `data`, and no `offset` or `value`"),
+            ("patch" | "shift", ..) => {
+                Err("a patch or shift has `offset` and `data`, and no `value`")
+            }
+            ("add", ..) => Err("an add has `offset` and `value`, and no `data`"),
+            _ => Err("`kind` is `image`, `patch`, `add` or `shift`"),
+        }
+    }
 }
 
 impl TryFrom<JsonEntry> for Entry {

@@ -4,13 +4,14 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 
 use axum::Json;
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{FromRequestParts, Path};
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
+use futures::TryStreamExt;
 use prometheus_client::registry::Registry;
 use serde::de::DeserializeOwned;
 use tidewell_types::{Error, TenantName};
@@ -98,7 +99,25 @@ fn unreadable(why: &(dyn std::error::Error + 'static)) -> Error {
 /// Reads a JSON body, whatever its content type, since `curl -d` names another. None counts as `{}`.
 pub async fn parse_body<T: DeserializeOwned>(body: Body, most_bytes: usize) -> Result<T, Error> {
     let bytes = to_bytes(body, most_bytes).await.map_err(|why| unreadable(&why))?;
-    let json = if bytes.trim_ascii().is_empty() { b"{}" } else { &bytes[..] };
+    parse_json(&bytes)
+}
+
+/// Reads a body that may be too large to be copied or decoded in one step, as it arrives in parts.
+pub async fn read_parts(body: Body, most_bytes: usize) -> Result<Vec<Bytes>, Error> {
+    let (mut stream, mut parts, mut bytes) = (body.into_data_stream(), Vec::new(), 0);
+    while let Some(part) = stream.try_next().await.map_err(|why| unreadable(&why))? {
+        bytes += part.len();
+        if bytes > most_bytes {
+            return Err(Error::invalid(format!("the body is longer than {most_bytes} bytes")));
+        }
+        parts.push(part);
+    }
+    Ok(parts)
+}
+
+/// Decodes a body as [`parse_body`] does.
+pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    let json = if bytes.trim_ascii().is_empty() { b"{}" } else { bytes };
     serde_json::from_slice(json).map_err(|why| Error::invalid(format!("the body is wrong: {why}")))
 }
 

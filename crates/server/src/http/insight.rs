@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::extract::Path;
 use axum::http::Uri;
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tidewell_cache::Location;
 use tidewell_layer::StratumKind;
@@ -10,22 +11,36 @@ use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Explanation, LayerInfo, LayerUse, LayersQuery, Place,
 };
 use tidewell_protocol::serving::Refusal;
-use tidewell_tenant::{Contribution, LayerReport};
+use tidewell_tenant::{Contribution, LayerReport, Tenant};
 use tidewell_types::PAGE_BYTES;
 
+use super::offload::run_json_work;
 use super::tenants::{Asked, page_at, query};
 
-pub async fn layers(asked: Asked, uri: Uri) -> Result<Json<Vec<LayerInfo>>, Refusal> {
-    Ok(list(query(&uri)?, asked.find().await?.layers()))
+/// About the size of one layer's description.
+const LAYER_JSON_BYTES: usize = 250;
+
+pub async fn layers(asked: Asked, uri: Uri) -> Result<Response, Refusal> {
+    list(asked, uri, Tenant::layers).await
 }
 
-pub async fn deleting(asked: Asked, uri: Uri) -> Result<Json<Vec<LayerInfo>>, Refusal> {
-    Ok(list(query(&uri)?, asked.find().await?.leaving_layers()))
+pub async fn deleting(asked: Asked, uri: Uri) -> Result<Response, Refusal> {
+    list(asked, uri, Tenant::leaving_layers).await
 }
 
-fn list(LayersQuery { newest }: LayersQuery, reports: Vec<LayerReport>) -> Json<Vec<LayerInfo>> {
-    let older = newest.map_or(0, |newest| reports.len().saturating_sub(newest));
-    Json(reports.into_iter().skip(older).map(describe).collect())
+async fn list(
+    asked: Asked,
+    uri: Uri,
+    reports_of: fn(&Tenant) -> Vec<LayerReport>,
+) -> Result<Response, Refusal> {
+    let (LayersQuery { newest }, tenant) = (query(&uri)?, asked.find().await?);
+    let json_bytes = tenant.index().map().layer_count() * LAYER_JSON_BYTES;
+    let encode = move || {
+        let reports = reports_of(&tenant);
+        let older = newest.map_or(0, |newest| reports.len().saturating_sub(newest));
+        Ok(Json(Vec::from_iter(reports.into_iter().skip(older).map(describe))).into_response())
+    };
+    Ok(run_json_work(json_bytes, encode).await?)
 }
 
 pub async fn explain(

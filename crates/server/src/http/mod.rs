@@ -2,6 +2,7 @@
 
 mod control;
 mod insight;
+mod offload;
 mod tenants;
 
 use std::sync::Arc;

@@ -15,11 +15,14 @@ use tidewell_protocol::http::{
     AppendLog, DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, PageQuery,
     RaiseHorizon, TargetQuery, TenantState,
 };
-use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
+use tidewell_protocol::serving::{
+    Named, Refusal, SMALL_BODY_BYTES, parse_body, parse_json, read_parts,
+};
 use tidewell_tenant::{Progress, Tenant};
 use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName};
 use tokio::time::timeout;
 
+use super::offload::run_json_work;
 use crate::server::Server;
 
 /// How long anything but a read may wait for room or for the store, unless the request says.
@@ -135,11 +138,17 @@ pub async fn read(
 }
 
 pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body) -> Answer {
-    let AppendLog { prev_lsn, prev_digest, entries } = parse_body(body, MAX_LOG_BODY_BYTES).await?;
-    let mut encoded = Vec::new();
-    for entry in entries {
-        Entry::try_from(entry)?.encode(&mut encoded)?;
-    }
+    let parts = read_parts(body, MAX_LOG_BODY_BYTES).await?;
+    let body_bytes = parts.iter().map(|part| part.len()).sum();
+    let decode = move || {
+        let AppendLog { prev_lsn, prev_digest, entries } = parse_json(&{ parts }.concat())?;
+        let mut encoded = Vec::new();
+        for entry in entries {
+            Entry::try_from(entry)?.encode(&mut encoded)?;
+        }
+        Ok((prev_lsn, prev_digest, encoded))
+    };
+    let (prev_lsn, prev_digest, encoded) = run_json_work(body_bytes, decode).await?;
     let highest = match scope {
         Scope::Admin => Lsn(u64::MAX),
         _ => highest_lsn_for_writer(prev_lsn, encoded.len()),

@@ -1,0 +1,45 @@
+//! Runs long computations of HTTP handlers off the runtime's threads.
+//!
+//! HTTP shares its threads with every tenant's flushes and downloads. Decoding 96 MiB of JSON takes
+//! about a second and cannot yield, so such work runs on a thread for blocking calls.
+
+use tidewell_types::Error;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+
+/// Decoding or encoding this much JSON takes a few milliseconds, and needs no other thread.
+const INLINE_JSON_BYTES: usize = 256 << 10;
+
+/// Leaves most threads for blocking calls to the disk, and bounds the memory of computations that
+/// go on after their clients have left.
+static TURNS: Semaphore = Semaphore::const_new(4);
+
+/// Runs `work`, which decodes or encodes about `json_bytes` of JSON.
+pub async fn run_json_work<T: Send + 'static>(
+    json_bytes: usize,
+    work: impl FnOnce() -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    if json_bytes <= INLINE_JSON_BYTES {
+        return work();
+    }
+    let turn = TURNS.acquire().await;
+    match spawn_blocking(move || (work(), turn).0).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        Err(_) => Err(Error::unavailable("the server is stopping")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread::current;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_work_on_much_json_leaves_the_thread() {
+        let thread_for = |bytes| run_json_work(bytes, || Ok(current().id()));
+        assert_eq!(thread_for(INLINE_JSON_BYTES).await, Ok(current().id()));
+        assert_ne!(thread_for(INLINE_JSON_BYTES + 1).await, Ok(current().id()));
+    }
+}
