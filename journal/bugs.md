@@ -281,8 +281,8 @@ None changes an answer.
 
 ## From requests that are valid and slow
 
-None changes an answer, but each let one tenant stop the others. The tests are in `tenant`, and count work instead of
-timing it.
+None changes an answer, but each let one tenant stop the others. The tests are in `tenant` unless they name another
+crate, and count work instead of timing it.
 
 | Bug | Now | Test |
 |---|---|---|
@@ -291,3 +291,6 @@ timing it.
 | A small append could complete hundreds of long chains, and cut them all on a reader's thread. | It cuts for one time slice, and leaves the rest to the background job. | `a_small_append_that_completes_many_long_chains…` |
 | A read of 256 pages applied up to 28,000 records without yielding. | The pages of a read share one time slice. | `a_read_of_the_most_pages…` |
 | A chain that had not been cut, because it lay in one entry or its base was in the store, was applied in one step, and all its blocks were held at once. | It is applied in time slices, with about 128 blocks in memory. | `a_chain_that_was_saved_uncut…`, `a_page_that_is_kept_below_an_uncut_chain…` |
+| A record of 13 bytes can cause a cut of 8 KB, and nothing bounded the memory that the cuts of one append took. | Cuts add at most a quarter of the memory for log to a layer. | `the_cuts_of_one_append_take_at_most…` |
+| One cold read decoded 40 tables of 131,072 runs in a row on a reader's thread. They compress so well that their stored size had passed for small. | A table is judged by its size before compression, and a tenant decodes a few at a time. | `a_burst_of_one_tenants_tables…` (`cache`) |
+| A JSON append of 96 MiB was decoded on a thread that also serves every tenant's HTTP requests, flushes and downloads. A listing of layers was encoded there too. | Above 256 KiB, that work runs on a thread for blocking calls. | `only_work_on_much_json_leaves_the_thread` (`server`) |

@@ -20,6 +20,7 @@ use tidewell_remote::{Priority, Store};
 use tidewell_types::{Lsn, Malformed, TenantName};
 use tokio::runtime::Handle;
 
+use crate::decode_limiter::DecodeLimiter;
 use crate::disk::cache::DiskCache;
 use crate::disk::directory::Disk;
 use crate::disk::eviction_guards::Guards;
@@ -88,6 +89,7 @@ pub struct LayerCache {
     prefetcher: Arc<Prefetcher>,
     stage: Arc<Stage>,
     pub(crate) guards: Guards,
+    decodes: DecodeLimiter,
     table_loads: SingleFlight<LayerId, Sourced<Arc<CachedIndex>>>,
     bundle_loads: SingleFlight<TenantName, ()>,
     /// The files that were there at the start, until their tenant's index has been seen.
@@ -161,6 +163,7 @@ impl LayerCache {
             prefetcher: Arc::new(prefetcher),
             stage: Arc::new(stage),
             guards: Guards::default(),
+            decodes: DecodeLimiter::new(background.clone()),
             table_loads: SingleFlight::default(),
             bundle_loads: SingleFlight::default(),
             started_empty: unreconciled.is_empty(),
@@ -402,13 +405,17 @@ impl LayerCache {
         }
         let tail = layer.tail();
         let start = if layer.bytes <= ONE_READ_BYTES { 0 } else { tail.start };
-        let decode = |bytes: &Bytes| {
-            let table =
-                Table::decode(layer.id, tail.start, &bytes[(tail.start - start) as usize..]);
-            table.map(|table| (table, bytes.clone()))
+        let tail_of = |bytes: &Bytes| bytes.slice((tail.start - start) as usize..);
+        let check = |bytes: &Bytes| {
+            Table::check(layer.id, tail.start, &tail_of(bytes)).map(|plain| (plain, bytes.clone()))
         };
-        let Sourced { value: (table, bytes), waited_on_store } =
-            self.read_checked(&layer, start..tail.end, priority, decode).await?;
+        let Sourced { value: (plain_bytes, bytes), waited_on_store } =
+            self.read_checked(&layer, start..tail.end, priority, check).await?;
+        let (id, framed) = (layer.id, tail_of(&bytes));
+        let decode = move || Table::decode(id, tail.start, &framed);
+        let table = self.decodes.run(&layer.object.namespace.tenant, plain_bytes, decode).await?;
+        // The checksum is right, so these are the bytes that were written.
+        let table = table.map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
         let table = self.memory.insert_table(layer.id, table);
         if start == 0 {
             // A damaged block is left for the read that needs it to find.

@@ -11,6 +11,7 @@
 //! The unit on disk is the [extent](extent), and [`disk::extent_table`] is the one state machine for them.
 
 mod cache;
+mod decode_limiter;
 mod disk;
 mod error;
 mod extent;

@@ -46,6 +46,12 @@ pub fn check(layer: LayerId, offset: u64, frame: &[u8]) -> Result<(), Malformed>
     }
 }
 
+/// The size of what a checked frame holds.
+pub fn plain_bytes(frame: &[u8]) -> Result<usize, Malformed> {
+    let trailer = frame.last_chunk::<TRAILER_BYTES>().ok_or(Malformed("a frame is too short"))?;
+    Ok(Cursor::new(trailer).u32()? as usize)
+}
+
 /// What a checked frame holds. It is decompressed into `scratch` if it has to be.
 pub fn open<'a>(frame: &'a [u8], scratch: &'a mut Vec<u8>) -> Result<&'a [u8], Malformed> {
     let (payload, trailer) =

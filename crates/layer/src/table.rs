@@ -150,13 +150,21 @@ impl Table {
             + self.block_ends.capacity() * size_of::<u64>()
     }
 
-    /// Checks and reads the tail of layer `id`, which begins at `offset`.
-    pub fn decode(id: LayerId, offset: u64, tail: &[u8]) -> Result<Table, Malformed> {
+    /// Checks the tail of layer `id`, which begins at `offset`, and returns the table's size before
+    /// compression. That tells what [`Table::decode`] will cost.
+    pub fn check(id: LayerId, offset: u64, tail: &[u8]) -> Result<usize, Malformed> {
         if Footer::decode(tail)? != (Footer { id, tail_bytes: tail.len() as u32 }) {
             return Err(Malformed("its footer is another layer's"));
         }
         let framed = &tail[..tail.len() - Footer::BYTES];
         frame::check(id, offset, framed)?;
+        frame::plain_bytes(framed)
+    }
+
+    /// Checks and reads the tail of layer `id`, which begins at `offset`.
+    pub fn decode(id: LayerId, offset: u64, tail: &[u8]) -> Result<Table, Malformed> {
+        Self::check(id, offset, tail)?;
+        let framed = &tail[..tail.len() - Footer::BYTES];
         let table = Self::parse(Cursor::new(frame::open(framed, &mut Vec::new())?))?;
         if table.span(0..table.blocks()).end != offset {
             return Err(Malformed("its blocks do not reach its table"));

@@ -317,22 +317,24 @@ impl<'a> Read<'a> {
 
     /// If the page `will_be_cached`, the block of its base is not, since that is the same bytes again.
     async fn load_blocks(&mut self, will_be_cached: bool) -> Result<(), Error> {
-        let cache = &self.context.cache;
-        self.slice.yield_if_spent().await;
+        let (cache, slice) = (&self.context.cache, self.slice);
+        slice.yield_if_spent().await;
         let (mut loads, mut room) = (Vec::new(), WINDOW_BLOCKS + 2 * self.steps.len());
         for step in &mut self.steps {
             let Step::File(FileStep { layer, table, chain, blocks }) = step else { continue };
             let at_hand = |number| cache.block_cached(layer, table, number);
             let wanted = first_blocks(chain.blocks.clone(), room);
             room -= wanted.len();
-            self.slice.charge(wanted.len());
+            slice.charge(wanted.len());
             blocks.extend(wanted.clone().map_while(at_hand));
             let missing = wanted.start + blocks.len() as u32..wanted.end;
             if !missing.is_empty() {
                 let first_kept =
                     chain.blocks.start + u32::from(will_be_cached && chain.base.is_some());
                 loads.push(async move {
-                    let loaded = cache.blocks_keeping(layer, table, missing, first_kept).await?;
+                    let load = cache.blocks_keeping(layer, table, missing, first_kept);
+                    let loaded = slice.run_in_turns(load).await?;
+                    slice.charge(loaded.value.len());
                     blocks.extend(loaded.value);
                     Ok::<_, Error>(loaded.waited_on_store)
                 });
@@ -372,7 +374,8 @@ impl<'a> Read<'a> {
                     while !unapplied.is_empty() {
                         if step.blocks.is_empty() {
                             let load = step.load_window(context, unapplied.clone());
-                            self.waited_on_store |= Box::pin(load).await?;
+                            self.waited_on_store |= Box::pin(slice.run_in_turns(load)).await?;
+                            slice.charge(step.blocks.len());
                         }
                         for block in std::mem::take(&mut step.blocks) {
                             slice.yield_if_spent().await;

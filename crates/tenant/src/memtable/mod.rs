@@ -71,6 +71,8 @@ struct Writer {
     inherited: HashMap<PageNo, u8>,
     /// The versions at which long chains have yet to be cut, oldest first.
     cuts: VecDeque<(PageNo, Lsn)>,
+    /// The part of `memory` that the bases of cuts take.
+    cut_bytes: u64,
     memory: Charge,
 }
 
@@ -118,7 +120,14 @@ impl Memtable {
             end: OnceLock::new(),
             directory: ArcSwap::from_pointee(directory),
             arena: Arena::new(chunks.clone()),
-            writer: Box::new(Mutex::new(Writer { fill, pages: 0, inherited, cuts, memory })),
+            writer: Box::new(Mutex::new(Writer {
+                fill,
+                pages: 0,
+                inherited,
+                cuts,
+                cut_bytes: 0,
+                memory,
+            })),
         }
     }
 
@@ -138,6 +147,11 @@ impl Memtable {
 
     pub fn memory_bytes(&self) -> u64 {
         self.writer.lock().memory.bytes()
+    }
+
+    /// The memory that the bases of its cuts take.
+    pub fn cut_bytes(&self) -> u64 {
+        self.writer.lock().cut_bytes
     }
 
     /// How many pages it has versions of.
@@ -350,10 +364,12 @@ impl Memtable {
     pub fn cut(&self, page: PageNo, lsn: Lsn, base: &[u8]) {
         let mut batch = ParsedBatch::default();
         batch.push(page, lsn, base, true);
-        let Writer { fill, memory, .. } = &mut *self.writer.lock();
+        let Writer { fill, cut_bytes, memory, .. } = &mut *self.writer.lock();
         let filled_bytes = fill.memory_bytes;
         let place = Place::store(&self.arena, fill, batch.iter().next().expect("one was pushed"));
-        memory.add((fill.memory_bytes - filled_bytes) as u64);
+        let added_bytes = (fill.memory_bytes - filled_bytes) as u64;
+        memory.add(added_bytes);
+        *cut_bytes += added_bytes;
         self.history(page).replace(&self.arena, lsn, place);
     }
 

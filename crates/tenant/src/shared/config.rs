@@ -10,6 +10,8 @@ const FIXED_MEMORY_BYTES: u64 = 300_000_000;
 const AGED_LOG_BYTES: u64 = 1_400_000_000;
 /// With room for flushes to fall some seconds behind.
 const MOST_LOG_MEMORY_BYTES: u64 = 2_800_000_000;
+/// Enough for 2,000 cuts, however small the budget for log.
+const LEAST_CUT_BYTES: u64 = 16 << 20;
 
 /// Limits and targets. [`Config::for_memory`] gives the defaults.
 #[derive(Clone, Debug)]
@@ -89,6 +91,12 @@ impl Config {
     /// The same for the log that they hold, as it arrived.
     pub(crate) fn open_log_target(&self) -> u64 {
         self.max_undurable_bytes / 5 * 4
+    }
+
+    /// The memory that cuts may add to one open layer. A record of 13 bytes can cause a cut of 8 KB,
+    /// so without this bound one append could take all the log's memory. Merges make the other cuts.
+    pub(crate) fn most_cut_bytes(&self) -> u64 {
+        (self.log_memory_bytes / 4).max(LEAST_CUT_BYTES)
     }
 
     /// A quarter of the age that is allowed is left for the upload and the commit.

@@ -5,7 +5,10 @@
 //! the slice is spent. Work is counted in records and not by the clock, so that a simulation
 //! replays and a read from memory needs no clock.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::ready;
 
 /// The records that a task handles before it yields. A small record takes about 50 ns, and one of
 /// 8 KB up to 3 µs, so a slice lasts between 0.1 and 6 ms.
@@ -48,6 +51,17 @@ impl TimeSlice {
                 self.records.store(0, Relaxed);
             }
         }
+    }
+
+    /// Runs `work`, which computes as soon as a wait of its own ends, but never in a spent slice.
+    pub async fn run_in_turns<T>(&self, work: impl Future<Output = T>) -> T {
+        let (mut work, mut pause) = (pin!(work), pin!(self.yield_if_spent()));
+        poll_fn(|context| {
+            ready!(pause.as_mut().poll(context));
+            pause.set(self.yield_if_spent());
+            work.as_mut().poll(context)
+        })
+        .await
     }
 
     /// Counts work that has just been done, and yields if that has spent the slice.

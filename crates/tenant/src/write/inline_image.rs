@@ -103,6 +103,9 @@ pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
 
 async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, slice: &TimeSlice) {
     slice.yield_if_spent().await;
+    if layer.cut_bytes() >= attachment.context.config.most_cut_bytes() {
+        return;
+    }
     let (context, view) = (&attachment.context, attachment.view.load_full());
     let mut contents = Box::new([0; PAGE_BYTES]);
     // A view that has moved on from the layer may no longer reach back to `lsn`.

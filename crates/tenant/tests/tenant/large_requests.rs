@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::poll;
 use tidewell_remote::Expect;
-use tidewell_types::{Change, Entry, ErrorCode, Generation, Lsn, PageNo};
+use tidewell_types::{Change, Entry, ErrorCode, Generation, Lsn, PAGE_BYTES, PageNo};
 use tokio::task::yield_now;
 
 use crate::checked::{Checked, WAIT, read, refusal};
@@ -103,6 +103,21 @@ fn a_small_append_that_completes_many_long_chains_cuts_them_in_short_turns() {
         in_short_turns(&server, settle()).await;
         assert_eq!(server.metric("inline_images_total"), 500);
         checked.check_at(checked.tip()).await;
+    });
+}
+
+#[test]
+fn the_cuts_of_one_append_take_at_most_a_quarter_of_the_memory_for_log() {
+    simulate(async {
+        const LOG_MEMORY_BYTES: u64 = 64 << 20;
+        let setup = Setup::manual().with(|config| config.log_memory_bytes = LOG_MEMORY_BYTES);
+        let server = Server::new(setup.without_disk());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill([0]).await;
+        checked.append(additions(3000 * 112, 1, 112)).await;
+        let cut_bytes = server.metric("inline_images_total") * PAGE_BYTES as u64;
+        assert!((LOG_MEMORY_BYTES / 8..=LOG_MEMORY_BYTES / 4).contains(&cut_bytes), "{cut_bytes}");
+        check_ends_and_middle(&checked).await;
     });
 }
 
