@@ -22,6 +22,9 @@ pub(crate) enum Style {
     Chains,
     /// Many whole pages, so that layers and caches fill.
     Bulk,
+    /// As `Chains`, but some entries have thousands of changes. A server inserts those in batches,
+    /// and cannot cut or read their chains in one step.
+    Hostile,
 }
 
 /// A seeded source of entries over a fixed set of pages.
@@ -67,12 +70,14 @@ impl Author {
     pub fn entries(&mut self, mut after: Lsn, count: usize) -> Vec<Entry> {
         let entry = |_| {
             after.0 += self.rng.u64(1..=4);
+            let is_huge = self.style == Style::Hostile && self.rng.u8(..16) == 0;
+            let changes = if is_huge { self.rng.u64(1000..6000) } else { 1 + after.0 % 5 };
             let mut page = self.page();
             let change = |_| {
                 page = if self.rng.u8(..3) == 0 { page } else { self.page() };
                 (page, self.change())
             };
-            Entry { lsn: after, changes: (0..1 + after.0 % 5).map(change).collect() }
+            Entry { lsn: after, changes: (0..changes).map(change).collect() }
         };
         (0..count).map(entry).collect()
     }
@@ -86,13 +91,13 @@ impl Author {
     fn change(&mut self) -> Change {
         let kind = match self.style {
             Style::Mixed => self.rng.u8(..20),
-            Style::Chains => self.rng.u8(1..20),
+            Style::Chains | Style::Hostile => self.rng.u8(1..20),
             Style::Bulk => self.rng.u8(..40).saturating_sub(20),
         };
         let length = match kind {
             0 => PAGE_BYTES,
             1..=6 => size_of::<u64>(),
-            _ if self.style == Style::Chains => self.rng.usize(..24),
+            _ if matches!(self.style, Style::Chains | Style::Hostile) => self.rng.usize(..24),
             _ if self.rng.u8(..20) == 0 => self.rng.usize(..=PAGE_BYTES),
             _ => self.rng.usize(..300),
         };

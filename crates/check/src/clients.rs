@@ -17,7 +17,7 @@ use crate::author::Author;
 use crate::direct::Direct;
 use crate::record::{Asked, Fact, Flags, fingerprint};
 use crate::stage::{Stage, dawdle};
-use crate::subject::Subject;
+use crate::subject::{Subject, first_pages_of};
 
 /// Short, so that a client is seldom stuck for the whole of a fault.
 const DEADLINE: Duration = Duration::from_secs(2);
@@ -225,7 +225,7 @@ impl Actor {
         let marks = self.subject.sending(previous, &entries);
         let (first, last) = (marks[0], marks[marks.len() - 1]);
         self.subject.ask(Asked::Append(first, last), line.append(previous, &entries)).await?;
-        let pages: Vec<_> = entries[0].changes.iter().map(|(page, _)| *page).collect();
+        let pages = first_pages_of(&entries[0]);
         read_directly(&self.subject, line, last.lsn, &pages).await?;
         if self.rng.u8(..12) == 0 {
             self.subject.ask(Asked::Flush(last), line.flush(last)).await?;

@@ -29,13 +29,14 @@ pub(crate) struct Part {
 
 impl Part {
     pub fn all() -> impl Iterator<Item = Part> {
-        (0..52).map(|number| match number {
+        (0..54).map(|number| match number {
             ..24 => Part { life_ms: None, ..Part::ordinary(number) },
             24..32 => Part::ordinary(number),
             32..46 => Part { sloth: 2, life_ms: Some(500..=8000), ..Part::ordinary(number) },
             46..48 => Part { dense_pages: 6, batch: 48, ..Part::hot(number, Style::Chains) },
             48..50 => Part { dense_pages: 4000, batch: 12, ..Part::hot(number, Style::Bulk) },
-            _ => Part { sloth: 20, neglect: 20, life_ms: None, ..Part::ordinary(number) },
+            50..52 => Part { sloth: 20, neglect: 20, life_ms: None, ..Part::ordinary(number) },
+            _ => Part { style: Style::Hostile, dense_pages: 2, sloth: 8, ..Part::ordinary(number) },
         })
     }
 

@@ -28,6 +28,11 @@ pub(crate) struct Subject {
     events: Mutex<Vec<Event>>,
 }
 
+/// The pages of an entry's first changes, which for most entries is all of them.
+pub(crate) fn first_pages_of(entry: &Entry) -> Vec<PageNo> {
+    entry.changes.iter().take(8).map(|(page, _)| *page).collect()
+}
+
 impl Subject {
     pub fn new(name: TenantName, incarnation: Incarnation, part: Part, start: Instant) -> Subject {
         let (doom, newest, events) = Default::default();
@@ -80,8 +85,8 @@ impl Subject {
 
     /// Notes entries that are about to be sent, and returns the mark after each.
     pub fn sending(&self, mut previous: Mark, entries: &[Entry]) -> Vec<Mark> {
-        if let Some(Entry { lsn, changes }) = entries.last() {
-            *self.last_sent.lock() = (*lsn, changes.iter().map(|(page, _)| *page).collect());
+        if let Some(entry) = entries.last() {
+            *self.last_sent.lock() = (entry.lsn, first_pages_of(entry));
         }
         let note = |entry: &Entry| {
             self.note(self.now(), Fact::Sending(previous, entry.clone()));

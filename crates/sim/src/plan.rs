@@ -53,6 +53,9 @@ pub enum Build {
     Growing,
     /// It is rewritten again and again, on disks that hold a few copies. So evicted files are reused.
     Churning,
+    /// Its entries have thousands of tiny changes. So appends are inserted in batches, and some
+    /// chains are too long to be cut or read in one step.
+    Hostile,
 }
 
 impl Plan {
@@ -66,6 +69,7 @@ impl Plan {
             17..37 => tenants[0] = TenantPlan::draw(0, Build::Growing),
             37..45 => tenants[0] = TenantPlan::draw(0, Build::Churning),
             45..53 => tenants = (0..HERD).map(|it| TenantPlan::draw(it, Build::Growing)).collect(),
+            190..200 => tenants[0] = TenantPlan::draw(0, Build::Hostile),
             _ => {}
         }
         let often = |chances: &[f64]| one_of(&[&[0.0; 3], chances].concat());
@@ -137,6 +141,7 @@ impl TenantPlan {
             Build::Fragmented => (number(100..200), Some(1)),
             Build::Bulky(pages) => (pages as u64, None),
             Build::Growing => (number(40..120), Some(one_of(&[1, 2000, 10_000]))),
+            Build::Hostile => (scale(48), one_of(&[None, None, Some(40_000)])),
             Build::Churning => (number(135..150), None),
         };
         let gap = one_of(&[1, 1, 700, u64::MAX / count]);
@@ -152,6 +157,7 @@ impl TenantPlan {
             pace: match build {
                 Build::Small => one_of(&[300, 1000, 1000, 4000]),
                 Build::Growing => one_of(&[100, 300]),
+                Build::Hostile => one_of(&[1000, 4000]),
                 _ => 4000,
             },
         }

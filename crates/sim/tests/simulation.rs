@@ -23,6 +23,7 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "a damaged local copy was dropped",
         "a file was evicted for room",
         "an append was held back",
+        "an entry had thousands of changes",
         "retention moved a horizon",
         "images were made from kept pages",
         "a flush put a block in the cache",

@@ -5,6 +5,7 @@ use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo};
 
 use crate::dice::{self, chance, index, number, one_of, scale};
 use crate::plan::{Build, TenantPlan};
+use crate::tally::count;
 
 /// A few entries that follow `last`.
 pub fn compose(plan: &TenantPlan, mut last: Lsn) -> Vec<Entry> {
@@ -27,6 +28,11 @@ fn changes(plan: &TenantPlan, last: Lsn) -> Vec<(PageNo, Change)> {
             vec![(one_of(begun), any_change()), (begun[begun.len() - 1], small_change())]
         }
         Build::Fragmented if last.0 == 0 || chance(0.04) => every_page(&small_change),
+        Build::Hostile if chance(0.4) => {
+            count("reached: an entry had thousands of changes");
+            let pages = &plan.pages[..one_of(&[1, 2, plan.pages.len()]).min(plan.pages.len())];
+            (0..number(1000..5000)).map(|_| (one_of(pages), tiny_change())).collect()
+        }
         // Enough for the server to cut the page's chain.
         _ if chance(0.02) => {
             (0..number(50..150)).map(|_| (plan.pages[0], small_change())).collect()
@@ -53,6 +59,15 @@ fn small_change() -> Change {
         0 => Change::Patch { offset: offset(length), data: data(length, length) },
         1 => Change::Shift { offset: offset(length), data: data(length, length) },
         _ => Change::Add { offset: offset(8), value: number(..) },
+    }
+}
+
+/// Every addition counts, and a shift makes their order matter.
+fn tiny_change() -> Change {
+    match number(0..20) {
+        0 => Change::Shift { offset: index(..64) as u16, data: data(1, 1) },
+        1..10 => Change::Patch { offset: 0, data: Bytes::new() },
+        _ => Change::Add { offset: index(..64) as u16, value: number(..) },
     }
 }
 
