@@ -14,7 +14,7 @@ use tokio::task::yield_now;
 
 use crate::checked::{Checked, WAIT, read, refusal};
 use crate::model::Changes;
-use crate::server::{Server, Setup, is_layer_read, settle, simulate};
+use crate::server::{HOUR, Server, Setup, is_layer_read, settle, simulate};
 
 const RECORDS: u64 = 200_000;
 /// Several jobs of one tenant may each have a turn in a row. A flush's turn is the longest, with
@@ -200,7 +200,9 @@ fn encode(after: Lsn, entries: Vec<Changes>) -> (Vec<Entry<Vec<u8>>>, Vec<u8>) {
 #[test]
 fn an_append_that_is_half_inserted_is_not_seen_flushed_or_overtaken_and_outlives_its_caller() {
     simulate(async {
-        let mut server = server();
+        // No flush by age may stand in for the one that is asked for during the append.
+        let setup = Setup::manual().with(|config| config.max_undurable_age = 1_000_000 * HOUR);
+        let mut server = Server::new(setup.without_disk());
         let mut checked = Checked::create(&server, "a").await;
         checked.fill(0..3).await;
         let (before, tenant) = (checked.end(), checked.tenant.clone());
