@@ -1,7 +1,8 @@
 //! How long to pause between attempts.
 //!
 //! The cap is low because it is added to every recovery. What keeps a storm away is not a long
-//! pause, but that lookups are batched and that the reads of a lost tenant retry in turns.
+//! pause, but the retry budget, that lookups are batched, and that the reads of a lost tenant
+//! retry in turns.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;

@@ -27,6 +27,10 @@
 //! opens a [`LogWriter`] and makes the operator's calls, all at the tenant's owner, which it finds
 //! again after a crash or a move. Under them lies the pipelined [`Connection`].
 //!
+//! A client does not add to a server's overload. It keeps a window of reads in flight on each
+//! connection, sends new reads before old ones, and has a retry budget for each server. These only
+//! delay a read, which fails no sooner than its deadline.
+//!
 //! Every future here may be dropped at any point. Background tasks start when they are first
 //! needed, on the Tokio runtime of the call that needs them. For the highest rates, give each
 //! thread a current-thread runtime and a `Client` of its own: clients share nothing.
@@ -35,14 +39,15 @@ mod backoff;
 mod client;
 mod connection;
 mod controllers;
+mod fair_queue;
 mod http;
 mod operator;
 mod options;
 mod pool;
 mod read;
+mod retry_budget;
 mod routes;
 mod tenant;
-mod window;
 mod writer;
 
 pub use client::Client;

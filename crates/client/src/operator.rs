@@ -13,7 +13,7 @@ use tokio::time::{timeout, timeout_at};
 
 use crate::http::Call;
 use crate::routes::Owner;
-use crate::tenant::{ROUTE_CHECK_INTERVAL, Setback, Tenant};
+use crate::tenant::{Retries, SLOW_CALL, Setback, Tenant};
 
 impl Tenant {
     /// The tenant's state as its owner sees it.
@@ -97,7 +97,7 @@ impl Tenant {
             self.accept(&owner, generation.unwrap_or_else(|| self.whereabouts.generation()))?;
             Ok(answer)
         };
-        self.persist(deadline, attempt).await.0
+        self.persist(Retries::Unbudgeted, deadline, attempt).await.0
     }
 
     async fn ask_once<T: DeserializeOwned>(&self, call: &Call, owner: &Owner) -> Result<T, Error> {
@@ -108,7 +108,7 @@ impl Tenant {
             .append_pair("generation", &generation.to_string());
         // HTTP has no pings, so only the tenant's move shows that its server has frozen.
         let moved = async {
-            _ = timeout(ROUTE_CHECK_INTERVAL, self.whereabouts.superseded(generation)).await;
+            _ = timeout(SLOW_CALL, self.whereabouts.superseded(generation)).await;
             Err(self.watch_route(generation).await)
         };
         tokio::select! {

@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 use crate::connection::{Connection, ConnectionError, Health};
 use crate::options::{ClientOptions, ReadConnections};
+use crate::retry_budget::RetryBudget;
 
 /// A connection that has failed is not replaced sooner than this.
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(20);
@@ -53,19 +54,37 @@ impl Lane {
     }
 }
 
-/// Every pool of one client. Only a change of route takes its lock.
+/// Every pool and retry budget of one client. Only a change of route takes their locks.
 #[derive(Debug)]
 pub(crate) struct Pools {
     network: Network,
     reads: ReadConnections,
     log_connections: usize,
     pools: Mutex<HashMap<String, Weak<Pool>>>,
+    retry_budgets: Mutex<HashMap<String, Weak<RetryBudget>>>,
 }
 
 impl Pools {
     pub fn new(options: &ClientOptions) -> Self {
         let ClientOptions { read_connections: reads, log_connections, .. } = *options;
-        Pools { network: options.network.clone(), reads, log_connections, pools: Mutex::default() }
+        Pools {
+            network: options.network.clone(),
+            reads,
+            log_connections,
+            pools: Mutex::default(),
+            retry_budgets: Mutex::default(),
+        }
+    }
+
+    /// The retry budget for a route's server.
+    pub fn retry_budget(&self, route: &Route) -> Arc<RetryBudget> {
+        let mut budgets = self.retry_budgets.lock();
+        budgets.get(&route.address).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let budget = Arc::new(RetryBudget::new());
+            budgets.retain(|_, budget| budget.strong_count() > 0);
+            budgets.insert(route.address.clone(), Arc::downgrade(&budget));
+            budget
+        })
     }
 
     /// The connections for one lane of a route.
@@ -154,7 +173,16 @@ impl Pool {
             }
             shortest.1
         });
-        self.slots[index].lock().connection(&self.network, &self.address)
+        let chosen = self.slots[index].lock().connection(&self.network, &self.address);
+        // While that one is being replaced, another may serve, which saves the request a retry.
+        chosen.or_else(|error| self.open_connection().ok_or(error))
+    }
+
+    /// Any connection that is open now.
+    pub fn open_connection(&self) -> Option<Connection> {
+        self.slots
+            .iter()
+            .find_map(|slot| slot.lock().connection.clone().filter(Connection::is_open))
     }
 }
 

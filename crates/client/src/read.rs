@@ -7,7 +7,7 @@ use tidewell_types::{Error, Generation, Lsn, PageNo};
 use tokio::time::Instant;
 
 use crate::routes::Owner;
-use crate::tenant::{Tenant, misfit};
+use crate::tenant::{Retries, Tenant, misfit};
 
 /// How many requests of one long batch are in flight at a time.
 const PARTS_IN_FLIGHT: usize = 4;
@@ -169,13 +169,13 @@ impl Tenant {
         pages: &[PageNo],
         deadline: Instant,
     ) -> Result<Batch, ReadError> {
-        let attempts = self.persist(deadline, |owner, wait| async move {
+        let attempts = self.persist(Retries::Budgeted, deadline, |owner, timing| async move {
             // An incarnation is the generation that created it, so a lower one was another tenant's.
             if (1..owner.route.incarnation.0).contains(&at.generation.0) {
                 return Err(self.replaced().into());
             }
             let read = Operation::Read { lsn: at.lsn, pages: pages.to_vec() };
-            match self.send(&owner, read, wait, deadline).await? {
+            match self.send(&owner, read, timing).await? {
                 Response::Pages(answer) if answer.iter().len() == pages.len() => {
                     if at.generation == Generation(0) && !answer.is_durable() {
                         Box::pin(self.confirm_owner(&owner, answer.generation, deadline)).await?;

@@ -23,10 +23,12 @@ use tokio::sync::{Notify, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::connection::{Connection, ConnectionError};
 use crate::controllers::Controllers;
+use crate::fair_queue::TenantId;
 use crate::http::{Call, Http};
 use crate::pool::{Lane, Pool, Pools};
-use crate::window::Window;
+use crate::retry_budget::RetryBudget;
 
 /// The pause between two lookups, in which the next gathers its tenants.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(5);
@@ -41,6 +43,7 @@ const DOUBT_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Debug)]
 pub(crate) struct Owner {
     pub route: Route,
+    pub retry_budget: Arc<RetryBudget>,
     /// How many pages have been asked of it and not answered.
     open_pages: AtomicUsize,
     reads: Arc<Pool>,
@@ -59,11 +62,21 @@ impl Drop for OpenPages<'_> {
 }
 
 impl Owner {
-    /// The connections for a request that is about to be sent.
-    pub fn pool_for(&self, operation: &Operation) -> (&Pool, OpenPages<'_>) {
+    /// The connection for a request that is about to be sent.
+    pub fn connection_for(
+        &self,
+        operation: &Operation,
+    ) -> Result<(Connection, OpenPages<'_>), ConnectionError> {
         let pages = if let Operation::Read { pages, .. } = operation { pages.len() } else { 0 };
         let lane = Lane::of(operation, self.open_pages.fetch_add(pages, Relaxed));
-        (self.pool(lane), OpenPages(&self.open_pages, pages))
+        let open_pages = OpenPages(&self.open_pages, pages);
+        let connection = self.pool(lane).connection().or_else(|error| match lane {
+            // A flood's connections are replaced only when they are next needed, which may be long
+            // after the server is back.
+            Lane::Flood => self.reads.open_connection().ok_or(error),
+            _ => Err(error),
+        });
+        Ok((connection?, open_pages))
     }
 
     /// The pool that knows whether reads are getting through.
@@ -85,6 +98,7 @@ impl Owner {
 #[derive(Debug)]
 pub(crate) struct Whereabouts {
     pub name: TenantName,
+    pub id: TenantId,
     owner: ArcSwapOption<Owner>,
     generation: AtomicU64,
     /// Whether the controller, when last asked, could rule out a higher generation than it gave,
@@ -92,26 +106,31 @@ pub(crate) struct Whereabouts {
     is_confirmed: AtomicBool,
     /// Whether some request is pausing until the tenant answers again.
     missed: AtomicBool,
-    /// Rung when the owner changes, the generation rises, or a missed tenant answers.
+    /// Rung when the owner changes or the generation rises.
+    moved: Notify,
+    /// Rung then too, and when a missed tenant answers.
     news: Notify,
     doubted_at: Mutex<Option<Instant>>,
     /// Held during a pause by requests that retry in turns.
     pub turn: tokio::sync::Mutex<()>,
-    pub window: Window,
+    /// Held by the one waiting request that has the route checked for them all.
+    pub route_watcher: tokio::sync::Mutex<()>,
 }
 
 impl Whereabouts {
-    fn new(name: TenantName) -> Self {
+    fn new(name: TenantName, id: TenantId) -> Self {
         Whereabouts {
             name,
+            id,
             owner: ArcSwapOption::empty(),
             generation: AtomicU64::new(0),
             is_confirmed: AtomicBool::new(false),
             missed: AtomicBool::new(false),
+            moved: Notify::new(),
             news: Notify::new(),
             doubted_at: Mutex::new(None),
             turn: tokio::sync::Mutex::new(()),
-            window: Window::new(),
+            route_watcher: tokio::sync::Mutex::new(()),
         }
     }
 
@@ -140,7 +159,7 @@ impl Whereabouts {
     pub fn see(&self, generation: Generation) -> Generation {
         if generation > self.proved_generation() {
             self.generation.fetch_max(generation.0, SeqCst);
-            self.news.notify_waiters();
+            self.announce_move();
         }
         self.generation()
     }
@@ -177,17 +196,22 @@ impl Whereabouts {
 
     async fn until(&self, has_happened: impl Fn() -> bool) {
         loop {
-            let news = self.news.notified();
+            let moved = self.moved.notified();
             if has_happened() {
                 return;
             }
-            news.await;
+            moved.await;
         }
+    }
+
+    fn announce_move(&self) {
+        self.moved.notify_waiters();
+        self.news.notify_waiters();
     }
 
     pub fn forget_owner(&self) {
         self.owner.store(None);
-        self.news.notify_waiters();
+        self.announce_move();
     }
 }
 
@@ -198,6 +222,7 @@ pub(crate) struct Router {
     pub http: Http,
     pub pools: Pools,
     tenants: Mutex<HashMap<TenantName, Arc<Whereabouts>>>,
+    next_tenant_id: AtomicU64,
     lookups: Mutex<Lookups>,
 }
 
@@ -216,7 +241,14 @@ struct Lookup {
 impl Router {
     pub fn new(controllers: Peers, http: Http, pools: Pools) -> Self {
         let controllers = Controllers::new(controllers, http.clone());
-        Router { controllers, http, pools, tenants: Mutex::default(), lookups: Mutex::default() }
+        Router {
+            controllers,
+            http,
+            pools,
+            tenants: Mutex::default(),
+            next_tenant_id: AtomicU64::new(0),
+            lookups: Mutex::default(),
+        }
     }
 
     pub fn whereabouts(&self, name: &TenantName) -> Arc<Whereabouts> {
@@ -224,7 +256,8 @@ impl Router {
         if tenants.len() == tenants.capacity() {
             tenants.retain(|_, tenant| Arc::strong_count(tenant) > 1 || tenant.owner().is_some());
         }
-        let fresh = || Arc::new(Whereabouts::new(name.clone()));
+        let fresh =
+            || Arc::new(Whereabouts::new(name.clone(), self.next_tenant_id.fetch_add(1, Relaxed)));
         tenants.entry(name.clone()).or_insert_with(fresh).clone()
     }
 
@@ -247,12 +280,19 @@ impl Router {
         }
         let [reads, flood, log, bulk] = [Lane::Read, Lane::Flood, Lane::Log, Lane::Bulk]
             .map(|lane| self.pools.get(&route, lane));
-        let owner =
-            Arc::new(Owner { route: route.clone(), open_pages: 0.into(), reads, flood, log, bulk });
+        let owner = Arc::new(Owner {
+            route: route.clone(),
+            retry_budget: self.pools.retry_budget(&route),
+            open_pages: 0.into(),
+            reads,
+            flood,
+            log,
+            bulk,
+        });
         tenant
             .owner
             .rcu(|cached| if is_news(cached) { Some(owner.clone()) } else { cached.clone() });
-        tenant.news.notify_waiters();
+        tenant.announce_move();
     }
 
     /// Has the tenant looked up in the background, unless that was asked a moment ago.

@@ -8,7 +8,6 @@
 //! with a generation rules that server out, and for a bare position only the controller can.
 
 use std::cmp::Ordering;
-use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -16,25 +15,26 @@ use std::time::Duration;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Marks, Operation, Request, Response, Target};
 use tidewell_types::{Error, ErrorCode, Generation, Incarnation, TenantName};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::backoff::Backoff;
-use crate::connection::{Connection, ConnectionError};
+use crate::connection::{Connection, ConnectionError, ReadOptions};
+use crate::fair_queue::Origin;
 use crate::http::Call;
 use crate::options::ClientOptions;
 use crate::routes::{Owner, Router, Whereabouts};
-use crate::window::Place;
 
 /// The longest that one attempt waits at a server. The route is checked between attempts, in case
 /// the log that it waits for is going to another server.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// A server's wait ends this long before the deadline at most, so that its refusal arrives in time.
 const LONGEST_MARGIN: Duration = Duration::from_millis(50);
-/// How often the route is checked while a read or an HTTP call waits at a server. A replaced owner
-/// that is cut off from the store still answers pings, and may not know that it was replaced.
-pub(crate) const ROUTE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// How often a tenant is looked up while it waits its turn at a server that does not answer.
-const LOST_DOUBT_INTERVAL: Duration = Duration::from_millis(200);
+/// A read or an HTTP call that is unanswered for this long has the route checked, and again at
+/// this interval. A replaced owner that is cut off from the store still answers pings, and may not
+/// know that it was replaced.
+pub(crate) const SLOW_CALL: Duration = Duration::from_secs(1);
+/// How often a tenant is looked up while its requests wait for a retry.
+const ROUTE_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// Stands for any longer deadline, which could overflow the clock.
 const NEVER: Duration = Duration::from_secs(10 * 365 * 24 * 60 * 60);
 
@@ -224,27 +224,26 @@ impl Tenant {
         &self,
         owner: &Owner,
         operation: Operation,
-        wait: Duration,
-        deadline: Instant,
+        timing: Timing,
     ) -> Result<Response, Setback> {
-        let (pool, _open) = owner.pool_for(&operation);
+        let (connection, _open) = owner.connection_for(&operation)?;
         let generation = self.whereabouts.generation().max(owner.route.generation);
         let incarnation = owner.route.incarnation;
         let target = Target { tenant: self.name().clone(), incarnation, generation };
-        let wait_ms = u32::try_from(wait.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
+        let wait_ms = u32::try_from(timing.wait.as_micros().div_ceil(1000)).unwrap_or(u32::MAX);
         let request = Request::Tenant { target, wait_ms, operation };
-        let connection = pool.connection()?;
-        let mut response = self.call_owner(&connection, &request, generation, deadline).await?;
+        let mut response = self.call_owner(&connection, &request, generation, timing).await?;
         if let Response::Refused { error, .. } = &response
             && error.code == ErrorCode::Unauthorized
             && let Some(token) = self.context.router.http.credentials.token(Some(self.name()))
         {
-            response = match Box::pin(connection.call(&Request::Token(token), deadline)).await? {
-                Response::Pong => {
-                    Box::pin(self.call_owner(&connection, &request, generation, deadline)).await?
-                }
-                refusal => refusal,
-            };
+            response =
+                match Box::pin(connection.call(&Request::Token(token), timing.deadline)).await? {
+                    Response::Pong => {
+                        Box::pin(self.call_owner(&connection, &request, generation, timing)).await?
+                    }
+                    refusal => refusal,
+                };
         }
         match response {
             Response::Pages(ref pages) => self.accept(owner, pages.generation)?,
@@ -266,11 +265,15 @@ impl Tenant {
         connection: &Connection,
         request: &Request,
         generation: Generation,
-        deadline: Instant,
+        timing: Timing,
     ) -> Result<Response, Setback> {
         let is_read = matches!(request, Request::Tenant { operation: Operation::Read { .. }, .. });
-        let reminder = is_read.then(|| Instant::now() + ROUTE_CHECK_INTERVAL);
-        let mut ticket = connection.begin(request, deadline, reminder).await?;
+        let read = is_read.then(|| ReadOptions {
+            origin: self.origin(timing.began),
+            now: timing.started,
+            reminder: timing.started + SLOW_CALL,
+        });
+        let mut ticket = connection.begin(request, timing.deadline, read).await?;
         if let Some(outcome) = ticket.response_unless_slow().await {
             return Ok(outcome?);
         }
@@ -281,29 +284,49 @@ impl Tenant {
         }
     }
 
+    fn origin(&self, began: Instant) -> Origin {
+        Origin { tenant: self.whereabouts.id, began }
+    }
+
     /// Keeps having the route checked, and returns `moved` once a higher generation has begun.
     pub(crate) async fn watch_route(&self, generation: Generation) -> Error {
-        loop {
-            self.context.router.doubt(&self.whereabouts);
-            let superseded = self.whereabouts.superseded(generation);
-            if timeout(ROUTE_CHECK_INTERVAL, superseded).await.is_ok() {
-                return Error::moved(format!("{} has left generation {generation}", self.name()));
+        self.checking_route(SLOW_CALL, self.whereabouts.superseded(generation)).await;
+        Error::moved(format!("{} has left generation {generation}", self.name()))
+    }
+
+    /// Has the route checked every `interval` until `wait` ends. Of all the tenant's requests that wait
+    /// like this, only one keeps a timer.
+    async fn checking_route<T>(&self, interval: Duration, wait: impl Future<Output = T>) -> T {
+        let check = async {
+            let _watcher = self.whereabouts.route_watcher.lock().await;
+            loop {
+                self.context.router.doubt(&self.whereabouts);
+                sleep(interval).await;
             }
-        }
+        };
+        tokio::select! { biased; outcome = wait => outcome, never = check => never }
     }
 
     /// Makes attempts until one succeeds, one is refused for good, or the deadline comes; the
     /// error is then that of the last attempt that was not cut short. Also counts the retries.
-    ///
-    /// An attempt is given the owner, and how long it may ask that server to wait.
     pub(crate) async fn persist<T, F: Future<Output = Result<T, Setback>>>(
         &self,
+        retries: Retries,
         deadline: Instant,
-        mut attempt: impl FnMut(Arc<Owner>, Duration) -> F,
+        mut attempt: impl FnMut(Arc<Owner>, Timing) -> F,
     ) -> (Result<T, Error>, u32) {
-        let mut started = Instant::now();
-        let margin = LONGEST_MARGIN.min(deadline.saturating_duration_since(started) / 10);
-        let mut run = Run { cutoff: deadline - margin, retries: 0, last: None, place: None };
+        let began = Instant::now();
+        let margin = LONGEST_MARGIN.min(deadline.saturating_duration_since(began) / 10);
+        let is_budgeted = retries == Retries::Budgeted;
+        let mut run = Run {
+            began,
+            cutoff: deadline - margin,
+            is_budgeted,
+            has_token: false,
+            retries: 0,
+            last: None,
+        };
+        let mut started = began;
         loop {
             let owner = match self.owner(deadline).await {
                 Ok(owner) => owner,
@@ -313,10 +336,16 @@ impl Tenant {
             // even if the answer to the last one is late.
             let left = run.cutoff.saturating_duration_since(started);
             let wait = LONGEST_WAIT.min(if run.last.is_none() { left / 2 } else { left });
-            let setback = match attempt(owner.clone(), wait).await {
-                Ok(answer) => return (Ok(answer), run.retries),
-                Err(setback) => setback,
-            };
+            let setback =
+                match attempt(owner.clone(), Timing { began, started, wait, deadline }).await {
+                    Ok(answer) => {
+                        if is_budgeted {
+                            owner.retry_budget.record_success(run.has_token);
+                        }
+                        return (Ok(answer), run.retries);
+                    }
+                    Err(setback) => setback,
+                };
             if let Err(error) = Box::pin(self.recover(&mut run, &owner, setback, started)).await {
                 return (Err(error), run.retries);
             }
@@ -325,9 +354,9 @@ impl Tenant {
     }
 
     /// Waits until the next attempt is due, or fails if there is to be none.
-    async fn recover<'a>(
-        &'a self,
-        run: &mut Run<'a>,
+    async fn recover(
+        &self,
+        run: &mut Run,
         owner: &Arc<Owner>,
         setback: Setback,
         started: Instant,
@@ -344,18 +373,14 @@ impl Tenant {
             // The cached route may be that of an earlier tenant, which this handle never meant.
             Box::pin(self.look_up(run.cutoff)).await?;
         } else if error.code.is_retryable() {
-            // The other refusals concern one page or one position, and say nothing of the rest.
-            let is_crowded =
-                in_turns || matches!(error.code, ErrorCode::Overloaded | ErrorCode::Moved);
-            run.place.iter_mut().for_each(|place| place.has_failed = true);
-            run.place.take_if(|_| !is_crowded);
-            let &mut Run { cutoff, retries, .. } = run;
+            let cutoff = run.cutoff;
             let pause = async {
-                let pause = || self.pause(owner, retries, started, in_turns);
-                match is_crowded && run.place.is_none() {
-                    true => run.place = self.whereabouts.window.enter(cutoff, pause).await,
-                    false => Box::pin(pause()).await,
+                // A read that is ahead of the log has waited at the server, which paces it enough.
+                if run.is_budgeted && error.code != ErrorCode::NotYetIngested {
+                    run.has_token = self.wait_for_retry_budget(owner, run.began).await;
                 }
+                // Most of a backlog waits for the budget, and should take little memory there.
+                Box::pin(self.pause(owner, run.retries, started, in_turns)).await;
             };
             if timeout_at(cutoff, pause).await.is_err() || Instant::now() >= cutoff {
                 return Err(error);
@@ -366,6 +391,19 @@ impl Tenant {
         run.last = Some(error);
         run.retries += 1;
         Ok(())
+    }
+
+    /// Waits for a token and returns `true`, or returns `false` once the tenant has another route.
+    /// The next attempt is then the first that the new owner sees.
+    async fn wait_for_retry_budget(&self, owner: &Arc<Owner>, began: Instant) -> bool {
+        let wait = async {
+            tokio::select! {
+                biased;
+                () = self.whereabouts.departure_from(owner) => false,
+                () = owner.retry_budget.take_token(self.origin(began)) => true,
+            }
+        };
+        self.checking_route(ROUTE_CHECK_INTERVAL, wait).await
     }
 
     /// Has the route checked, and pauses after an attempt that began at `started` has failed.
@@ -385,10 +423,7 @@ impl Tenant {
         if in_turns {
             let turn = async {
                 let _turn = self.whereabouts.turn.lock().await;
-                let mut turn = pin!(owner.failing_reads().pause(pause));
-                while timeout(LOST_DOUBT_INTERVAL, &mut turn).await.is_err() {
-                    self.context.router.doubt(&self.whereabouts);
-                }
+                self.checking_route(ROUTE_CHECK_INTERVAL, owner.failing_reads().pause(pause)).await;
             };
             tokio::select! { biased; () = self.whereabouts.news_of(owner) => {} () = turn => {} }
         } else {
@@ -397,13 +432,36 @@ impl Tenant {
     }
 }
 
+/// Whether a request's retries draw on its server's retry budget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Retries {
+    /// For reads, of which there may be any number at once.
+    Budgeted,
+    /// For a writer's and an operator's requests. They are few, and reads may be waiting for them.
+    Unbudgeted,
+}
+
+/// The times of one attempt.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timing {
+    /// When the request's first attempt started, and when this one did.
+    pub began: Instant,
+    pub started: Instant,
+    /// How long the server may be asked to wait.
+    pub wait: Duration,
+    pub deadline: Instant,
+}
+
 /// The attempts of one request so far.
-struct Run<'a> {
+struct Run {
+    began: Instant,
     /// When the last attempt's wait must end.
     cutoff: Instant,
+    is_budgeted: bool,
+    /// Whether it took a token of the retry budget, which a success gives back.
+    has_token: bool,
     retries: u32,
     last: Option<Error>,
-    place: Option<Place<'a>>,
 }
 
 /// The setback of a response that does not answer its request.

@@ -8,7 +8,6 @@ use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tidewell_net::{Network, Stream};
@@ -18,7 +17,7 @@ use tokio::io::AsyncWrite;
 use tokio::time::{Instant, Sleep, sleep_until};
 use tokio_util::io::poll_read_buf;
 
-use super::link::{Link, PING_ID};
+use super::link::{Agenda, Link, PING_ID};
 use super::liveness::{Liveness, Verdict};
 
 /// The receive buffer starts small, for there may be thousands, and doubles whenever it is filled.
@@ -26,8 +25,6 @@ const FIRST_BUFFER_BYTES: usize = 32 << 10;
 const LARGEST_BUFFER_BYTES: usize = 512 << 10;
 /// A send buffer that one enormous entry grew beyond this is not kept.
 const KEPT_SEND_BYTES: usize = 16 << 20;
-/// Finding overdue calls visits every call, so it is not done more often than this.
-const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Debug, thiserror::Error)]
 enum Failure {
@@ -92,8 +89,9 @@ impl Driver {
     }
 
     fn turn(&mut self, socket: Option<&mut Stream>, cx: &mut Context) -> Result<(), Failure> {
-        let agenda = self.link.check_in(cx.waker(), &mut self.sending).ok_or(Failure::Closed)?;
         let now = Instant::now();
+        let agenda =
+            self.link.check_in(cx.waker(), &mut self.sending, now).ok_or(Failure::Closed)?;
         if !self.sending.is_empty() {
             self.liveness.sent(now);
         }
@@ -104,7 +102,7 @@ impl Driver {
             }
             self.receive(socket, cx, now)?;
         }
-        self.keep_time(agenda.first_deadline, cx, now)
+        self.keep_time(agenda, cx, now)
     }
 
     fn send(&mut self, socket: &mut Stream, cx: &mut Context, now: Instant) -> io::Result<()> {
@@ -192,11 +190,12 @@ impl Driver {
     /// it costs less to let the timer ring early twice a second than to move it with each response.
     fn keep_time(
         &mut self,
-        first_deadline: Option<Instant>,
+        Agenda { first_deadline, window_alarm, .. }: Agenda,
         cx: &mut Context,
         now: Instant,
     ) -> Result<(), Failure> {
-        let Some(alarm) = self.liveness.alarm().into_iter().chain(first_deadline).min() else {
+        let alarms = [self.liveness.alarm(), first_deadline, window_alarm];
+        let Some(alarm) = alarms.into_iter().flatten().min() else {
             return Ok(());
         };
         if alarm > now {
@@ -209,7 +208,7 @@ impl Driver {
             return Ok(());
         }
         if first_deadline.is_some_and(|deadline| deadline <= now) {
-            self.link.expire(now, now + EXPIRY_INTERVAL);
+            self.link.expire(now);
         }
         match self.liveness.judge(now, !self.greeted || self.link.has_calls()) {
             Verdict::Wait => {}

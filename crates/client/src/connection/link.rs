@@ -3,22 +3,45 @@
 //! The outbox holds whole frames, and takes no more once it is full. A call leaves the table only
 //! through its own [`Ticket`], and its id holds a serial number as well as its place in the table,
 //! so the late response to an abandoned call never reaches the next call in that place.
+//!
+//! A tenant's read that the [`SendWindow`] does not admit waits in the table with its request, and
+//! the driver sends it when its turn comes. Its caller is not woken for that.
 
 use std::future::poll_fn;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use slab::Slab;
 use tidewell_protocol::wire::{Operation, Request, Response};
+use tidewell_types::ErrorCode;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::send_window::{MOST_PAGES_COUNTED, Receipt, SendWindow};
+use crate::fair_queue::{Origin, QueueKey};
+
 const OUTBOX_BYTES: usize = 4 << 20;
-/// An id that no call has, because its serial number is 0.
+/// Ids that no call has, because their serial number is 0: the ping that asks whether the server is
+/// alive, and the window's probe.
 pub(super) const PING_ID: u64 = 1;
+const PROBE_ID: u64 = 2;
+/// Finding overdue calls visits every call. So it is not done more often than this, nor again before
+/// a microsecond for each call has passed.
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
+
+/// How a tenant's read differs from other calls.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ReadOptions {
+    /// Decides its turn if it has to wait for the window.
+    pub origin: Origin,
+    pub now: Instant,
+    /// When its caller wants to hear that it is slow.
+    pub reminder: Instant,
+}
 
 /// Why a call has no response. Either way, the server may have carried the request out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -35,7 +58,7 @@ pub enum ConnectionError {
 #[derive(Clone, Debug)]
 pub(crate) enum Health {
     Connecting,
-    /// With the work, in pages, that was asked for after the last request to have been answered.
+    /// With the work, in pages, that the server has not reached yet.
     Open {
         unreached: u64,
     },
@@ -62,16 +85,47 @@ struct State {
     /// No call's deadline or reminder is earlier. The call that set it may be gone.
     first_deadline: Option<Instant>,
     driver: Option<Waker>,
-    /// The work that has been asked for in all, and up to the latest request that was answered.
-    asked: u64,
-    reached: u64,
+    /// Its reads are keys of `calls`.
+    window: SendWindow<usize>,
+}
+
+impl State {
+    fn remove_call(&mut self, key: usize) {
+        if let Some(unsent) = self.calls.remove(key).unsent {
+            self.window.cancel(unsent.place);
+        }
+    }
+
+    /// Moves the reads that the window lets through into the outbox.
+    fn send_waiting_reads(&mut self, now: Instant) {
+        while let Some((key, receipt)) = self.window.send_next(now) {
+            let call = &mut self.calls[key];
+            call.receipt = receipt;
+            let Some(mut unsent) = call.unsent.take() else { continue };
+            let left = call.deadline.saturating_duration_since(now);
+            if let Request::Tenant { wait_ms, .. } = &mut unsent.request {
+                *wait_ms = left.as_millis().min((*wait_ms).into()) as u32;
+            }
+            unsent.request.encode(call.id, &mut self.outbox);
+        }
+        if self.window.send_probe() {
+            Request::Ping.encode(PROBE_ID, &mut self.outbox);
+        }
+    }
+}
+
+/// A read that waits for the window.
+#[derive(Debug)]
+struct Unsent {
+    place: QueueKey,
+    request: Request,
 }
 
 #[derive(Debug)]
 struct Call {
     id: u64,
-    /// [`State::asked`] once this had been.
-    asked: u64,
+    unsent: Option<Box<Unsent>>,
+    receipt: Receipt,
     deadline: Instant,
     /// When the caller wants to hear that the call is slow, until it has been told.
     reminder: Option<Instant>,
@@ -107,6 +161,8 @@ pub(super) struct Agenda {
     /// Whether requests were left in the outbox, because earlier ones are still being sent.
     pub more_to_send: bool,
     pub first_deadline: Option<Instant>,
+    /// When the window may let more reads through without an answer.
+    pub window_alarm: Option<Instant>,
 }
 
 impl Link {
@@ -118,16 +174,15 @@ impl Link {
             serial: NonZeroU32::MIN,
             first_deadline: None,
             driver: None,
-            asked: 0,
-            reached: 0,
+            window: SendWindow::new(),
         };
         Link { address: address.into(), state: Mutex::new(state), room: Notify::new() }
     }
 
     pub fn health(&self) -> Health {
         match &*self.state.lock() {
-            State { health: Health::Open { .. }, calls, asked, reached, .. } => {
-                Health::Open { unreached: if calls.is_empty() { 0 } else { asked - reached } }
+            State { health: Health::Open { .. }, calls, window, .. } => {
+                Health::Open { unreached: if calls.is_empty() { 0 } else { window.queue_length() } }
             }
             other => other.health.clone(),
         }
@@ -138,23 +193,40 @@ impl Link {
         &self,
         request: &Request,
         deadline: Instant,
-        reminder: Option<Instant>,
+        read: Option<ReadOptions>,
     ) -> Result<Option<Ticket<'_>>, ConnectionError> {
         let mut state = self.state.lock();
         let full = state.outbox.len() >= OUTBOX_BYTES;
         match &state.health {
             Health::Failed { error, .. } => return Err(error.clone()),
             _ if full => return Ok(None),
-            _ => state.asked += work(request),
+            _ => {}
         }
         state.serial = state.serial.checked_add(1).unwrap_or(NonZeroU32::MIN);
         let id = u64::from(state.serial.get()) << 32 | state.calls.vacant_key() as u64;
-        let asked = state.asked;
-        let call =
-            Call { id, asked, deadline, reminder, is_slow: false, waker: None, outcome: None };
+        let mut call = Call {
+            id,
+            unsent: None,
+            receipt: Receipt::default(),
+            deadline,
+            reminder: read.map(|read| read.reminder),
+            is_slow: false,
+            waker: None,
+            outcome: None,
+        };
+        match read {
+            Some(ReadOptions { origin, now, .. }) if !state.window.admits(origin.began, now) => {
+                let (place, key) = (QueueKey { origin, serial: id }, state.calls.vacant_key());
+                state.window.enqueue(place, key, work(request));
+                call.unsent = Some(Box::new(Unsent { place, request: request.clone() }));
+            }
+            _ => {
+                call.receipt = state.window.send(work(request));
+                request.encode(id, &mut state.outbox);
+            }
+        }
         state.first_deadline = state.first_deadline.into_iter().chain([call.alarm()]).min();
         let key = state.calls.insert(call);
-        request.encode(id, &mut state.outbox);
         let driver = state.driver.take();
         drop(state);
         driver.into_iter().for_each(Waker::wake);
@@ -171,12 +243,13 @@ impl Link {
 
     /// Has the driver woken by the next request, and gives it the outbox if `sending` is empty.
     /// Returns `None` once the connection is closed.
-    pub fn check_in(&self, driver: &Waker, sending: &mut BytesMut) -> Option<Agenda> {
+    pub fn check_in(&self, driver: &Waker, sending: &mut BytesMut, now: Instant) -> Option<Agenda> {
         let mut state = self.state.lock();
         if let Health::Failed { .. } = state.health {
             return None;
         }
         state.driver.get_or_insert_with(|| driver.clone());
+        state.send_waiting_reads(now);
         if sending.is_empty() && !state.outbox.is_empty() {
             std::mem::swap(sending, &mut state.outbox);
             if sending.len() >= OUTBOX_BYTES {
@@ -184,7 +257,11 @@ impl Link {
             }
         }
         let more_to_send = !state.outbox.is_empty();
-        Some(Agenda { more_to_send, first_deadline: state.first_deadline })
+        Some(Agenda {
+            more_to_send,
+            first_deadline: state.first_deadline,
+            window_alarm: state.window.alarm(),
+        })
     }
 
     pub fn greeted(&self) {
@@ -197,22 +274,33 @@ impl Link {
     /// Gives a response to the call with this id, if it still waits.
     pub fn answer(&self, id: u64, response: Response) {
         let mut state = self.state.lock();
+        if id == PROBE_ID {
+            state.window.record_probe_answer();
+        }
+        let is_overload = matches!(&response, Response::Refused { error, .. } if error.code == ErrorCode::Overloaded);
         let call = state.calls.get_mut(id as u32 as usize).filter(|call| call.id == id);
-        let (asked, waker) =
-            call.map(|call| (call.asked, call.settle(Ok(response)))).unwrap_or_default();
-        state.reached = state.reached.max(asked);
+        // The receipt is taken, so that a second answer to one call is not counted.
+        let (receipt, waker) = call
+            .map(|call| (std::mem::take(&mut call.receipt), call.settle(Ok(response))))
+            .unwrap_or_default();
+        if is_overload {
+            state.window.record_overload(receipt, Instant::now());
+        } else {
+            state.window.record_answer(receipt);
+        }
+        let driver = if state.window.has_waiting_reads() { state.driver.take() } else { None };
         drop(state);
-        waker.into_iter().for_each(Waker::wake);
+        waker.into_iter().chain(driver).for_each(Waker::wake);
     }
 
     pub fn has_calls(&self) -> bool {
         !self.state.lock().calls.is_empty()
     }
 
-    /// Fails the calls whose deadline has passed, and tells the callers whose reminder has. Looks
-    /// again no sooner than `next_look`.
-    pub fn expire(&self, now: Instant, next_look: Instant) {
+    /// Fails the calls whose deadline has passed, and tells the callers whose reminder has.
+    pub fn expire(&self, now: Instant) {
         let mut state = self.state.lock();
+        let next_look = now + EXPIRY_INTERVAL.max(Duration::from_micros(state.calls.len() as u64));
         let wakers: Vec<_> =
             state.calls.iter_mut().filter_map(|(_, call)| call.keep_time(now)).collect();
         let waiting = state.calls.iter().filter(|(_, call)| call.outcome.is_none());
@@ -246,7 +334,9 @@ impl Link {
 /// About how many pages the server could read in the time that `request` takes it.
 fn work(request: &Request) -> u64 {
     match request {
-        Request::Tenant { operation: Operation::Read { pages, .. }, .. } => pages.len() as u64,
+        Request::Tenant { operation: Operation::Read { pages, .. }, .. } => {
+            MOST_PAGES_COUNTED.min(pages.len() as u64)
+        }
         Request::Tenant { operation: Operation::Append { entries, .. }, .. } => {
             entries.len().div_ceil(4 << 10) as u64
         }
@@ -288,7 +378,7 @@ impl Ticket<'_> {
             call.waker = Some(context.waker().clone());
             return Poll::Pending;
         };
-        state.calls.remove(key);
+        state.remove_call(key);
         self.key = None;
         Poll::Ready(Some(outcome))
     }
@@ -297,7 +387,7 @@ impl Ticket<'_> {
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
         if let Some(key) = self.key {
-            self.link.state.lock().calls.remove(key);
+            self.link.state.lock().remove_call(key);
         }
     }
 }

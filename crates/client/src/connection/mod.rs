@@ -9,6 +9,7 @@
 mod driver;
 mod link;
 mod liveness;
+mod send_window;
 
 use std::sync::Arc;
 
@@ -19,10 +20,10 @@ use tokio::time::{Instant, timeout_at};
 
 use driver::Driver;
 pub use link::ConnectionError;
-pub(crate) use link::Health;
+pub(crate) use link::{Health, ReadOptions};
 use link::{Link, Ticket};
 
-/// A connection that carries any [`Request`], with no routing and no retries.
+/// A connection that carries any [`Request`], with no routing, no retries and no flow control.
 ///
 /// Clones share the socket, which closes when the last is dropped.
 ///
@@ -77,16 +78,16 @@ impl Connection {
         self.begin(request, deadline, None).await?.response().await
     }
 
-    /// Sends a request. Its ticket calls it slow if there is no response by `reminder`.
+    /// Sends a request. If it is a tenant's `read`, it may first have to wait for the window.
     pub(crate) async fn begin(
         &self,
         request: &Request,
         deadline: Instant,
-        reminder: Option<Instant>,
+        read: Option<ReadOptions>,
     ) -> Result<Ticket<'_>, ConnectionError> {
         let link = &*self.0.0;
         loop {
-            match link.submit(request, deadline, reminder)? {
+            match link.submit(request, deadline, read)? {
                 Some(ticket) => return Ok(ticket),
                 None => Box::pin(timeout_at(deadline, link.room()))
                     .await

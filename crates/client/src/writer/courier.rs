@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::desk::Desk;
 use super::ledger::Chore;
 use crate::routes::Owner;
-use crate::tenant::{Setback, Tenant, late, misfit};
+use crate::tenant::{Setback, Tenant, Timing, late, misfit};
 
 /// How long a server may hold an append for which it has no room.
 const APPEND_WAIT: Duration = Duration::from_secs(2);
@@ -33,10 +33,9 @@ pub(super) async fn ask_for_marks(
     tenant: &Tenant,
     owner: &Owner,
     operation: Operation,
-    wait: Duration,
-    deadline: Instant,
+    timing: Timing,
 ) -> Result<Marks, Setback> {
-    match tenant.send(owner, operation, wait, deadline).await? {
+    match tenant.send(owner, operation, timing).await? {
         Response::Marks(marks) => Ok(marks),
         _ => Err(misfit(owner)),
     }
@@ -125,7 +124,8 @@ impl Courier {
             Ok(owner) => owner,
             Err(error) => return self.note(error),
         };
-        match ask_for_marks(&self.tenant, &owner, operation, wait, deadline).await {
+        let timing = Timing { began: started, started, wait, deadline };
+        match ask_for_marks(&self.tenant, &owner, operation, timing).await {
             Ok(marks)
             | Err(Setback::Refused(Error { code: ErrorCode::Conflict, .. }, Some(marks))) => {
                 self.desk.set_trouble(None);

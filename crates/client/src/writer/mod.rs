@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::read::Position;
 use crate::routes::Owner;
-use crate::tenant::Tenant;
+use crate::tenant::{Retries, Tenant, Timing};
 pub use budget::LogBudget;
 use courier::{Courier, READ_MARKS, ask_for_marks};
 use desk::Desk;
@@ -68,20 +68,20 @@ impl Tenant {
     /// The tenant's marks, in one round trip of the binary protocol.
     pub async fn marks(&self) -> Result<Marks, Error> {
         let deadline = Instant::now() + self.context.deadline;
-        let read_marks = |owner: Arc<Owner>, _| async move {
-            ask_for_marks(self, &owner, READ_MARKS, Duration::ZERO, deadline).await
+        let read_marks = |owner: Arc<Owner>, timing| async move {
+            ask_for_marks(self, &owner, READ_MARKS, Timing { wait: Duration::ZERO, ..timing }).await
         };
-        self.persist(deadline, read_marks).await.0
+        self.persist(Retries::Unbudgeted, deadline, read_marks).await.0
     }
 
     /// Makes the log durable through a recent mark, whoever wrote it, and returns the marks then.
     /// It fails with `conflict` if that log was lost first.
     pub async fn save(&self, through: Mark) -> Result<Marks, Error> {
         let deadline = Instant::now() + self.context.deadline;
-        let flush = |owner: Arc<Owner>, wait| async move {
-            ask_for_marks(self, &owner, Operation::Flush { through }, wait, deadline).await
+        let flush = |owner: Arc<Owner>, timing| async move {
+            ask_for_marks(self, &owner, Operation::Flush { through }, timing).await
         };
-        self.persist(deadline, flush).await.0
+        self.persist(Retries::Unbudgeted, deadline, flush).await.0
     }
 
     /// Opens a writer that continues the log where the server's ends.

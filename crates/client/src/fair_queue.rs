@@ -1,0 +1,102 @@
+//! The order in which waiting reads go on: tenants in turn, and each tenant's newest read first.
+//!
+//! Newest first keeps a standing queue from making every read late (adaptive LIFO). Taking tenants
+//! in turn keeps one tenant's flood from delaying the reads of another.
+
+use std::collections::BTreeMap;
+
+use tokio::time::Instant;
+
+/// Tells one tenant from the others of the same client.
+pub(crate) type TenantId = u64;
+
+/// Whose read it is, and when its caller asked for it. Retries keep that time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Origin {
+    pub tenant: TenantId,
+    pub began: Instant,
+}
+
+/// A read's place in a [`FairQueue`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct QueueKey {
+    pub origin: Origin,
+    /// Differs from that of every other read in the queue.
+    pub serial: u64,
+}
+
+/// Reads that wait. Each must be removed when its caller gives up, which bounds the queue.
+#[derive(Debug)]
+pub(crate) struct FairQueue<T> {
+    /// No tenant's map is empty.
+    tenants: BTreeMap<TenantId, BTreeMap<(Instant, u64), T>>,
+    /// The turn is that of the first tenant from this one on.
+    turn: TenantId,
+    len: usize,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> Self {
+        FairQueue { tenants: BTreeMap::new(), turn: 0, len: 0 }
+    }
+}
+
+impl<T> FairQueue<T> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn push(&mut self, QueueKey { origin, serial }: QueueKey, read: T) {
+        self.tenants.entry(origin.tenant).or_default().insert((origin.began, serial), read);
+        self.len += 1;
+    }
+
+    pub fn remove(&mut self, QueueKey { origin, serial }: QueueKey) -> Option<T> {
+        let reads = self.tenants.get_mut(&origin.tenant)?;
+        let read = reads.remove(&(origin.began, serial))?;
+        if reads.is_empty() {
+            self.tenants.remove(&origin.tenant);
+        }
+        self.len -= 1;
+        Some(read)
+    }
+
+    /// Takes the newest read of the tenant whose turn it is.
+    pub fn pop(&mut self) -> Option<(QueueKey, T)> {
+        let next = self.tenants.range(self.turn..).next();
+        let (&tenant, reads) = next.or_else(|| self.tenants.first_key_value())?;
+        let (&(began, serial), _) = reads.last_key_value()?;
+        let key = QueueKey { origin: Origin { tenant, began }, serial };
+        self.turn = tenant + 1;
+        Some((key, self.remove(key)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn tenants_take_turns_and_each_gives_its_newest_read_first() {
+        let (start, mut queue) = (Instant::now(), FairQueue::default());
+        let key = |tenant, ms| {
+            let origin = Origin { tenant, began: start + Duration::from_millis(ms) };
+            QueueKey { origin, serial: ms }
+        };
+        for (tenant, ms) in [(1, 10), (1, 30), (1, 20), (1, 40), (2, 1), (2, 2), (3, 3)] {
+            queue.push(key(tenant, ms), ms);
+        }
+        assert_eq!(queue.remove(key(1, 20)), Some(20));
+        assert_eq!(queue.pop().unwrap().1, 40);
+        // A newer read of the tenant that just had its turn does not get another.
+        queue.push(key(1, 50), 50);
+        let order: Vec<_> = std::iter::from_fn(|| queue.pop()).map(|(_, ms)| ms).collect();
+        assert_eq!(order, [2, 3, 50, 1, 30, 10]);
+    }
+}
