@@ -1,10 +1,10 @@
 //! The retry budget: a token bucket that limits how many retries one server has to refuse.
 //!
 //! A read takes a token before it is sent again, and gives the token back if that retry succeeds.
-//! Every read that succeeds adds a tenth of a token, and time adds a few. So retries that fail are at
-//! most a tenth of the successes plus that floor, while a backlog that the server can answer drains
-//! as fast as it does answer. A read that finds no token waits for one: the budget fails nothing.
-//! `journal/retry-budget.md` has the reasons.
+//! Every read that succeeds adds a tenth of a token, and time adds a few. So retries that fail are
+//! at most a tenth of the successes plus that floor, while a backlog that the server can answer
+//! drains as fast as it does answer. A read that finds no token waits for one: the budget fails
+//! nothing. `journal/retry-budget.md` has the reasons.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;

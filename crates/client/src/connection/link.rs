@@ -29,8 +29,8 @@ const OUTBOX_BYTES: usize = 4 << 20;
 /// alive, and the window's probe.
 pub(super) const PING_ID: u64 = 1;
 const PROBE_ID: u64 = 2;
-/// Finding overdue calls visits every call. So it is not done more often than this, nor again before
-/// a microsecond for each call has passed.
+/// Finding overdue calls visits every call. So it is not done more often than this, nor again
+/// before a microsecond for each call has passed.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// How a tenant's read differs from other calls.

@@ -8,9 +8,9 @@
 //!   is answered, and a ping (the *probe*) makes sure that one is. The reads for a server that is
 //!   frozen or behind stay in the client, where they can still be reordered or given up.
 //! - **The backlog's limit** is on unanswered reads that were already old when they were sent. A
-//!   server cannot tell them from new ones, so they are given to it only as fast as it answers them.
-//!   They too might be waiting for log or for the store, so the count starts again now and then.
-//!   Each `overloaded` on the connection halves this limit, and time raises it again (AIMD).
+//!   server cannot tell them from new ones, so they are given to it only as fast as it answers
+//!   them. They too might be waiting for log or for the store, so the count starts again now and
+//!   then. Each `overloaded` on the connection halves this limit, and time raises it again (AIMD).
 //!
 //! New reads go before old ones, except that one old read may always be in flight.
 

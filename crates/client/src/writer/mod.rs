@@ -1,12 +1,13 @@
 //! The log writer: it keeps everything above the durable position, and sends it again if need be.
 //!
-//! `ledger` decides, `desk` shares the ledger between the user and two tasks, and `courier` is
-//! those tasks. `journal/who-keeps-the-log.md` says why this is the client's job.
+//! The `ResendBuffer` holds that log and decides what to do next. The `WriterState` shares the
+//! buffer between the user and two `SendTask`s, which make the requests.
+//! `journal/who-keeps-the-log.md` says why this is the client's job.
 
 mod budget;
-mod courier;
-mod desk;
-mod ledger;
+mod resend_buffer;
+mod send_task;
+mod state;
 
 use std::fmt;
 use std::sync::Arc;
@@ -21,11 +22,11 @@ use crate::read::Position;
 use crate::routes::Owner;
 use crate::tenant::{Retries, Tenant, Timing};
 pub use budget::LogBudget;
-use courier::{Courier, READ_MARKS, ask_for_marks};
-use desk::Desk;
-pub use desk::{OnProgress, WriterOptions};
-use ledger::Ledger;
-pub use ledger::Progress;
+pub use resend_buffer::Progress;
+use resend_buffer::ResendBuffer;
+use send_task::{READ_MARKS, SendTask, ask_for_marks};
+use state::WriterState;
+pub use state::{OnProgress, WriterOptions};
 
 /// The one writer of a tenant's log, from [`Tenant::open_writer`].
 ///
@@ -54,7 +55,7 @@ pub use ledger::Progress;
 /// # Ok(()) }
 /// ```
 pub struct LogWriter {
-    desk: Arc<Desk>,
+    state: Arc<WriterState>,
     _tasks: [AbortOnDropHandle<()>; 2],
 }
 
@@ -105,18 +106,17 @@ impl Tenant {
                 _ => return Err(not_saved()),
             };
         }
-        let desk = Arc::new(Desk::new(Ledger::new(marks.generation, start), options));
-        let courier = || Courier::new(self.clone(), desk.clone());
-        let tasks =
-            [tokio::spawn(courier().send_log()), tokio::spawn(courier().see_to_durability())];
-        Ok(LogWriter { desk, _tasks: tasks.map(AbortOnDropHandle::new) })
+        let state = Arc::new(WriterState::new(ResendBuffer::new(marks.generation, start), options));
+        let task = || SendTask::new(self.clone(), state.clone());
+        let tasks = [tokio::spawn(task().send_log()), tokio::spawn(task().see_to_durability())];
+        Ok(LogWriter { state, _tasks: tasks.map(AbortOnDropHandle::new) })
     }
 }
 
 impl LogWriter {
     /// Takes one entry, waiting while the writer is full. It is sent in the background.
     pub async fn append<D: AsRef<[u8]>>(&self, entry: &Entry<D>) -> Result<(), Error> {
-        self.desk.push(std::slice::from_ref(entry)).await
+        self.state.push(std::slice::from_ref(entry)).await
     }
 
     /// Takes several entries, waiting while the writer is full.
@@ -124,38 +124,38 @@ impl LogWriter {
     /// It takes all or none: none if one is `invalid`, which leaves the writer usable, and none if
     /// the future is dropped. They may become readable and durable in parts, but never an entry.
     pub async fn append_all<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<(), Error> {
-        self.desk.push(entries).await
+        self.state.push(entries).await
     }
 
     /// [`LogWriter::append_all`] without the wait: returns `false`, and takes nothing, if it is full.
     pub fn try_append_all<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<bool, Error> {
-        self.desk.try_push(entries)
+        self.state.try_push(entries)
     }
 
     /// Waits until `lsn` can be read, and returns the position to give to its readers.
     pub async fn wait_ingested(&self, lsn: Lsn) -> Result<Position, Error> {
-        let progress = self.desk.wait(|progress| progress.ingested.lsn >= lsn).await?;
+        let progress = self.state.wait(|progress| progress.ingested.lsn >= lsn).await?;
         Ok(Position { lsn, generation: progress.generation })
     }
 
     /// Waits until `lsn` is saved, without hurrying the server, which may take a minute or more.
     pub async fn wait_durable(&self, lsn: Lsn) -> Result<Position, Error> {
-        let progress = self.desk.wait(|progress| progress.durable.lsn >= lsn).await?;
+        let progress = self.state.wait(|progress| progress.durable.lsn >= lsn).await?;
         Ok(Position { lsn, generation: progress.generation })
     }
 
     /// Has everything that was appended before this call saved now, and returns where that ends.
     pub async fn flush(&self) -> Result<Position, Error> {
-        self.wait_durable(self.desk.want_flush().lsn).await
+        self.wait_durable(self.state.want_flush().lsn).await
     }
 
     /// Where the log stands now.
     pub fn progress(&self) -> Progress {
-        self.desk.progress()
+        self.state.progress()
     }
 
     /// The error that stopped the writer, or else the one that it is retrying after, if any.
     pub fn trouble(&self) -> Option<Error> {
-        self.desk.trouble()
+        self.state.trouble()
     }
 }

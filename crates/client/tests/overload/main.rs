@@ -36,7 +36,8 @@ async fn load(tenants: &[Tenant], lsn: Lsn, rate: usize, length: Duration) -> Ve
     let (start, mut reads) = (Instant::now(), JoinSet::new());
     let mut tenants = tenants.iter().cycle();
     while start.elapsed() < length {
-        for tenant in tenants.by_ref().take(rate).cloned() {
+        for tenant in tenants.by_ref().take(rate) {
+            let tenant = tenant.clone();
             let (began, page) = (start.elapsed(), PageNo(reads.len() as u64));
             reads.spawn(async move {
                 let read = tenant.read_page(Position { lsn, generation: Generation(1) }, page);

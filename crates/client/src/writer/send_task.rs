@@ -13,8 +13,8 @@ use tidewell_protocol::wire::{Marks, Operation, Response};
 use tidewell_types::{Error, ErrorCode, Lsn};
 use tokio::time::Instant;
 
-use super::desk::Desk;
-use super::ledger::Chore;
+use super::resend_buffer::NextAction;
+use super::state::WriterState;
 use crate::routes::Owner;
 use crate::tenant::{Setback, Tenant, Timing, late, misfit};
 
@@ -41,23 +41,23 @@ pub(super) async fn ask_for_marks(
     }
 }
 
-pub(super) struct Courier {
+pub(super) struct SendTask {
     tenant: Tenant,
-    desk: Arc<Desk>,
+    state: Arc<WriterState>,
     /// Whether the next request might reach another attachment than the one last heard from.
     in_doubt: bool,
     retries: u32,
 }
 
-impl Drop for Courier {
+impl Drop for SendTask {
     fn drop(&mut self) {
-        self.desk.fail(Error::unavailable("the writer was dropped, or its runtime shut down"));
+        self.state.fail(Error::unavailable("the writer was dropped, or its runtime shut down"));
     }
 }
 
-impl Courier {
-    pub fn new(tenant: Tenant, desk: Arc<Desk>) -> Self {
-        Courier { tenant, desk, in_doubt: false, retries: 0 }
+impl SendTask {
+    pub fn new(tenant: Tenant, state: Arc<WriterState>) -> Self {
+        SendTask { tenant, state, in_doubt: false, retries: 0 }
     }
 
     /// Keeps one append in flight for as long as there is log that the server lacks.
@@ -74,36 +74,36 @@ impl Courier {
 
     fn fail(&self, Error { code, message }: Error) {
         let message = format!("the writer of {} has stopped: {message}", self.tenant.name());
-        self.desk.fail(Error { code, message });
+        self.state.fail(Error { code, message });
     }
 
     async fn append_for_ever(&mut self) -> Result<Infallible, Error> {
         loop {
-            self.desk.unsent().await;
+            self.state.unsent().await;
             self.settle_doubt().await?;
-            if let Some(append) = self.desk.next_append() {
+            if let Some(append) = self.state.next_append() {
                 self.exchange(append, APPEND_WAIT).await?;
             }
         }
     }
 
     async fn watch_for_ever(&mut self) -> Result<Infallible, Error> {
-        let (desk, whereabouts) = (self.desk.clone(), self.tenant.whereabouts.clone());
+        let (state, whereabouts) = (self.state.clone(), self.tenant.whereabouts.clone());
         loop {
-            desk.chore_other_than(Chore::Rest).await?;
+            state.action_other_than(NextAction::Rest).await?;
             self.settle_doubt().await?;
-            let (chore, known) = desk.chore()?;
-            let operation = match chore {
-                Chore::Rest => continue,
-                Chore::Watch => Operation::Watch { durable_above: known.durable.lsn },
-                Chore::Flush => Operation::Flush { through: known.ingested },
+            let (action, known) = state.next_action()?;
+            let operation = match action {
+                NextAction::Rest => continue,
+                NextAction::Watch => Operation::Watch { durable_above: known.durable.lsn },
+                NextAction::Flush => Operation::Flush { through: known.ingested },
             };
             // Another request of this client may be the first to hear of a new attachment.
             tokio::select! {
                 biased;
                 () = whereabouts.superseded(known.generation) => self.in_doubt = true,
                 outcome = self.exchange(operation, DURABILITY_WAIT) => outcome?,
-                changed = desk.chore_other_than(chore) => changed?,
+                changed = state.action_other_than(action) => changed?,
             }
         }
     }
@@ -128,8 +128,8 @@ impl Courier {
         match ask_for_marks(&self.tenant, &owner, operation, timing).await {
             Ok(marks)
             | Err(Setback::Refused(Error { code: ErrorCode::Conflict, .. }, Some(marks))) => {
-                self.desk.set_trouble(None);
-                let is_news = self.desk.observe(marks)?;
+                self.state.set_trouble(None);
+                let is_news = self.state.observe(marks)?;
                 if std::mem::take(&mut self.in_doubt) {
                     return Ok(());
                 }
@@ -152,7 +152,7 @@ impl Courier {
             return Err(error);
         }
         self.in_doubt |= error.code != ErrorCode::Overloaded;
-        self.desk.set_trouble(Some(error));
+        self.state.set_trouble(Some(error));
         Ok(())
     }
 }

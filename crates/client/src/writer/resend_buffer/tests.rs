@@ -15,33 +15,33 @@ fn marks(generation: u64, ingested: Mark, durable: Mark) -> Marks {
     Marks { generation: Generation(generation), ingested, durable, horizon: Lsn(0) }
 }
 
-fn empty() -> Ledger {
-    Ledger::new(Generation(1), Mark::default())
+fn empty() -> ResendBuffer {
+    ResendBuffer::new(Generation(1), Mark::default())
 }
 
 /// The next append's start, end and size.
-fn next(ledger: &mut Ledger) -> Option<(Mark, Mark, usize)> {
-    let Operation::Append { previous, entries } = ledger.next_append()? else { unreachable!() };
+fn next(buffer: &mut ResendBuffer) -> Option<(Mark, Mark, usize)> {
+    let Operation::Append { previous, entries } = buffer.next_append()? else { unreachable!() };
     Some((previous, scan_log(previous, &entries, |_| Ok(())).unwrap(), entries.len()))
 }
 
 /// Appends one entry, and has it acknowledged in generation 1.
-fn ingest(ledger: &mut Ledger, lsn: u64) -> Mark {
-    ledger.push(&[entry(lsn, 0)]).unwrap();
-    let (_, end, _) = next(ledger).unwrap();
-    ledger.observe(marks(1, end, Mark::default())).unwrap();
+fn ingest(buffer: &mut ResendBuffer, lsn: u64) -> Mark {
+    buffer.push(&[entry(lsn, 0)]).unwrap();
+    let (_, end, _) = next(buffer).unwrap();
+    buffer.observe(marks(1, end, Mark::default())).unwrap();
     end
 }
 
 #[test]
 fn appends_are_filled_to_their_size_and_a_larger_entry_goes_alone() {
-    let mut ledger = empty();
-    ledger
+    let mut buffer = empty();
+    buffer
         .push(&[entry(1, 240), entry(2, 240), entry(3, 240), entry(4, 800), entry(5, 0)])
         .unwrap();
     let mut ends = Vec::new();
-    while let Some((_, end, _)) = next(&mut ledger) {
-        ledger.observe(marks(1, end, Mark::default())).unwrap();
+    while let Some((_, end, _)) = next(&mut buffer) {
+        buffer.observe(marks(1, end, Mark::default())).unwrap();
         ends.push(end.lsn.0);
     }
     assert_eq!(ends, [2, 3, 4, 5]);
@@ -49,59 +49,59 @@ fn appends_are_filled_to_their_size_and_a_larger_entry_goes_alone() {
 
 #[test]
 fn a_batch_with_one_invalid_entry_changes_nothing() {
-    let mut ledger = empty();
-    ledger.push(&[entry(1, 0)]).unwrap();
-    let before = ledger.progress();
+    let mut buffer = empty();
+    buffer.push(&[entry(1, 0)]).unwrap();
+    let before = buffer.progress();
     let nothing = Entry { lsn: Lsn(9), changes: vec![] };
     for bad in [entry(3, 0), nothing, entry(9, MAX_APPEND_BYTES / PAGE_BYTES)] {
-        let refused = ledger.push(&[entry(2, 200), entry(3, 200), bad]).unwrap_err();
-        assert_eq!((refused.code, ledger.progress()), (ErrorCode::Invalid, before));
+        let refused = buffer.push(&[entry(2, 200), entry(3, 200), bad]).unwrap_err();
+        assert_eq!((refused.code, buffer.progress()), (ErrorCode::Invalid, before));
     }
-    assert_eq!(next(&mut ledger), Some((Mark::default(), before.appended, before.held_bytes)));
+    assert_eq!(next(&mut buffer), Some((Mark::default(), before.appended, before.held_bytes)));
 }
 
 #[test]
 fn the_same_position_with_another_digest_is_never_reported_durable() {
-    let mut ledger = empty();
-    let ours = ingest(&mut ledger, 1);
+    let mut buffer = empty();
+    let ours = ingest(&mut buffer, 1);
     let theirs = Mark { digest: Digest(ours.digest.0 ^ 1), ..ours };
-    assert_eq!(ledger.observe(marks(2, theirs, theirs)).unwrap_err().code, ErrorCode::Conflict);
-    assert_eq!(ledger.progress().durable, Mark::default());
+    assert_eq!(buffer.observe(marks(2, theirs, theirs)).unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!(buffer.progress().durable, Mark::default());
 }
 
 #[test]
 fn what_was_saved_before_a_second_writer_came_is_still_reported() {
-    let mut ledger = empty();
-    let (saved, lost) = (ingest(&mut ledger, 1), ingest(&mut ledger, 2));
+    let mut buffer = empty();
+    let (saved, lost) = (ingest(&mut buffer, 1), ingest(&mut buffer, 2));
     let theirs = Mark { digest: Digest(0), ..lost };
-    assert_eq!(ledger.observe(marks(2, theirs, saved)).unwrap_err().code, ErrorCode::Conflict);
-    assert_eq!((ledger.progress().durable, ledger.progress().ingested), (saved, saved));
+    assert_eq!(buffer.observe(marks(2, theirs, saved)).unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!((buffer.progress().durable, buffer.progress().ingested), (saved, saved));
 }
 
 #[test]
 fn a_new_owner_that_lacks_durable_log_is_corrupt() {
-    let mut ledger = empty();
-    let saved = ingest(&mut ledger, 1);
-    ledger.observe(marks(1, saved, saved)).unwrap();
+    let mut buffer = empty();
+    let saved = ingest(&mut buffer, 1);
+    buffer.observe(marks(1, saved, saved)).unwrap();
     let forgetful = marks(2, Mark::default(), Mark::default());
-    assert_eq!(ledger.observe(forgetful).unwrap_err().code, ErrorCode::Corrupt);
+    assert_eq!(buffer.observe(forgetful).unwrap_err().code, ErrorCode::Corrupt);
 }
 
 #[test]
 fn later_requests_for_a_flush_do_not_put_off_an_earlier_one() {
-    let mut ledger = empty();
-    ledger.push(&[entry(1, 0)]).unwrap();
-    ledger.want_flush();
-    let (_, first, _) = next(&mut ledger).unwrap();
-    ledger.push(&[entry(2, 0)]).unwrap();
-    ledger.want_flush();
-    assert_eq!(ledger.chore(), Chore::Rest);
-    ledger.observe(marks(1, first, Mark::default())).unwrap();
-    assert_eq!(ledger.chore(), Chore::Flush);
+    let mut buffer = empty();
+    buffer.push(&[entry(1, 0)]).unwrap();
+    buffer.want_flush();
+    let (_, first, _) = next(&mut buffer).unwrap();
+    buffer.push(&[entry(2, 0)]).unwrap();
+    buffer.want_flush();
+    assert_eq!(buffer.next_action(), NextAction::Rest);
+    buffer.observe(marks(1, first, Mark::default())).unwrap();
+    assert_eq!(buffer.next_action(), NextAction::Flush);
 
-    let (_, second, _) = next(&mut ledger).unwrap();
-    ledger.observe(marks(1, second, first)).unwrap();
-    assert_eq!(ledger.chore(), Chore::Flush);
+    let (_, second, _) = next(&mut buffer).unwrap();
+    buffer.observe(marks(1, second, first)).unwrap();
+    assert_eq!(buffer.next_action(), NextAction::Flush);
 }
 
 #[derive(Clone, Debug)]
@@ -139,41 +139,41 @@ proptest! {
     fn whatever_is_lost_repeated_or_late_the_whole_log_is_saved(
         steps in prop::collection::vec(step(), 0..80),
     ) {
-        let (mut ledger, mut log) = (empty(), Vec::new());
+        let (mut buffer, mut log) = (empty(), Vec::new());
         let mut server = marks(1, Mark::default(), Mark::default());
         let (mut sent, mut said) = (Vec::new(), Vec::new());
         for (lsn, step) in (1..).zip(steps) {
-            let before = ledger.progress();
+            let before = buffer.progress();
             match step {
                 Step::Push { images } => {
                     entry(lsn, images).encode(&mut log).unwrap();
-                    ledger.push(&[entry(lsn, images)]).unwrap();
+                    buffer.push(&[entry(lsn, images)]).unwrap();
                 }
-                Step::Send => sent.extend(next(&mut ledger)),
+                Step::Send => sent.extend(next(&mut buffer)),
                 Step::Land(index) => match recent(&sent, index) {
                     Some((start, end, _)) if start == server.ingested => server.ingested = end,
                     _ => {}
                 },
-                Step::Hear(index) => ledger.observe(recent(&said, index).unwrap_or(server))?,
+                Step::Hear(index) => buffer.observe(recent(&said, index).unwrap_or(server))?,
                 Step::Save => server.durable = server.ingested,
                 Step::Crash => server = marks(server.generation.0 + 1, server.durable, server.durable),
             }
             said.push(server);
-            let now = ledger.progress();
+            let now = buffer.progress();
             prop_assert!((before.durable.lsn..=server.durable.lsn).contains(&now.durable.lsn));
             prop_assert!(now.generation >= before.generation);
             prop_assert!(now.generation > before.generation || now.ingested.lsn >= before.ingested.lsn);
             prop_assert!(now.generation < server.generation || now.ingested.lsn <= server.ingested.lsn);
         }
 
-        ledger.observe(server)?;
-        while let Some((start, end, _)) = next(&mut ledger) {
+        buffer.observe(server)?;
+        while let Some((start, end, _)) = next(&mut buffer) {
             prop_assert_eq!(start, server.ingested);
             server.ingested = end;
-            ledger.observe(server)?;
+            buffer.observe(server)?;
         }
-        ledger.observe(Marks { durable: server.ingested, ..server })?;
-        prop_assert_eq!(ledger.progress().durable, scan_log(Mark::default(), &log, |_| Ok(()))?);
-        prop_assert_eq!((ledger.held_bytes(), ledger.chore()), (0, Chore::Rest));
+        buffer.observe(Marks { durable: server.ingested, ..server })?;
+        prop_assert_eq!(buffer.progress().durable, scan_log(Mark::default(), &log, |_| Ok(()))?);
+        prop_assert_eq!((buffer.held_bytes(), buffer.next_action()), (0, NextAction::Rest));
     }
 }

@@ -1,8 +1,9 @@
-//! What a writer's user and its two tasks share: the ledger, and who to wake when it changes.
+//! What a writer's user and its two tasks share: the resend buffer, and who to wake when it
+//! changes.
 //!
-//! Every change goes through [`Desk::change`], which keeps the budget's accounts, asks for a flush
-//! when memory calls for one, and wakes only those who have something new to do. A writer that has
-//! failed stays failed, and holds no log.
+//! Every change goes through [`WriterState::change`], which keeps the budget's accounts, asks for a
+//! flush when memory calls for one, and wakes only those who have something new to do. A writer
+//! that has failed stays failed, and holds no log.
 
 use std::fmt;
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use tidewell_types::{Entry, Error, Mark};
 use tokio::sync::Notify;
 
 use super::budget::{LogBudget, Share};
-use super::ledger::{Chore, Ledger, Progress};
+use super::resend_buffer::{NextAction, Progress, ResendBuffer};
 
 /// See [`WriterOptions::on_progress`].
 pub type OnProgress = Arc<dyn Fn(Progress) + Send + Sync>;
@@ -46,8 +47,8 @@ impl fmt::Debug for WriterOptions {
     }
 }
 
-pub(super) struct Desk {
-    state: Mutex<State>,
+pub(super) struct WriterState {
+    guarded: Mutex<Guarded>,
     capacity_bytes: usize,
     share: Share,
     /// Locked from before marks are observed until they are reported, to keep reports in order.
@@ -57,40 +58,44 @@ pub(super) struct Desk {
     /// Wakes the task that sends appends.
     unsent: Notify,
     /// Wakes the task that sees to durability.
-    chore_changed: Notify,
+    action_changed: Notify,
 }
 
-struct State {
-    ledger: Ledger,
+struct Guarded {
+    buffer: ResendBuffer,
     failure: Option<Error>,
     trouble: Option<Error>,
 }
 
-impl Desk {
-    pub fn new(ledger: Ledger, options: WriterOptions) -> Self {
-        Desk {
-            state: Mutex::new(State { ledger, failure: None, trouble: None }),
+impl WriterState {
+    pub fn new(buffer: ResendBuffer, options: WriterOptions) -> Self {
+        WriterState {
+            guarded: Mutex::new(Guarded { buffer, failure: None, trouble: None }),
             capacity_bytes: options.capacity_bytes.max(1),
             share: Share::of(options.budget.unwrap_or_else(|| LogBudget::new(usize::MAX))),
             on_progress: Mutex::new(options.on_progress),
             progressed: Notify::new(),
             unsent: Notify::new(),
-            chore_changed: Notify::new(),
+            action_changed: Notify::new(),
         }
     }
 
-    fn change<T>(&self, change: impl FnOnce(&mut Ledger) -> Result<T, Error>) -> Result<T, Error> {
-        let mut state = self.state.lock();
-        state.failure.clone().map_or(Ok(()), Err)?;
-        let ledger = &mut state.ledger;
-        let (held, chore, had_unsent) = (ledger.held_bytes(), ledger.chore(), ledger.has_unsent());
-        let outcome = change(ledger);
-        self.share.account(held, ledger.held_bytes());
-        self.flush_if_pressed(ledger);
-        let (chore_changed, has_unsent) = (ledger.chore() != chore, ledger.has_unsent());
-        drop(state);
-        if chore_changed {
-            self.chore_changed.notify_waiters();
+    fn change<T>(
+        &self,
+        change: impl FnOnce(&mut ResendBuffer) -> Result<T, Error>,
+    ) -> Result<T, Error> {
+        let mut guarded = self.guarded.lock();
+        guarded.failure.clone().map_or(Ok(()), Err)?;
+        let buffer = &mut guarded.buffer;
+        let (held, action, had_unsent) =
+            (buffer.held_bytes(), buffer.next_action(), buffer.has_unsent());
+        let outcome = change(buffer);
+        self.share.account(held, buffer.held_bytes());
+        self.flush_if_pressed(buffer);
+        let (action_changed, has_unsent) = (buffer.next_action() != action, buffer.has_unsent());
+        drop(guarded);
+        if action_changed {
+            self.action_changed.notify_waiters();
         }
         if has_unsent && !had_unsent {
             self.unsent.notify_one();
@@ -98,23 +103,23 @@ impl Desk {
         outcome
     }
 
-    fn flush_if_pressed(&self, ledger: &mut Ledger) {
-        let held = ledger.held_bytes();
+    fn flush_if_pressed(&self, buffer: &mut ResendBuffer) {
+        let held = buffer.held_bytes();
         let is_pressed = held >= self.capacity_bytes / 2 || self.share.is_exceeded_by(held);
-        if is_pressed && !ledger.is_flushing() {
-            ledger.want_flush();
+        if is_pressed && !buffer.is_flushing() {
+            buffer.want_flush();
         }
     }
 
     pub fn progress(&self) -> Progress {
-        self.state.lock().ledger.progress()
+        self.guarded.lock().buffer.progress()
     }
 
     /// Takes the entries if there is room, and says whether there was.
     pub fn try_push<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<bool, Error> {
-        self.change(|ledger| {
-            let has_room = ledger.held_bytes() < self.capacity_bytes && self.share.has_room();
-            if has_room { ledger.push(entries).map(|()| true) } else { Ok(false) }
+        self.change(|buffer| {
+            let has_room = buffer.held_bytes() < self.capacity_bytes && self.share.has_room();
+            if has_room { buffer.push(entries).map(|()| true) } else { Ok(false) }
         })
     }
 
@@ -130,9 +135,9 @@ impl Desk {
 
     /// Asks for a flush, and returns the mark that it will cover.
     pub fn want_flush(&self) -> Mark {
-        let asked = self.change(|ledger| {
-            ledger.want_flush();
-            Ok(ledger.progress())
+        let asked = self.change(|buffer| {
+            buffer.want_flush();
+            Ok(buffer.progress())
         });
         asked.unwrap_or_else(|_| self.progress()).appended
     }
@@ -142,12 +147,12 @@ impl Desk {
         loop {
             let progressed = self.progressed.notified();
             {
-                let state = self.state.lock();
-                let progress = state.ledger.progress();
+                let guarded = self.guarded.lock();
+                let progress = guarded.buffer.progress();
                 if reached(&progress) {
                     return Ok(progress);
                 }
-                state.failure.clone().map_or(Ok(()), Err)?;
+                guarded.failure.clone().map_or(Ok(()), Err)?;
             }
             progressed.await;
         }
@@ -155,36 +160,36 @@ impl Desk {
 
     /// Waits until there is log that the server is not believed to hold.
     pub async fn unsent(&self) {
-        while !self.state.lock().ledger.has_unsent() {
+        while !self.guarded.lock().buffer.has_unsent() {
             self.unsent.notified().await;
         }
     }
 
     pub fn next_append(&self) -> Option<Operation> {
-        self.state.lock().ledger.next_append()
+        self.guarded.lock().buffer.next_append()
     }
 
-    /// Waits until the chore is not `current`.
-    pub async fn chore_other_than(&self, current: Chore) -> Result<(), Error> {
+    /// Waits until the next action is not `current`.
+    pub async fn action_other_than(&self, current: NextAction) -> Result<(), Error> {
         loop {
-            let changed = self.chore_changed.notified();
+            let changed = self.action_changed.notified();
             let tightened = self.share.tightened().notified();
-            if self.chore()?.0 != current {
+            if self.next_action()?.0 != current {
                 return Ok(());
             }
             tokio::select! {
                 biased;
                 () = changed => {}
-                () = tightened, if current != Chore::Rest => {}
+                () = tightened, if current != NextAction::Rest => {}
             }
         }
     }
 
-    pub fn chore(&self) -> Result<(Chore, Progress), Error> {
-        self.change(|ledger| {
+    pub fn next_action(&self) -> Result<(NextAction, Progress), Error> {
+        self.change(|buffer| {
             // The budget may have become tight through the appends of other writers.
-            self.flush_if_pressed(ledger);
-            Ok((ledger.chore(), ledger.progress()))
+            self.flush_if_pressed(buffer);
+            Ok((buffer.next_action(), buffer.progress()))
         })
     }
 
@@ -192,7 +197,7 @@ impl Desk {
     pub fn observe(&self, marks: Marks) -> Result<bool, Error> {
         let on_progress = self.on_progress.lock();
         let (before, verdict, after) = self
-            .change(|ledger| Ok((ledger.progress(), ledger.observe(marks), ledger.progress())))?;
+            .change(|buffer| Ok((buffer.progress(), buffer.observe(marks), buffer.progress())))?;
         let is_news = before != after;
         if is_news {
             on_progress.iter().for_each(|report| report(after));
@@ -203,22 +208,22 @@ impl Desk {
 
     /// Notes why the last request must be retried, or that it need not be.
     pub fn set_trouble(&self, trouble: Option<Error>) {
-        self.state.lock().trouble = trouble;
+        self.guarded.lock().trouble = trouble;
     }
 
     pub fn trouble(&self) -> Option<Error> {
-        let state = self.state.lock();
-        state.failure.clone().or_else(|| state.trouble.clone())
+        let guarded = self.guarded.lock();
+        guarded.failure.clone().or_else(|| guarded.trouble.clone())
     }
 
     /// Ends the writer for good. The first reason given is the one that is kept.
     pub fn fail(&self, error: Error) {
-        let mut state = self.state.lock();
-        self.share.account(state.ledger.held_bytes(), 0);
-        state.ledger.abandon();
-        state.failure.get_or_insert(error);
-        drop(state);
+        let mut guarded = self.guarded.lock();
+        self.share.account(guarded.buffer.held_bytes(), 0);
+        guarded.buffer.abandon();
+        guarded.failure.get_or_insert(error);
+        drop(guarded);
         self.progressed.notify_waiters();
-        self.chore_changed.notify_waiters();
+        self.action_changed.notify_waiters();
     }
 }

@@ -46,7 +46,7 @@ impl Progress {
 
 /// What a writer should be doing about durability.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Chore {
+pub(super) enum NextAction {
     /// The server holds nothing that it could lose.
     Rest,
     /// Wait to hear that the server has saved or lost what it holds.
@@ -62,7 +62,7 @@ struct Segment {
 }
 
 #[derive(Debug)]
-pub(super) struct Ledger {
+pub(super) struct ResendBuffer {
     generation: Generation,
     durable: Mark,
     segments: VecDeque<Segment>,
@@ -78,10 +78,10 @@ pub(super) struct Ledger {
     flush_wanted: Lsn,
 }
 
-impl Ledger {
-    /// A ledger that continues a durable history.
+impl ResendBuffer {
+    /// A buffer that continues a durable history.
     pub fn new(generation: Generation, durable: Mark) -> Self {
-        Ledger {
+        ResendBuffer {
             generation,
             durable,
             segments: VecDeque::new(),
@@ -95,7 +95,7 @@ impl Ledger {
     }
 
     pub fn progress(&self) -> Progress {
-        let Ledger { generation, appended, durable, held_bytes, .. } = *self;
+        let ResendBuffer { generation, appended, durable, held_bytes, .. } = *self;
         Progress { generation, appended, ingested: self.ingested(), durable, held_bytes }
     }
 
@@ -184,13 +184,13 @@ impl Ledger {
         }
     }
 
-    pub fn chore(&self) -> Chore {
+    pub fn next_action(&self) -> NextAction {
         if self.ingested_segments == 0 {
-            Chore::Rest
+            NextAction::Rest
         } else if self.is_flushing() && self.flush_due <= self.ingested().lsn {
-            Chore::Flush
+            NextAction::Flush
         } else {
-            Chore::Watch
+            NextAction::Watch
         }
     }
 
@@ -227,7 +227,10 @@ impl Ledger {
 
     /// Lets go of the log above `durable`, which then counts as neither held nor ingested.
     pub fn abandon(&mut self) {
-        *self = Ledger { appended: self.appended, ..Ledger::new(self.generation, self.durable) };
+        *self = ResendBuffer {
+            appended: self.appended,
+            ..ResendBuffer::new(self.generation, self.durable)
+        };
     }
 
     /// How many segments lead up to a mark.
