@@ -40,9 +40,11 @@ between them. The test suite runs those in bold, and the broken rules below, in 
 |---|---|---|
 | Three owners in turn | 82,344 | **1,121,066** |
 | One generation given to two servers | 47,603 | **587,988** |
-| Two owners, a deletion, and a new tenant of that name | **749,105** | 10,255,597 |
-| A deletion repeated after the name was created again | **440,512** | 5,136,258 |
-| An attach of the old tenant after the name was created again | **509,247** | 6,996,515 |
+| Two owners, a deletion, and a new tenant of that name | **465,622** | 10,255,597 \* |
+| A deletion repeated after the name was created again | **223,457** | 5,136,258 \* |
+| An attach of the old tenant after the name was created again | **424,912** | 6,996,515 \* |
+
+\* Counted when a tombstone could still replace any lower generation of its incarnation, which allows more states.
 
 `TIDEWELL_MODEL_EDITS=4 cargo test -p tidewell-model -- --nocapture` runs the second column, in about
 200 seconds of CPU. The first two rows were also run with 5 edits: 14,020,308 and 6,717,289 states.
@@ -81,7 +83,42 @@ A test breaks one rule at a time, in 25 ways, and requires a counterexample to a
 The first counterexamples had steps in them that did nothing, because `stateright` overwrites a
 discovery with later ones. The test now deepens the search a step at a time.
 
-## What it does not show
+## Deletion and creation
+
+That model has no controller, so it could not see that [a backup replayed a deletion](exact-deletion.md). A second one,
+in `crates/model/src/requests`, has the leader, its records, their backups, and every order that was ever given. It has
+no layers. The controller restarts on its records, on none, or on any backup. Three properties must hold:
+
+- An owner's tombstone lands only if a user has asked for it since the last confirmed route.
+- A tenant is made only if a user has asked for one since the last tombstone.
+- A forced tombstone replaces only an unreadable index, of the tenant that it was asked for.
+
+| Run, each with up to two creations and three attaches | States |
+|---|--:|
+| One deletion, two restarts and two backups | 41,006 |
+| Two deletions, two restarts and two failovers | 223,329 |
+| Two deletions, one restart, two failovers, and an index that is damaged twice | 737,147 |
+
+Every property held. Each of these ten mistakes gives a counterexample:
+
+| Rule | The mistake | What it costs | Fewest steps |
+|---|---|---|--:|
+| | Save a request to delete | a confirmed tenant is deleted | 15 |
+| | Save a request to create | a deleted name comes back | 16 |
+| D1 | Ignore the registration | a confirmed tenant is deleted | 12 |
+| D2 | Delete a later attachment | a confirmed tenant is deleted | 13 |
+| D3 | Serve while deleting | a confirmed tenant is deleted | 12 |
+| D4 | Confirm a route after an unanswered order, before the attach | a confirmed tenant is deleted | 10 |
+| D4 | Confirm a tenant that was only found, before the attach | a confirmed tenant is deleted | 11 |
+| D5 | Force any version | a repaired tenant is deleted | 11 |
+| D5 | Force without the leader | a later tenant is deleted | 21 |
+| D6 | Create over any tombstone | a deleted name comes back | 17 |
+
+Its first counterexample against the true rules was a fault of the model, which forgot an owner's registration at the
+second restart. It takes the check of a leader and the sending of a forced tombstone as one step, and it does not
+model the refusals that users get.
+
+## What the first model does not show
 
 It checks the rules, not the code: that the two agree rests on reading them side by side, and on the
 tests of the real crates. It has one page, no chunks (they live and die as layers do), no multipart

@@ -20,7 +20,7 @@ pub enum Order {
         /// The generation that created the tenant.
         incarnation: u8,
     },
-    /// Delete one incarnation.
+    /// Delete one incarnation, if its index has the generation just before the tombstone's.
     Delete {
         /// The tombstone's generation.
         generation: u8,
@@ -71,8 +71,9 @@ fn attach(generation: u8, wanted: Option<u8>, nonce: Who, found: Index, rules: R
 fn bury(generation: u8, meant: u8, found: Index, rules: Rules) -> Verdict {
     let spares = |root: Root| root.incarnation > meant && !rules.has(Flaw::BuriesALaterIncarnation);
     match found {
-        Index::Tombstone { generation: stored } if stored >= generation => Verdict::Won,
-        Index::Live(root) if spares(root) || root.generation >= generation => Verdict::Refused,
+        Index::Tombstone { .. } => Verdict::Won,
+        Index::Missing => Verdict::Refused,
+        Index::Live(root) if spares(root) || root.generation + 1 != generation => Verdict::Refused,
         Index::Live(_) if rules.has(Flaw::RemovesTheIndex) => Verdict::Propose(Index::Missing),
         _ => Verdict::Propose(Index::Tombstone { generation }),
     }

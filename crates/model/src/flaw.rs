@@ -49,7 +49,7 @@ pub enum Flaw {
     PurgesEveryIncarnation,
     /// Rule 9: a purge starts when the tombstone is sent.
     PurgesBeforeTheTombstone,
-    /// Rule 9: a tombstone replaces any lower generation, whatever its incarnation.
+    /// Rule 9: a tombstone replaces the generation before it, whatever its incarnation.
     BuriesALaterIncarnation,
     /// Rule 9: an attach takes any lower generation, whatever its incarnation.
     AttachesAnotherIncarnation,

@@ -5,16 +5,20 @@
 //! the faults without naming them: a process that crashed is one that takes no more steps, a restart
 //! is another process, and a request that timed out is one that has not landed yet.
 //!
-//! It shares no code with the server. `journal/index-model.md` says what it leaves out.
+//! A second model, [`Requests`], has the controller too, and checks the rules of deletion and creation.
+//!
+//! They share no code with the server. `journal/index-model.md` says what they leave out.
 
 mod bucket;
 mod claim;
 mod flaw;
 mod owner;
 mod promises;
+mod requests;
 mod world;
 
 pub use claim::Order;
 pub use flaw::Flaw;
 pub use promises::Promise;
+pub use requests::{Cluster, RequestFlaw, RequestPromise, RequestStep, Requests};
 pub use world::{Protocol, Step, World};
