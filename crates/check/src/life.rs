@@ -3,6 +3,7 @@
 //!
 //! A deletion names no incarnation, so one that got no answer might strike a later tenant by right.
 //! That name is then never used again. Otherwise the next tenant takes the same name at once.
+//! It has another retention, unless a creation that got no answer might still make it with the old.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,10 +30,12 @@ const AFTERLIFE: Duration = Duration::from_secs(3);
 const REPRIEVE_MS: u64 = 2000;
 
 /// Ends after the calm has begun, with a living tenant whose clients have all finished.
-pub(crate) async fn play(stage: Arc<Stage>, part: Part, prefix: String, mut rng: Rng) {
-    let mut names = (0..).map(|take| format!("{prefix}-{}-{take}", part.number));
+pub(crate) async fn play(stage: Arc<Stage>, mut part: Part, prefix: String, mut rng: Rng) {
+    let number = part.number;
+    let mut names = (0..).map(|take| format!("{prefix}-{number}-{take}"));
     let mut new_name = || names.next().unwrap_or_default().parse().expect("the prefix is valid");
-    let mut subject = create(&stage, &part, new_name(), &mut rng).await;
+    let mut creator = Api::new(&stage.door, rng.fork());
+    let mut subject = create(&stage, &mut creator, &part, new_name(), &mut rng).await;
     let (mut burials, compute) = (JoinSet::new(), clients::new_client(&stage, &mut rng));
     loop {
         let clients = clients::start(&stage, &subject, &compute, &mut rng);
@@ -52,7 +55,11 @@ pub(crate) async fn play(stage: Arc<Stage>, part: Part, prefix: String, mut rng:
         dawdle(&mut rng, pause_ms).await;
         let (asked, name) =
             (subject.now(), if is_name_free { subject.name.clone() } else { new_name() });
-        let next = create(&stage, &part, name, &mut rng).await;
+        creator.is_in_doubt &= is_name_free;
+        if !creator.is_in_doubt {
+            part = part.with_other_retention();
+        }
+        let next = create(&stage, &mut creator, &part, name, &mut rng).await;
         if is_name_free {
             subject.note(asked, Fact::Succeeded(next.incarnation));
         }
@@ -60,13 +67,22 @@ pub(crate) async fn play(stage: Arc<Stage>, part: Part, prefix: String, mut rng:
     }
 }
 
-async fn create(stage: &Stage, part: &Part, name: TenantName, rng: &mut Rng) -> Arc<Subject> {
-    let (mut api, path) = (Api::new(&stage.door, rng.fork()), format!("/v1/tenants/{name}"));
+async fn create(
+    stage: &Stage,
+    api: &mut Api,
+    part: &Part,
+    name: TenantName,
+    rng: &mut Rng,
+) -> Arc<Subject> {
+    let path = format!("/v1/tenants/{name}");
     let body = serde_json::to_value(CreateTenant { server: None, settings: part.settings }).ok();
     loop {
         let answer = api.change(Method::PUT, &path, body.clone()).await;
         match answer.and_then(|body| parse::<TenantState>(&body)) {
             Ok(state) => {
+                if state.settings != part.settings {
+                    stage.broke(format!("{name} was created with other settings: {state:?}"));
+                }
                 let subject = Subject::new(name, state.incarnation, part.clone(), stage.start);
                 let subject = Arc::new(subject);
                 _ = subject.ask_state(Asked::Other, async { Ok(state) }).await;
@@ -96,8 +112,9 @@ async fn delete(stage: &Stage, subject: &Subject, rng: &mut Rng) -> bool {
             Err(error) if error.code == ErrorCode::NoSuchTenant => {
                 stage.broke(format!("{} was gone before its deletion", subject.title()));
             }
-            // The controller's records were of an earlier tenant of this name.
-            Err(error) if error.code == ErrorCode::Conflict => {}
+            Err(error) if error.code == ErrorCode::Conflict => {
+                stage.broke(format!("{} could not be deleted: {error}", subject.title()));
+            }
             Err(error) => subject.note(asked, Fact::Refused(Asked::Other, error)),
         }
         is_repeat = true;

@@ -6,6 +6,8 @@ use tidewell_types::{Retention, TenantSettings};
 
 use crate::author::Style;
 
+const SHORT_RETENTION: Retention = Retention::Positions { positions: 2000, min_seconds: 0 };
+
 /// What kind of tenant one is, and how hard its clients work.
 #[derive(Clone, Debug)]
 pub(crate) struct Part {
@@ -40,14 +42,18 @@ impl Part {
         })
     }
 
+    /// The same part with the other kind of retention, so that a tenant which got its predecessor's
+    /// settings would show.
+    pub fn with_other_retention(&self) -> Part {
+        let is_short = self.settings.retention == SHORT_RETENTION;
+        let retention = if is_short { Retention::default() } else { SHORT_RETENTION };
+        Part { settings: TenantSettings { retention, ..self.settings }, ..self.clone() }
+    }
+
     /// The periods share no factor, so neighbouring numbers cover many combinations.
     fn ordinary(number: usize) -> Part {
         let layer_bytes = [Some(16 << 10), Some(64 << 10), Some(1 << 18), Some(1 << 20), None];
-        let retention = if number % 7 < 2 {
-            Retention::Positions { positions: 2000, min_seconds: 0 }
-        } else {
-            Retention::default()
-        };
+        let retention = if number % 7 < 2 { SHORT_RETENTION } else { Retention::default() };
         Part {
             number,
             settings: TenantSettings { layer_bytes: layer_bytes[number % 5], retention },

@@ -1,12 +1,12 @@
 //! Faults of etcd. The controllers run on through all of them.
 
 use std::io;
-use std::path::PathBuf;
 
 use fastrand::Rng;
 use tidewell_local::Etcd;
 use tokio::time::timeout;
 
+use super::backups::{Backups, path_of};
 use super::deck::{Deck, End};
 use super::{LONG_REST_MS, NEGLECT, disk};
 use crate::site::ETCD_MEMBERS;
@@ -17,9 +17,9 @@ enum Fault {
     KillOne,
     PauseOne,
     PauseMajority,
-    /// Every member is killed, and a backup is taken.
+    /// Every member is killed, and a backup is taken. So it is before the next two.
     KillAll,
-    /// Every member starts again from the last backup.
+    /// Every member starts again from any backup, even one from before an earlier restoration.
     Restore,
     /// Every member starts again with nothing.
     Wipe,
@@ -31,18 +31,24 @@ const ALL: &[Fault] = &[KillOne, PauseOne, PauseMajority, KillAll, Restore, Wipe
 
 pub(super) async fn inject(stage: &Stage, etcd: &mut Etcd, mut rng: Rng, end: &End) {
     let mut deck = Deck::new(ALL, LONG_REST_MS, &mut rng);
-    let mut outcome = back_up(etcd).await;
+    let mut backups = Backups::default();
+    let mut outcome = back_up(etcd, backups.next(&mut rng)).await;
     while outcome.is_ok()
         && let Some(fault) = deck.deal(end).await
     {
         stage.injected(format!("etcd: {fault:?}"), "etcd");
         let _amnesia = matches!(fault, Restore | Wipe).then(|| stage.amnesia());
-        outcome = suffer(etcd, fault, &mut rng).await;
+        outcome = suffer(etcd, fault, &mut backups, &mut rng).await;
     }
     outcome.unwrap_or_else(|why| stage.broke(format!("etcd: {why}")));
 }
 
-async fn suffer(etcd: &mut Etcd, fault: Fault, rng: &mut Rng) -> io::Result<()> {
+async fn suffer(
+    etcd: &mut Etcd,
+    fault: Fault,
+    backups: &mut Backups,
+    rng: &mut Rng,
+) -> io::Result<()> {
     let one = rng.usize(..ETCD_MEMBERS);
     for member in 0..ETCD_MEMBERS {
         match fault {
@@ -53,12 +59,18 @@ async fn suffer(etcd: &mut Etcd, fault: Fault, rng: &mut Rng) -> io::Result<()> 
             KillAll | Restore | Wipe => etcd.kill(member),
         }
     }
-    for member in 0..ETCD_MEMBERS {
-        match fault {
-            KillAll => disk::copy(etcd.dir_of(member), backup_of(etcd, member)).await?,
-            Restore => disk::copy(backup_of(etcd, member), etcd.dir_of(member)).await?,
-            Wipe => tokio::fs::remove_dir_all(etcd.dir_of(member)).await?,
-            KillOne | PauseOne | PauseMajority => {}
+    if matches!(fault, KillAll | Restore | Wipe) {
+        let restored = backups.any(rng);
+        let taken = backups.next(rng);
+        for dir in (0..ETCD_MEMBERS).map(|member| etcd.dir_of(member)) {
+            if !matches!(fault, Restore) || taken != restored {
+                disk::copy(dir.clone(), path_of(&dir, taken)).await?;
+            }
+            match fault {
+                Restore => disk::copy(path_of(&dir, restored), dir).await?,
+                Wipe => tokio::fs::remove_dir_all(dir).await?,
+                _ => {}
+            }
         }
     }
     dawdle(rng, NEGLECT.as_millis() as u64 / 2).await;
@@ -67,15 +79,11 @@ async fn suffer(etcd: &mut Etcd, fault: Fault, rng: &mut Rng) -> io::Result<()> 
 }
 
 /// The first backup, which is of members that are frozen and not of ones that are dead.
-async fn back_up(etcd: &Etcd) -> io::Result<()> {
+async fn back_up(etcd: &Etcd, number: usize) -> io::Result<()> {
     (0..ETCD_MEMBERS).for_each(|member| etcd.freeze(member, true));
     for member in 0..ETCD_MEMBERS {
-        disk::copy(etcd.dir_of(member), backup_of(etcd, member)).await?;
+        disk::copy(etcd.dir_of(member), path_of(&etcd.dir_of(member), number)).await?;
     }
     (0..ETCD_MEMBERS).for_each(|member| etcd.freeze(member, false));
     Ok(())
-}
-
-fn backup_of(etcd: &Etcd, member: usize) -> PathBuf {
-    etcd.dir_of(member).with_extension("old")
 }

@@ -3,6 +3,7 @@
 //! Each server has a lane that rests, does one fault to it and undoes that again. So have the
 //! controllers, etcd and the store, and faults of different lanes overlap at random.
 
+mod backups;
 mod deck;
 mod disk;
 mod etcd;
@@ -16,6 +17,7 @@ use tidewell_local::{Etcd, Node};
 
 use crate::site::Site;
 use crate::stage::Stage;
+use backups::Backups;
 use deck::Deck;
 pub(crate) use deck::{End, with_lulls};
 use process::{Lane, OF_A_LONE_CONTROLLER, OF_SERVERS, OF_SEVERAL_CONTROLLERS, OF_THE_STORE};
@@ -43,8 +45,10 @@ pub(crate) async fn inject(
         servers.zip(Deck::shared(OF_SERVERS, stage.servers.len(), rng)).collect();
     decks.push((Node::Controller, Deck::new(of_controllers, CONTROLLER_REST_MS, rng)));
     decks.push((Node::Emulator, Deck::new(OF_THE_STORE, LONG_REST_MS, rng)));
-    let lane =
-        |(node, deck)| Lane { stage, site, node, rng: rng.fork(), is_early: true }.run(deck, end);
+    let lane = |(node, deck)| {
+        let (rng, backups) = (rng.fork(), Backups::default());
+        Lane { stage, site, node, rng, backups, is_early: true }.run(deck, end)
+    };
     let lanes: Vec<_> = decks.into_iter().map(lane).collect();
     let of_etcd = etcd.map(|etcd| etcd::inject(stage, etcd, rng.fork(), end));
     tokio::join!(join_all(lanes), join_all(of_etcd));

@@ -10,6 +10,7 @@ use tidewell_protocol::http::Migrate;
 use tidewell_types::ServerId;
 use tokio::time::sleep;
 
+use super::backups::{Backups, path_of};
 use super::deck::{Deck, End};
 use super::{LONGEST_FAULT_MS, NEGLECT, disk};
 use crate::api::Api;
@@ -23,7 +24,8 @@ pub(super) enum Fault {
     Terminate,
     Pause,
     Wipe,
-    /// A restart on a copy of the directory that was taken some faults ago.
+    /// A restart on a copy of the directory that was taken some faults ago. For a controller it is
+    /// any of several, even one from before an earlier restoration.
     OldDisk,
     /// A restart on an old copy of another server's directory.
     ForeignDisk,
@@ -85,6 +87,8 @@ pub(super) struct Lane<'a> {
     /// One lane has all the controllers, so that one is always left to take over.
     pub node: Node,
     pub rng: Rng,
+    /// Only a controller's lane has any.
+    pub backups: Backups,
     /// Whether it is still dealing the faults that even the shortest run has.
     pub is_early: bool,
 }
@@ -136,6 +140,20 @@ impl Lane<'_> {
             }
             Terminate => cluster.stop(node).await,
             Pause => self.must(cluster.pause(node).await),
+            Wipe if node.is_controller() => {
+                cluster.kill(node).await;
+                self.keep_copy().await;
+                self.must(cluster.wipe(node).await);
+            }
+            OldDisk if node.is_controller() => {
+                cluster.kill(node).await;
+                let (dir, staged) = (cluster.dir_of(node), self.old_copy());
+                let restored = path_of(&dir, self.backups.any(&mut self.rng));
+                // The backup that is taken now may replace the one that is restored.
+                self.must(disk::copy(restored, staged.clone()).await);
+                self.keep_copy().await;
+                self.must(disk::copy(staged, dir).await);
+            }
             Wipe => self.must(cluster.wipe(node).await),
             OldDisk => {
                 cluster.kill(node).await;
@@ -253,9 +271,14 @@ impl Lane<'_> {
     }
 
     /// A running process's directory is copied too: that is what a snapshot of its disk would hold.
-    async fn keep_copy(&self) {
-        if self.node != Node::Emulator && self.site.cluster.dir_of(self.node).exists() {
-            self.must(disk::copy(self.site.cluster.dir_of(self.node), self.old_copy()).await);
+    async fn keep_copy(&mut self) {
+        let dir = self.site.cluster.dir_of(self.node);
+        if self.node != Node::Emulator && dir.exists() {
+            let copy = match self.node.is_controller() {
+                true => path_of(&dir, self.backups.next(&mut self.rng)),
+                false => self.old_copy(),
+            };
+            self.must(disk::copy(dir, copy).await);
         }
     }
 
