@@ -50,6 +50,20 @@ has died.
 | Purges that are due | A server reads the index, and removes what that shows to be dead. | None. |
 | Settings | Only the index has them. | None. |
 
+## How it is checked
+
+[A model](index-model.md#deletion-and-creation) runs the rules in every order. The simulation restored backups at random
+before, and never saw either bug, for two reasons. Its operator repeated a deletion until it was confirmed, so every
+tombstone was wanted. And it never asked who had wanted a new tenant. The operator now gives up for a while, and the
+checks go by the line that a leader logs when it takes a request, since a client cannot know which of its requests are
+still on their way.
+
+Both bugs are patches in `crates/sim/planted`. With `saved-deletion.patch`, 4 of the first 702 seeds failed, the first
+at seed 90, each because a tenant was deleted by an order that had been dropped. That needs two restores around one
+deletion, which one fault now does on purpose. A first form of that fault, which let the held order reach the owner and
+overlapped with other faults, found the bug in only 1 of 2,101 seeds. With `saved-creation.patch`, 4 of the first 43
+seeds failed, each because the restored request hid a living tenant behind `no_such_tenant`.
+
 ## What is left
 
 A creation that was never answered can still land while the name has no newer index, even after a deletion has been

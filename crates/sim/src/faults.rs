@@ -296,14 +296,19 @@ impl Nemesis {
         let Some(tenant) = dice::any(Vec::from_iter(mortal)) else { return };
         let before = if chance(0.5) { etcd::backup() } else { etcd::Data::default() };
         let servers: Vec<_> = (0..plan.servers).map(Host::Server).collect();
-        self.part_for(RESTORATION + scale(1000), &controllers(cluster), &servers, true);
+        self.part_for(RESTORATION + 500, &controllers(cluster), &servers, true);
         model::name(&tenant.name, |name| name.requests.is_deletion_wanted = true);
         self.run_for(cluster, number(300..1000));
 
         let during = etcd::backup();
         restore_etcd(cluster, before);
-        let pause = RESTORATION + number(4000..12_000);
-        self.undo_after(pause, move |cluster| restore_etcd(cluster, during));
+        // The order is lost with its connection, or else arrives when the network is mended.
+        self.run_for(cluster, RESTORATION - 1000);
+        if chance(0.8) {
+            servers.into_iter().for_each(network::reset_all);
+        }
+        self.run_for(cluster, number(4000..10_000));
+        restore_etcd(cluster, during);
     }
 
     fn jump_a_clock(&mut self, cluster: &mut Cluster) {

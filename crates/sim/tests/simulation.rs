@@ -32,6 +32,7 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "a snapshot waited for its turn",
         "an evicted file was written over",
         "an unconfirmed route named a replaced owner",
+        "a route was confirmed after a deletion had been dropped",
     ] {
         assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
     }
