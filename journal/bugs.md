@@ -39,7 +39,7 @@ that fixed each. Bugs that were planted to try a test are not here.
 | Bug | Regression test |
 |---|---|
 | **Lost data.** The controller saved a request to delete. Restored from a backup, the request deleted a later tenant of the name, and its objects were purged. | `a_backup_from_the_middle_of_a_deletion_deletes_no_tenant_that_was_made_afterwards` |
-| **Lost data.** A former leader's order to delete could still land after the next leader had confirmed the tenant's route. | `a_deletion_from_a_forgotten_term_spares_its_own_tenant_once_a_route_is_confirmed`, `a_tombstone_from_a_forgotten_term…` |
+| **Lost data.** A former leader's order to delete could still land after the next leader had confirmed the tenant's route. | `a_tombstone_from_a_forgotten_term_that_is_on_its_way_cannot_land_after_a_confirmed_route` |
 | **Lost history.** The controller saved a request to create. Restored from a backup, the request brought a deleted name back with its old retention, and a creation that asked for a longer one succeeded without changing it. | `a_backup_from_the_middle_of_a_creation_does_not_bring_the_deleted_tenant_back` |
 | A former leader's order to create could replace the tombstone of a later deletion. | `a_creation_does_not_replace_a_tombstone_that_its_sender_never_saw` |
 | Just after a restore, a redirect named the incarnation of an old record, and the owner answered `no_such_tenant` for a living tenant. A deletion of the living tenant got `conflict`, and a move to a server that had yet to register got `invalid`. | `an_unconfirmed_record_leads_to_no_final_refusal`, `a_restored_controller_deletes_the_tenant_that_has_the_name_now` |

@@ -323,14 +323,13 @@ async fn a_backup_from_the_middle_of_a_creation_does_not_bring_the_deleted_tenan
     back_up(&rig).await;
     rig.store().set_faults(&Default::default()).await.unwrap();
     rig.client.create_tenant(&name, &forgetful).await.unwrap();
-    let other = rig.client.create_tenant(&name, &CreateTenant::default()).await;
-    assert_eq!(refusal(other), ErrorCode::Conflict);
     rig.client.delete_tenant(&name).await.unwrap();
 
     restore(&rig).await;
     assert!(!shop_exists(&rig).await);
     let shop = rig.client.create_tenant(&name, &CreateTenant::default()).await.unwrap();
     assert_eq!(shop.state().await.unwrap().settings, TenantSettings::default());
+    assert_eq!(refusal(rig.client.create_tenant(&name, &forgetful).await), ErrorCode::Conflict);
 }
 
 #[tokio::test]
