@@ -40,6 +40,6 @@ store while it is still being made.
 
 ## What it costs
 
-A run takes 24 bytes of memory, and a delta of small scattered records has nearly one run for each
-record, so its table is a fifth to a third of its size. Tables are therefore cached and evicted like
-blocks.
+A delta of small scattered records has nearly one run for each record. A run took 24 bytes of memory at
+first, which made such a table a fifth to a third of its layer's size, and takes about 6 since
+[the index was packed](compact-block-index.md). Tables are cached and evicted like blocks.

@@ -7,6 +7,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
 
 use crate::block::put_version;
+use crate::table::TableBuilder;
 use crate::{Block, Layer, LayerId, ObjectName, PageMask, Table, Version, frame};
 
 /// Room for one whole page and a little more, so that reading a page decompresses little else.
@@ -20,7 +21,7 @@ const SPARE_BYTES: usize = 512 << 10;
 pub struct LayerWriter {
     object: ObjectName,
     id: LayerId,
-    table: Table,
+    table: TableBuilder,
     mask: PageMask,
     last: Option<(PageNo, Lsn)>,
     /// The block being built.
@@ -52,7 +53,7 @@ impl LayerWriter {
         LayerWriter {
             object,
             id,
-            table: Table::default(),
+            table: TableBuilder::default(),
             mask: PageMask::default(),
             last: None,
             block: Vec::new(),
@@ -118,7 +119,7 @@ impl LayerWriter {
     /// Adds the table and the footer.
     pub fn finish(mut self) -> Finished {
         self.end_block();
-        let tail = self.table.finish(self.id);
+        let (table, tail) = mem::take(&mut self.table).finish(self.id);
         self.ready.extend_from_slice(&tail);
         self.ready.shrink_to_fit();
         self.checksum.update(&self.ready);
@@ -130,8 +131,7 @@ impl LayerWriter {
             checksum: self.checksum.finalize() as u32,
             mask: self.mask,
         };
-        let (table, rest, shared_blocks) = (self.table, self.ready.into(), self.shared_blocks);
-        Finished { layer, table, rest, shared_blocks }
+        Finished { layer, table, rest: self.ready.into(), shared_blocks: self.shared_blocks }
     }
 
     fn end_block(&mut self) {
