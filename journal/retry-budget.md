@@ -43,6 +43,9 @@ from 24 runs. The old client was run once, with a load of 10 s in the first row 
 Both clients keep the server busy while a surge lasts. The old one answers more in all, because it served old reads
 first and so had younger ones left when the surge ended.
 
+A read that is answered at once costs about 0.1 µs more than before: 1.55 µs against 1.45, the best of 100 rounds of
+50,000 reads on one thread of a busy machine, with the model server's work included.
+
 ## What failed, and what was rejected
 
 - **A limit on all unanswered reads** lets reads that wait for log or for the store fill it. The client cannot tell them
@@ -60,4 +63,7 @@ first and so had younger ones left when the surge ended.
 
 ## Not measured
 
-`stall.toml` and `surge.toml` themselves have not been run with this client.
+`stall.toml` and `surge.toml` themselves have not been run with this client. A small imitation of the first ran on a
+machine that was far too busy for its figures to count. At 30,000 reads a second neither client failed a read. At 60,000
+the server's two shared cores were saturated, and both did: the old one 111,558 with 2.2 million retries, and the new
+one 23,853 with 85,257.

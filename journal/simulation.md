@@ -167,8 +167,13 @@ The simulation missed [a bug that gave wrong bytes](bugs.md#from-a-review-of-the
 each of its clients either wrote or read, and the bug lay in what the library remembered of its own appends. Now every
 library writer also reads at bare positions with the same handle, and a tenant with rivals has a *compute*, which writes
 beside them through the library and then reads for a while. A compute keeps one client for the whole run, and sometimes
-makes a new handle on it. With the bug planted again (`trust-own-appends.patch`), *ExactReads* fails at seed 11. Without
-it, seeds 0 to 2,999 passed. The history check has the same kind of client.
+makes a new handle on it.
+
+With the bug planted again (`trust-own-appends.patch`), the first version failed at seed 11. That was luck: after other
+changes had shuffled the seeds, it missed the bug in 3,000. Its reads beyond its own log were refused, and each refusal
+corrected its route. Now three computes in four keep within their own log, and *ExactReads* fails in 9 of the first 1,839
+seeds, first in 277. Without the bug, seeds 0 to 2,499 pass. The history check has the same kind of client, but missed
+the planted bug in a run of 60 s with each version.
 
 ## Images from kept pages
 

@@ -175,25 +175,33 @@ impl Actor {
 
     /// Writes beside the rivals for a moment, as a compute does until it restarts, and then reads at
     /// bare positions with the same handle. Its log is often lost, and replaced by a rival's.
+    ///
+    /// It keeps within its own log, because a read beyond that would often be refused, and the
+    /// refusal would correct the client's route.
     async fn write_then_read(mut self) {
+        let mut written = Lsn(0);
         while self.goes_on(40).await {
             let asked = self.subject.now();
             match timeout(DEADLINE, self.write_and_read_back()).await {
+                Ok(Ok(end)) => written = end,
                 Ok(Err(error)) if error.code != ErrorCode::Conflict => {
                     self.subject.note(asked, Fact::Refused(Asked::Other, error));
                 }
                 _ => {}
             }
-            for _ in 0..self.rng.usize(..400) {
+            for _ in 0..self.rng.usize(..200) {
                 if !self.goes_on(40).await {
                     return;
                 }
-                self.read_a_bare_position().await;
+                let lsn = written.min(self.subject.newest().durable.lsn);
+                let pages = self.author.some_pages(4);
+                _ = read_patiently(&self.subject, &self.tenant, lsn.into(), &pages).await;
             }
         }
     }
 
-    async fn write_and_read_back(&mut self) -> Result<(), Error> {
+    /// Returns where the log then ends.
+    async fn write_and_read_back(&mut self) -> Result<Lsn, Error> {
         let writer = self.open_writer().await?;
         let tip = writer.progress().appended;
         let entries = self.author.entries(tip.lsn, self.rng.usize(1..=8 * self.subject.part.batch));
@@ -202,7 +210,7 @@ impl Actor {
         let written = writer.wait_ingested(writer.progress().appended.lsn).await?;
         let pages = self.author.some_pages(1);
         _ = read_patiently(&self.subject, &self.tenant, written.lsn.into(), &pages).await;
-        Ok(())
+        Ok(written.lsn)
     }
 
     /// Continues whatever log a server holds, with new entries every time. A `stubborn` writer
@@ -244,16 +252,12 @@ impl Actor {
     /// Reads through the library naming no generation, half of the time at durable positions.
     async fn read_bare_positions(mut self) {
         while self.goes_on(40).await {
-            self.read_a_bare_position().await;
+            let (Position { mut lsn, .. }, pages) = self.choose_read();
+            if self.rng.bool() {
+                lsn = lsn.min(self.subject.newest().durable.lsn);
+            }
+            _ = read_patiently(&self.subject, &self.tenant, lsn.into(), &pages).await;
         }
-    }
-
-    async fn read_a_bare_position(&mut self) {
-        let (Position { mut lsn, .. }, pages) = self.choose_read();
-        if self.rng.bool() {
-            lsn = lsn.min(self.subject.newest().durable.lsn);
-        }
-        _ = read_patiently(&self.subject, &self.tenant, lsn.into(), &pages).await;
     }
 
     /// Asks any controller for the route, or for a page.

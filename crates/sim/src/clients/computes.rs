@@ -12,7 +12,7 @@ use super::author::compose;
 use super::readers::{any_pages, any_position, read};
 use super::writers::open_writer;
 use super::{Job, rest};
-use crate::dice::{chance, scale};
+use crate::dice::{chance, number, scale};
 use crate::model::{self, Id, Question};
 use crate::tally::count;
 
@@ -22,22 +22,34 @@ const WRITING_LIMIT: Duration = Duration::from_secs(3);
 /// Writes beside the tenant's rivals for a while, as a compute does until it restarts, and then reads
 /// for a while. Its log is often lost, and replaced by a rival's.
 pub async fn write_then_read(job: Job) {
+    // Reads beyond its own log are often refused, and each refusal corrects the client's route. So
+    // most computes keep within their own log, and stay with a replaced owner for longer.
+    let (keeps_within_its_log, mut written) = (chance(0.75), Lsn(0));
     while rest(job.plan.pace).await {
-        if let Ok(Err(error)) = timeout(WRITING_LIMIT, write(&job)).await
-            && error.code != ErrorCode::Conflict
-            && !job.id.refused(&error)
-        {
-            return;
+        match timeout(WRITING_LIMIT, write(&job)).await {
+            Ok(Ok(end)) => written = end,
+            Ok(Err(error)) if error.code != ErrorCode::Conflict && !job.id.refused(&error) => {
+                return;
+            }
+            _ => {}
         }
-        for _ in 0..scale(64) {
-            if !rest(job.plan.pace / 2).await || !read_once(&job).await {
+        for _ in 0..number(1..64) {
+            let is_there = rest(job.plan.pace.min(500)).await
+                && if keeps_within_its_log {
+                    let durable = model::tenant(&job.id, |tenant| tenant.durable().lsn);
+                    read(&job, written.min(durable).into(), &any_pages(&job)).await
+                } else {
+                    read_once(&job).await
+                };
+            if !is_there {
                 return;
             }
         }
     }
 }
 
-async fn write(job @ Job { plan, id, .. }: &Job) -> Result<(), Error> {
+/// Returns where the log then ends.
+async fn write(job @ Job { plan, id, .. }: &Job) -> Result<Lsn, Error> {
     let writer = open_writer(job).await?;
     let mut end = writer.progress().appended;
     for _ in 0..scale(8) {
@@ -48,7 +60,7 @@ async fn write(job @ Job { plan, id, .. }: &Job) -> Result<(), Error> {
     let position = writer.wait_ingested(end.lsn).await?;
     count("done: a compute read its own log back");
     read(job, position, &any_pages(job)).await;
-    Ok(())
+    Ok(end.lsn)
 }
 
 /// Reads beside the handle's own writer, until the load ends or the tenant is gone.
