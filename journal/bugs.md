@@ -31,6 +31,7 @@ that fixed each. Bugs that were planted to try a test are not here.
 | Such reports about the survivors kept a frozen server from being failed over. | `false_reports_about_every_survivor_do_not_hold_up_a_failover` |
 | A controller, a server or an emulator without keys obeyed cross-site requests and rebound host names, so a web page could raise a horizon or delete a tenant. | `no_role_obeys_a_page_of_another_site_or_a_rebound_name` |
 | A process that was restarted at once after `kill -9` could exit, because its predecessor still held the port or the directory. | `a_role_waits_for_the_directory_and_the_port_of_a_process_that_is_ending` |
+| `docs/operations.md` did not say how to set up, back up or restore etcd, nor that a server's clock must be near the store's. | None, since only the document changed: see [etcd](../docs/operations.md#etcd) and [Clocks](../docs/operations.md#clocks). |
 
 ## Requests that outlived their leader
 
@@ -43,6 +44,8 @@ that fixed each. Bugs that were planted to try a test are not here.
 | **Lost history.** The controller saved a request to create. Restored from a backup, the request brought a deleted name back with its old retention, and a creation that asked for a longer one succeeded without changing it. | `a_backup_from_the_middle_of_a_creation_does_not_bring_the_deleted_tenant_back` |
 | A former leader's order to create could replace the tombstone of a later deletion. | `a_creation_does_not_replace_a_tombstone_that_its_sender_never_saw` |
 | Just after a restore, a redirect named the incarnation of an old record, and the owner answered `no_such_tenant` for a living tenant. A deletion of the living tenant got `conflict`, and a move to a server that had yet to register got `invalid`. | `an_unconfirmed_record_leads_to_no_final_refusal`, `a_restored_controller_deletes_the_tenant_that_has_the_name_now` |
+| The Rust client took `no_such_tenant` after any retry for a deletion that had succeeded. If a restart had dropped a creation, no tombstone was written, and the creation could land afterwards. The client now does so only if it has seen the tenant. | `a_delete_that_never_saw_the_tenant_does_not_succeed_on_a_retry` |
+| The Rust client stored a route and whether it was confirmed in two steps. Between them, another thread could take an unconfirmed route for a confirmed one, and bind a handle to a deleted tenant. One lock now covers both. | None. It was found by reading, and no test can stop a thread between the two steps. |
 
 ## Work that stopped for good
 

@@ -85,6 +85,8 @@ impl Client {
     ///
     /// Each request names the incarnation, so none that comes late deletes the name's next tenant.
     /// After a retryable error the tenant may or may not be deleted, so repeat the call.
+    /// Success means that a tombstone is in the store. After `no_such_tenant` there may be none, so
+    /// a creation that was never answered may still take effect.
     pub async fn delete_tenant(&self, name: &TenantName) -> Result<(), Error> {
         self.delete(name, false).await
     }
@@ -104,8 +106,8 @@ impl Client {
             // Naming none, it waits for a deletion or a creation that is under way, and deletes only
             // a tenant whose index is unreadable. An unconfirmed route may name an earlier tenant.
             if meant.get().is_none()
-                && let Ok(owner) = router.look_up(&whereabouts).await
-                && whereabouts.is_confirmed()
+                && router.look_up(&whereabouts).await.is_ok()
+                && let (Some(owner), true) = whereabouts.last_answer()
             {
                 meant.get_or_init(|| owner.route.incarnation);
             }
@@ -121,8 +123,12 @@ impl Client {
         };
         let deadline = Instant::now() + self.context.work_deadline;
         match backoff.retry(&router.controllers.name, deadline, attempt).await {
-            // An earlier attempt may have succeeded and lost its answer.
-            Err(error) if error.code == ErrorCode::NoSuchTenant && attempts.into_inner() > 1 => {}
+            // An earlier attempt may have succeeded and lost its answer. But only a tenant that
+            // was seen to exist has left a tombstone, which keeps an unanswered creation out.
+            Err(error)
+                if error.code == ErrorCode::NoSuchTenant
+                    && attempts.into_inner() > 1
+                    && meant.get().is_some() => {}
             outcome => drop(outcome?),
         }
         whereabouts.forget_owner();

@@ -102,8 +102,8 @@ pub(crate) struct Whereabouts {
     owner: ArcSwapOption<Owner>,
     generation: AtomicU64,
     /// Whether the controller, when last asked, could rule out a higher generation than it gave,
-    /// or that the tenant exists if it gave none.
-    is_confirmed: AtomicBool,
+    /// or that the tenant exists if it gave none. It is locked while an answer is stored.
+    is_confirmed: Mutex<bool>,
     /// Whether some request is pausing until the tenant answers again.
     missed: AtomicBool,
     /// Rung when the owner changes or the generation rises.
@@ -124,7 +124,7 @@ impl Whereabouts {
             id,
             owner: ArcSwapOption::empty(),
             generation: AtomicU64::new(0),
-            is_confirmed: AtomicBool::new(false),
+            is_confirmed: Mutex::new(false),
             missed: AtomicBool::new(false),
             moved: Notify::new(),
             news: Notify::new(),
@@ -138,10 +138,16 @@ impl Whereabouts {
         self.owner.load_full()
     }
 
-    /// Whether the controller confirmed its last answer. The route is stored before this flag, so
-    /// a route that is loaded after a `true` is at least as new as the confirmed one.
+    /// Whether the controller confirmed its last answer. A route that is loaded after a `true` is
+    /// at least as new as the confirmed one, but may come from a later answer that is unconfirmed.
     pub fn is_confirmed(&self) -> bool {
-        self.is_confirmed.load(SeqCst)
+        *self.is_confirmed.lock()
+    }
+
+    /// The owner and whether it is confirmed, both as of the same answer of the controller.
+    pub fn last_answer(&self) -> (Option<Arc<Owner>>, bool) {
+        let is_confirmed = self.is_confirmed.lock();
+        (self.owner(), *is_confirmed)
     }
 
     /// The highest generation that a server has answered in, or that the route names.
@@ -309,7 +315,8 @@ impl Router {
         let mut outcome = self.enqueue(tenant);
         let outcome = outcome.wait_for(Option::is_some).await.ok().and_then(|done| done.clone());
         outcome.unwrap_or_else(|| Err(Error::unavailable("a lookup ended with its runtime")))?;
-        tenant.owner().ok_or_else(|| match tenant.is_confirmed() {
+        let (owner, is_confirmed) = tenant.last_answer();
+        owner.ok_or_else(|| match is_confirmed {
             true => Error::no_such_tenant(format!("{} does not exist", tenant.name)),
             false => {
                 Error::unavailable(format!("the controller is still looking for {}", tenant.name))
@@ -370,14 +377,16 @@ impl Router {
                     Located::Undecided { undecided } => (undecided, None, false),
                 };
                 if let Some(tenant) = tenants.remove(&name) {
+                    let mut flag = tenant.is_confirmed.lock();
                     route.into_iter().for_each(|route| self.learn(&tenant, route, is_confirmed));
-                    tenant.is_confirmed.store(is_confirmed, SeqCst);
+                    *flag = is_confirmed;
                 }
             }
         }
         for missing in tenants.values() {
+            let mut flag = missing.is_confirmed.lock();
             missing.forget_owner();
-            missing.is_confirmed.store(true, SeqCst);
+            *flag = true;
         }
         Ok(())
     }

@@ -175,9 +175,7 @@ impl Tenant {
     async fn ask_for_owner(&self) -> Result<Arc<Owner>, Error> {
         let found = self.context.router.look_up(&self.whereabouts).await?;
         // An unconfirmed route may be to a tenant that was deleted long ago.
-        if self.whereabouts.is_confirmed()
-            && let Some(owner) = self.whereabouts.owner()
-        {
+        if let (Some(owner), true) = self.whereabouts.last_answer() {
             self.bind(&owner)?;
             self.binding.is_confirmed.store(true, SeqCst);
             return Ok(owner);

@@ -66,9 +66,26 @@ async fn a_delete_whose_answer_was_lost_still_succeeds() {
         _ => refusal(Error::no_such_tenant("gone")),
     };
     let controller = Controller::start(Router::new().route("/v1/tenants/t", delete(answer))).await;
+    controller.set(route("t", "127.0.0.1:1", 1));
     let client = controller.client(ClientOptions::default());
     assert_eq!(client.delete_tenant(&name("t")).await, Ok(()));
     assert_eq!(client.delete_tenant(&name("t")).await, Err(Error::no_such_tenant("gone")));
+}
+
+/// These are the answers of a controller whose restart has dropped a creation. No tombstone has
+/// been written, so the creation's index may still land.
+#[tokio::test]
+async fn a_delete_that_never_saw_the_tenant_does_not_succeed_on_a_retry() {
+    let attempts = Arc::new(AtomicUsize::new(0));
+    let answer = async move || match attempts.fetch_add(1, SeqCst) % 2 {
+        0 => refusal(Error::unavailable("starting")),
+        _ => refusal(Error::no_such_tenant("unknown")),
+    };
+    let controller = Controller::start(Router::new().route("/v1/tenants/t", delete(answer))).await;
+    let client = controller.client(ClientOptions::default());
+    let refused = Err(Error::no_such_tenant("unknown"));
+    assert_eq!(client.delete_tenant(&name("t")).await, refused);
+    assert_eq!(client.force_delete_tenant(&name("t")).await, refused);
 }
 
 #[tokio::test]
