@@ -2,6 +2,7 @@
 //!
 //! Every server stands behind a relay, which keeps real calls back for the test to deliver.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
@@ -10,7 +11,9 @@ use axum::http::{Method as Verb, StatusCode, Uri};
 use bytes::Bytes;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
-use tidewell_protocol::control::{ATTACH_PATH, DELETE_PATH, DETACH_PATH, Detach};
+use tidewell_protocol::control::{
+    ATTACH_PATH, DELETE_PATH, DETACH_PATH, Detach, FORCE_DELETE_PATH,
+};
 use tidewell_protocol::http::{CreateTenant, Migrate, RouteAnswer};
 use tidewell_types::{ErrorCode, ServerId, TenantName};
 use tokio::net::TcpListener;
@@ -97,6 +100,14 @@ impl Site {
             _ = request => panic!("it was answered without a call to {path}"),
             late = self.kept(path) => late,
         }
+    }
+
+    /// Damages a new tenant's index, and returns the order that a request to force it out causes.
+    async fn order_to_delete_by_force(&self) -> Late {
+        let (shop, client) = (self.rig.create("shop", 0).await, self.rig.new_client());
+        self.rig.store().put("indexes/shop", vec![7; 500]).await.unwrap();
+        self.delay(&[FORCE_DELETE_PATH]);
+        self.kept_from(FORCE_DELETE_PATH, client.force_delete_tenant(shop.tenant.name())).await
     }
 
     /// With attaches kept back, each move raises the record's generation and not the index's.
@@ -299,4 +310,40 @@ async fn a_tombstone_from_a_forgotten_term_that_is_on_its_way_cannot_land_after_
     rig.wipe(Node::Server(0)).await;
     assert_eq!(durable(&shop.state().await), shop.tip);
     shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn a_forced_deletion_from_a_forgotten_term_spares_an_index_that_was_damaged_later() {
+    let site @ Site { rig, .. } = &Site::start().await;
+    let late = site.order_to_delete_by_force().await;
+
+    site.forget(2).await;
+    let damaged = vec![8; 500];
+    rig.store().put("indexes/shop", damaged.clone()).await.unwrap();
+    assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(rig.store().get("indexes/shop").await.unwrap().map(Vec::from), Some(damaged));
+}
+
+/// The server has heard of no later leader when the order comes, and so begins to carry it out.
+#[tokio::test]
+async fn a_forced_deletion_writes_nothing_unless_its_leader_outlasts_the_read_of_the_index() {
+    let site @ Site { rig, .. } = &Site::start().await;
+    let late = site.order_to_delete_by_force().await;
+    let read = Hold::before(Method::Get, "indexes/shop").sent_by(format!("server-{}", late.server));
+    let read = rig.store().hold(read).await.unwrap();
+    rig.cluster.kill(Node::Controller).await;
+
+    let (mut delivery, damaged) = (pin!(late.deliver()), vec![8; 500]);
+    let store = rig.store();
+    tokio::select! {
+        status = &mut delivery => panic!("{status} came before the index was read"),
+        held = store.wait_until_held(read, 1) => drop(held.unwrap()),
+    }
+    store.put("indexes/shop", damaged.clone()).await.unwrap();
+    store.release(read).await.unwrap();
+    timeout(5 * A_MOMENT, &mut delivery).await.expect_err("it did not wait for a leader");
+
+    site.forget(2).await;
+    assert_eq!(delivery.await, StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(store.get("indexes/shop").await.unwrap().map(Vec::from), Some(damaged));
 }
