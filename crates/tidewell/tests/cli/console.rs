@@ -31,7 +31,12 @@ async fn write(site: &Site, [prev_lsn, lsn]: [u64; 2], pages: impl Iterator<Item
 
 #[tokio::test]
 async fn a_layer_is_coloured_by_where_it_is_all_through_its_life() {
-    let site = Site::new(1).await;
+    // Otherwise the server's timer could flush the log before the test has seen it in memory.
+    let dir = TempDir::new().unwrap();
+    let mut options = small_cluster(&dir, 1);
+    options.servers[0].args.push("--max-undurable-seconds=1000000000".into());
+    let cluster = Cluster::launch(options).await.unwrap();
+    let site = Site { shell: Shell::at(&cluster.url()), cluster, dir };
     let (shell, store) = (&site.shell, Control::new(&site.cluster.url_of(Node::Emulator)).unwrap());
     let browser = Browser::open(&site.cluster.url()).await;
     browser.sees("#tenants", "tidewell tenant create").await;
