@@ -72,7 +72,7 @@ fn any_index() -> Arc<Index> {
     runtime.block_on(async {
         let (bucket, name) = (TestBucket::new(1), "a".parse().unwrap());
         let store = Store::new(bucket.clone(), bucket.options());
-        let create = Expect::Create(TenantSettings::default());
+        let create = Expect::Create { settings: TenantSettings::default(), seen: Generation(0) };
         attach(&store, &name, Generation(1), create).await.unwrap().index().clone()
     })
 }
