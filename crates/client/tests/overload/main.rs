@@ -65,7 +65,7 @@ fn p99(outcomes: &[Outcome], period: Range<Duration>) -> Duration {
 /// The shorter freeze leaves the connections open, and the client gives them up in the longer one.
 #[tokio::test(start_paused = true)]
 async fn after_a_freeze_new_reads_are_sent_at_once_and_the_backlog_drains_without_a_storm() {
-    for freeze in [1500 * MS, 2500 * MS] {
+    for (freeze, drain_limit) in [(1500 * MS, 4000 * MS), (2500 * MS, 6500 * MS)] {
         let cluster = Cluster::start();
         let (start, tenants) = (Instant::now(), tenants(&cluster.client(), 0..20));
         let hiccup = async {
@@ -89,7 +89,8 @@ async fn after_a_freeze_new_reads_are_sent_at_once_and_the_backlog_drains_withou
         assert!(refused < reads.len() / 100);
         assert!(new_reads.iter().all(|it| state.first_arrivals[&it.page] <= start + it.began + MS));
         // The server cannot tell old reads from new ones, so it does put a few new ones behind.
-        assert!(slow < new_reads.len() / 20);
+        assert!(slow < new_reads.len() / 50);
+        assert!(drained <= drain_limit);
         assert!(p99(&reads, 10 * SECOND..11 * SECOND) <= 2 * MS);
     }
 }

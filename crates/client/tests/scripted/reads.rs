@@ -196,6 +196,11 @@ async fn cached_routes_work_while_the_controller_is_down() {
     scene.server.next().await.serve(1);
     assert!(retries(waiting).await >= 2);
 
+    // A bare position does not say which tenant of the name is meant, so a new handle must ask.
+    let new_handle = scene.client.tenant(&name("t")).with_deadline(Duration::from_millis(100));
+    assert_eq!(refusal(read(&new_handle)).await, ErrorCode::Unavailable);
+    assert!(!scene.server.has_requests());
+
     let uncached = scene.client.tenant(&name("u")).with_deadline(Duration::from_millis(100));
     assert_eq!(refusal(read(&uncached)).await, ErrorCode::Unavailable);
 }

@@ -182,10 +182,15 @@ async fn no_generation_lifts_a_tombstone_over_a_later_tenant_even_if_its_index_i
     let (store, name) = (bucket.store(), tenant());
     Owner::attach(store.clone(), 3).await.flush(1).await;
     let spared = DeleteError::Spared { incarnation: Incarnation(3), stored: Generation(3) };
-    for index in [bucket.object("indexes/t").unwrap(), "garbage".into()] {
+    let sound = bucket.object("indexes/t").unwrap();
+    for (index, is_sound) in [(sound, true), ("garbage".into(), false)] {
         bucket.plant("indexes/t", index.clone());
         for generation in [4, 99] {
-            delete_tenant(&store, &name, Incarnation(1), Generation(generation)).await.unwrap_err();
+            let unforced = delete_tenant(&store, &name, Incarnation(1), Generation(generation));
+            match unforced.await.unwrap_err() {
+                refusal if is_sound => assert_eq!(refusal, spared),
+                refusal => assert!(matches!(refusal, DeleteError::Corrupt(_)), "{refusal:?}"),
+            }
             assert_eq!(force(&store, 1, generation).await.as_ref(), Err(&spared));
         }
         assert_eq!(bucket.object("indexes/t"), Some(index));

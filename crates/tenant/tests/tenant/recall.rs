@@ -9,15 +9,17 @@ use crate::compaction::depth;
 use crate::server::{SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate};
 
 const PAGES: u64 = 100;
+/// How many pages of a snapshot are compared with the layers: none, and as many as by default. With
+/// none, any read of a file is for a page that the snapshot lacks.
+const SAMPLE_SIZES: [usize; 2] = [0, 16];
 
 /// A tenant that is due for images, on a server whose every use of a file shows in the bucket's log.
-async fn due_for_images() -> (Server, Checked) {
-    due_for_images_keeping(PAGES).await
+async fn due_for_images(sample_size: usize) -> (Server, Checked) {
+    due_for_images_keeping(PAGES, sample_size).await
 }
 
-async fn due_for_images_keeping(kept: u64) -> (Server, Checked) {
-    // With no sample to verify, any read of a file is for a page that the snapshot lacks.
-    let setup = Setup::manual().with(|config| config.verified_snapshot_pages = 0);
+async fn due_for_images_keeping(kept: u64, sample_size: usize) -> (Server, Checked) {
+    let setup = Setup::manual().with(|config| config.verified_snapshot_pages = sample_size);
     let server = Server::new(setup.without_disk().layers_of(256 << 10));
     let mut checked = Checked::create(&server, "a").await;
     checked.fill(0..PAGES).await;
@@ -49,7 +51,7 @@ async fn check_from_the_store(checked: &Checked) {
 #[test]
 fn images_of_kept_pages_read_no_file_and_hold_nothing_of_the_log_that_came_meanwhile() {
     simulate(async {
-        let (server, mut checked) = due_for_images().await;
+        let (server, mut checked) = due_for_images(0).await;
         checked.touch(0..PAGES).await;
         let (held_at, upload) = (checked.tip(), server.hold_next_upload());
         server.host.pause_compaction(false);
@@ -72,82 +74,92 @@ fn images_of_kept_pages_read_no_file_and_hold_nothing_of_the_log_that_came_meanw
 
 #[test]
 fn pages_that_the_snapshot_lacks_come_from_their_layers() {
-    simulate(async {
-        // Two pages have their base in the old images, and a record in every delta.
-        let (server, mut checked) = due_for_images_keeping(PAGES - 2).await;
-        checked.fill(PAGES..PAGES + 20).await;
-        let upload = server.hold_next_upload();
-        server.host.pause_compaction(false);
-        upload.caught(1).await;
+    for sample_size in SAMPLE_SIZES {
+        simulate(async {
+            // Two pages have their base in the old images, and a record in every delta.
+            let (server, mut checked) = due_for_images_keeping(PAGES - 2, sample_size).await;
+            checked.fill(PAGES..PAGES + 20).await;
+            let upload = server.hold_next_upload();
+            server.host.pause_compaction(false);
+            upload.caught(1).await;
 
-        // These are kept from now on, but as of a later position than the images'.
-        checked.tenant.evict().await;
-        checked.touch(PAGES - 1..PAGES + 10).await;
-        checked.check_at(checked.tip()).await;
-        drop(upload);
-        settle().await;
-        assert_eq!(recalled(&server), 1);
-        check_from_the_store(&checked).await;
-    });
+            // These are kept from now on, but as of a later position than the images'.
+            checked.tenant.evict().await;
+            checked.touch(PAGES - 1..PAGES + 10).await;
+            checked.check_at(checked.tip()).await;
+            drop(upload);
+            settle().await;
+            assert_eq!(recalled(&server), 1);
+            check_from_the_store(&checked).await;
+        });
+    }
 }
 
 #[test]
 fn a_snapshot_is_exact_while_appends_and_reads_go_on_between_its_turns() {
-    simulate(async {
-        let (server, mut checked) = due_for_images().await;
-        server.host.pause_compaction(false);
-        for _ in 0..40 {
-            checked.fill([0, 40, 70, PAGES - 1]).await;
-            checked.check_at(checked.tip()).await;
-            yield_now().await;
-        }
-        settle().await;
-        // A page that had moved on would have been read from its layers.
-        assert_eq!(server.bucket.take_log().into_iter().filter(is_layer_read).count(), 0);
-        assert!(recalled(&server) > 0);
-        check_from_the_store(&checked).await;
-    });
+    for sample_size in SAMPLE_SIZES {
+        simulate(async {
+            let (server, mut checked) = due_for_images(sample_size).await;
+            server.host.pause_compaction(false);
+            for _ in 0..40 {
+                checked.fill([0, 40, 70, PAGES - 1]).await;
+                checked.check_at(checked.tip()).await;
+                yield_now().await;
+            }
+            settle().await;
+            if sample_size == 0 {
+                // A page that had moved on would have been read from its layers.
+                assert_eq!(server.bucket.take_log().into_iter().filter(is_layer_read).count(), 0);
+            }
+            assert!(recalled(&server) > 0);
+            check_from_the_store(&checked).await;
+        });
+    }
 }
 
 #[test]
 fn an_eviction_at_any_moment_leaves_the_images_exact() {
-    let recalls = (0..8).map(|turns| {
-        simulate(async {
-            let (server, mut checked) = due_for_images().await;
-            checked.touch(0..PAGES).await;
-            server.host.pause_compaction(false);
-            for _ in 0..2 * turns {
-                yield_now().await;
-            }
-            checked.tenant.evict().await;
-            settle().await;
-            assert!(depth(&checked) < 6);
-            check_from_the_store(&checked).await;
-            recalled(&server)
-        })
-    });
-    let recalls = Vec::from_iter(recalls);
-    assert!(recalls.contains(&0) && recalls.contains(&1), "{recalls:?}");
+    for sample_size in SAMPLE_SIZES {
+        let recalls = (0..8).map(|turns| {
+            simulate(async {
+                let (server, mut checked) = due_for_images(sample_size).await;
+                checked.touch(0..PAGES).await;
+                server.host.pause_compaction(false);
+                for _ in 0..2 * turns {
+                    yield_now().await;
+                }
+                checked.tenant.evict().await;
+                settle().await;
+                assert!(depth(&checked) < 6);
+                check_from_the_store(&checked).await;
+                recalled(&server)
+            })
+        });
+        let recalls = Vec::from_iter(recalls);
+        assert!(recalls.contains(&0) && recalls.contains(&1), "{recalls:?}");
+    }
 }
 
 #[test]
 fn a_snapshot_is_dropped_when_the_store_takes_nothing_and_the_images_are_made_later() {
-    simulate(async {
-        let (server, mut checked) = due_for_images().await;
-        checked.touch(0..PAGES).await;
-        let uploads = server.bucket.hold(is_layer_write);
-        server.host.pause_compaction(false);
-        uploads.caught(1).await;
-        sleep(SECOND).await;
-        let held_bytes = server.host.usage().log_memory_bytes;
-        sleep(11 * SECOND).await;
-        assert!(server.host.usage().log_memory_bytes < held_bytes);
+    for sample_size in SAMPLE_SIZES {
+        simulate(async {
+            let (server, mut checked) = due_for_images(sample_size).await;
+            checked.touch(0..PAGES).await;
+            let uploads = server.bucket.hold(is_layer_write);
+            server.host.pause_compaction(false);
+            uploads.caught(1).await;
+            sleep(SECOND).await;
+            let held_bytes = server.host.usage().log_memory_bytes;
+            sleep(11 * SECOND).await;
+            assert!(server.host.usage().log_memory_bytes < held_bytes);
 
-        drop(uploads);
-        settle().await;
-        assert!(depth(&checked) < 6);
-        check_from_the_store(&checked).await;
-    });
+            drop(uploads);
+            settle().await;
+            assert!(depth(&checked) < 6);
+            check_from_the_store(&checked).await;
+        });
+    }
 }
 
 /// The list of a tenant's pages is in no budget, and small records can name millions in each delta.

@@ -1,4 +1,6 @@
 //! One user creates, moves and deletes one name, while calls land late and processes restart.
+//!
+//! The controller always restarts from its latest record, and never from an older backup.
 
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -294,8 +296,12 @@ proptest! {
         // is finished before its tenant is deleted, since it could otherwise land afterwards.
         let is_wanted = scene.is_wanted;
         if scene.may_be_dropped {
-            for request in [Event::Create, Event::Delete].into_iter().take(2 - usize::from(is_wanted)) {
-                scene.play(request, 0);
+            if is_wanted || scene.may_be_born {
+                scene.play(Event::Create, 0);
+                scene.settle();
+            }
+            if !is_wanted {
+                scene.play(Event::Delete, 0);
                 scene.settle();
             }
         }
