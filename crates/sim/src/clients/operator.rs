@@ -51,6 +51,7 @@ async fn pause(duration: u64, is_over: impl Fn() -> bool) -> bool {
 async fn create(client: &Client, name: &TenantName, mut settings: TenantSettings) {
     loop {
         let lowest = model::name(name, |it| it.lowest_alive());
+        model::name(name, |it| it.requests.sending_creation(settings));
         let request = CreateTenant { server: None, settings };
         let Err(error) = client.create_tenant(name, &request).await else { break };
         trace!("creating {name}: {error}");

@@ -35,7 +35,7 @@ impl Name {
             let is_new = Some(incarnation) != self.living;
             demand!(!is_new || !self.has_had(incarnation), "Names", "{name}/{incarnation} is back");
             if is_new {
-                self.requests.tenant_written(name);
+                self.requests.tenant_written(name, root.settings);
             }
             let tenant = self.tenants.entry(incarnation).or_default();
             if tenant.settings.last() != Some(&root.settings) {

@@ -3,7 +3,7 @@
 //! A request can be delayed for any time on its way to a controller, so the clients cannot tell
 //! which are still open. The model therefore goes by the line that a leader logs as it takes one.
 
-use tidewell_types::TenantName;
+use tidewell_types::{TenantName, TenantSettings};
 
 use crate::tally::{count, demand};
 
@@ -11,6 +11,8 @@ use crate::tally::{count, demand};
 pub struct Requests {
     /// Whether a leader has taken a request to create since the last tombstone was written.
     may_create: bool,
+    /// The settings of every request to create that has been sent. Any of them may arrive late.
+    settings_sent: Vec<TenantSettings>,
     /// Whether a leader has ordered a deletion, and no route has been confirmed since.
     may_delete: bool,
     deletions_ordered: u64,
@@ -19,6 +21,10 @@ pub struct Requests {
 }
 
 impl Requests {
+    pub fn sending_creation(&mut self, settings: TenantSettings) {
+        self.settings_sent.push(settings);
+    }
+
     pub fn creation_ordered(&mut self) {
         self.may_create = true;
     }
@@ -40,8 +46,13 @@ impl Requests {
         }
     }
 
-    pub(super) fn tenant_written(&self, name: &TenantName) {
+    pub(super) fn tenant_written(&self, name: &TenantName, settings: TenantSettings) {
         demand!(self.may_create, "Names", "{name} is back, and nobody has asked for that");
+        demand!(
+            self.settings_sent.contains(&settings),
+            "Names",
+            "{name} was created with {settings:?}, which nobody has asked for"
+        );
     }
 
     pub(super) fn tombstone_written(&mut self, name: &TenantName) {
