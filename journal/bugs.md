@@ -118,6 +118,7 @@ No wrong answer was seen. [Its own page](checking-the-page-cache.md) has the des
 |---|---|
 | An upload with one flipped bit was reported durable. That lost a layer, or with the index the whole tenant. | `a_garbled_put_or_part_is_refused_by_the_store_and_sent_again` |
 | A layer whose bytes changed in memory between its writer and its upload was stored as it was. | `bytes_that_changed_after_the_layer_was_written_are_not_uploaded` |
+| An append that was garbled between client and server was ingested and served until its writer saw the marks. An append can now carry the digest that it must reach, in a new kind of frame, so that earlier clients keep working. | `an_append_that_was_garbled_in_transit_is_refused_and_can_be_sent_again` |
 | A sound layer was called `corrupt` when two replies in a row were garbled in the same way. | `a_sound_layer_is_not_corrupt_even_if_every_reply_is_garbled_in_the_same_way` |
 | The same could happen to an index after three replies, and three garbled replies made a good heat map read as an empty one. | `a_sound_index_or_heat_map_is_unavailable_and_not_corrupt_however_it_is_garbled` |
 | A completion that the store refused with `InvalidPart` was sent again for ever. | `the_store_holds_each_part_and_the_completion_to_their_checksums` |

@@ -71,7 +71,8 @@ pub fn has_a_tenants_answer(stream: &[u8]) -> bool {
 
 /// A record that passes the check at ingest must never fail when it is read.
 fn redo(request: &Request) {
-    let Request::Tenant { operation: Operation::Append { previous, entries }, .. } = request else {
+    let Request::Tenant { operation: Operation::Append { previous, entries, .. }, .. } = request
+    else {
         return;
     };
     let mut page = [0; PAGE_BYTES];
@@ -118,8 +119,11 @@ pub fn requests(tenant: &str) -> Vec<Request> {
     let mut with_image = entry(10);
     let changes = vec![(PageNo(0), Change::Image { data: [7; PAGE_BYTES] })];
     Entry { lsn: Lsn(20), changes }.encode(&mut with_image).unwrap();
-    let append =
-        |entries: Vec<u8>| Operation::Append { previous: Mark::default(), entries: entries.into() };
+    let append = |entries: Vec<u8>| Operation::Append {
+        previous: Mark::default(),
+        end_digest: None,
+        entries: entries.into(),
+    };
     let operations = [
         append(entry(10)),
         Operation::Read { lsn: Lsn(10), pages: vec![PageNo(0), PageNo(1)] },

@@ -32,6 +32,7 @@ mod kind {
     pub const FLUSH: u8 = 4;
     pub const WATCH: u8 = 5;
     pub const TOKEN: u8 = 6;
+    pub const CHECKED_APPEND: u8 = 7;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
@@ -122,6 +123,9 @@ pub enum Operation {
     Append {
         /// The history that the entries continue, which must be the ingested one.
         previous: Mark,
+        /// The digest that the entries must lead to. With it, the server refuses entries that were
+        /// garbled in transit.
+        end_digest: Option<Digest>,
         /// Entries as [`Entry::encode`](tidewell_types::Entry::encode) writes them.
         entries: Bytes,
     },
@@ -219,7 +223,8 @@ impl Request {
         };
         let kind = match operation {
             Operation::Read { .. } => kind::READ,
-            Operation::Append { .. } => kind::APPEND,
+            Operation::Append { end_digest: None, .. } => kind::APPEND,
+            Operation::Append { end_digest: Some(_), .. } => kind::CHECKED_APPEND,
             Operation::Flush { .. } => kind::FLUSH,
             Operation::Watch { .. } => kind::WATCH,
         };
@@ -234,8 +239,9 @@ impl Request {
                     out.put_u64_le(lsn.0);
                     pages.iter().for_each(|page| out.put_u64_le(page.0));
                 }
-                Operation::Append { previous, entries } => {
+                Operation::Append { previous, end_digest, entries } => {
                     put_mark(out, *previous);
+                    end_digest.inspect(|digest| out.put_u64_le(digest.0));
                     out.put_slice(entries);
                 }
                 Operation::Flush { through } => put_mark(out, *through),
@@ -260,10 +266,14 @@ impl Request {
             kind::READ => {
                 Operation::Read { lsn: Lsn(fields.u64()?), pages: take_pages(&mut fields)? }
             }
-            kind::APPEND => {
+            kind::APPEND | kind::CHECKED_APPEND => {
                 let previous = take_mark(&mut fields)?;
+                let end_digest = match frame.kind {
+                    kind::CHECKED_APPEND => Some(Digest(fields.u64()?)),
+                    _ => None,
+                };
                 let entries = frame.body.slice_ref(fields.take(fields.rest().len())?);
-                Operation::Append { previous, entries }
+                Operation::Append { previous, end_digest, entries }
             }
             kind::FLUSH => Operation::Flush { through: take_mark(&mut fields)? },
             kind::WATCH => Operation::Watch { durable_above: Lsn(fields.u64()?) },

@@ -77,11 +77,15 @@ fn the_requests_are_as_shown() {
         let target = Target { tenant, incarnation: Incarnation(1), generation: Generation(2) };
         Request::Tenant { target, wait_ms, operation }
     };
-    let entries = hex("first-entry").into();
+    let append = |end_digest| {
+        let (previous, entries) = (Mark::default(), hex("first-entry").into());
+        ask(2000, Operation::Append { previous, end_digest, entries })
+    };
     for (name, id, request) in [
         ("ping", 1, Request::Ping),
         ("token", 6, Request::Token("ey.J9.x".parse().unwrap())),
-        ("append", 2, ask(2000, Operation::Append { previous: Mark::default(), entries })),
+        ("append", 2, append(None)),
+        ("checked-append", 2, append(Some(ends().0.digest))),
         ("read", 3, ask(5000, Operation::Read { lsn: Lsn(20), pages: vec![PageNo(7), PageNo(9)] })),
         ("flush", 4, ask(10_000, Operation::Flush { through: ends().1 })),
         ("watch", 5, ask(10_000, Operation::Watch { durable_above: Lsn(10) })),

@@ -36,8 +36,9 @@ fn request() -> impl Strategy<Value = Request> {
     let operation = prop_oneof![
         (any::<u64>(), vec(any::<u64>().prop_map(PageNo), 1..=MAX_READ_PAGES))
             .prop_map(|(lsn, pages)| Operation::Read { lsn: Lsn(lsn), pages }),
-        (mark(), any::<Vec<u8>>())
-            .prop_map(|(previous, log)| Operation::Append { previous, entries: log.into() }),
+        (mark(), any::<Option<u64>>(), any::<Vec<u8>>()).prop_map(|(previous, end, log)| {
+            Operation::Append { previous, end_digest: end.map(Digest), entries: log.into() }
+        }),
         mark().prop_map(|through| Operation::Flush { through }),
         any::<u64>().prop_map(|lsn| Operation::Watch { durable_above: Lsn(lsn) }),
     ];
@@ -96,7 +97,8 @@ fn decode_every_way(after_length: &[u8]) {
     }
     let Ok(request) = Request::decode(&frame) else { return };
     assert_eq!(encode_request(&request, frame.id)[4..], *after_length);
-    if let Request::Tenant { operation: Operation::Append { previous, entries }, .. } = request {
+    if let Request::Tenant { operation: Operation::Append { previous, entries, .. }, .. } = request
+    {
         scan_log(previous, &entries, |r| SyntheticRedo.check(r.record).map_err(Error::invalid))
             .ok();
     }
@@ -127,7 +129,7 @@ proptest! {
     fn garbage_never_panics(garbage in vec(any::<u8>(), 9..200)) {
         let mut buffer = BytesMut::from(&garbage[..]);
         while let Ok(Some(_)) = Frame::split_from(&mut buffer) {}
-        for kind in [1, 2, 3, 4, 5, 0x81, 0x82, 0x83, 0xff, garbage[0]] {
+        for kind in [1, 2, 3, 4, 5, 7, 0x81, 0x82, 0x83, 0xff, garbage[0]] {
             decode_every_way(&[&[kind], &garbage[1..]].concat());
         }
     }

@@ -35,12 +35,18 @@ pub async fn append(
     highest: Lsn,
     after: Lsn,
     digest: Option<Digest>,
+    end_digest: Option<Digest>,
     entries: &[u8],
     wait: Duration,
 ) -> Result<Progress, Error> {
     let progress @ Progress { ingested, .. } = attachment.progress();
     let previous = Mark { lsn: after, digest: digest.unwrap_or(ingested.digest) };
     let (reached, batches) = parse(&*attachment.context.redo, previous, entries).await?;
+    if end_digest.is_some_and(|expected| expected != reached.digest) {
+        return Err(Error::unavailable(
+            "the entries do not lead to the digest that came with them",
+        ));
+    }
     if reached.lsn > highest {
         let message = format!("this caller's append may reach {highest}, and not {}", reached.lsn);
         return Err(Error::invalid(message));

@@ -247,19 +247,21 @@ impl Tenant {
         entries: &[u8],
         wait: Duration,
     ) -> Result<Progress, Error> {
-        self.append_up_to(Lsn(u64::MAX), after, digest, entries, wait).await
+        self.append_up_to(Lsn(u64::MAX), after, digest, None, entries, wait).await
     }
 
-    /// As [`Tenant::append`], but an entry above `highest` makes the append invalid.
+    /// As [`Tenant::append`], but an entry above `highest` makes the append invalid, and entries
+    /// that do not lead to `end_digest` are refused as `unavailable`.
     pub async fn append_up_to(
         &self,
         highest: Lsn,
         after: Lsn,
         digest: Option<Digest>,
+        end_digest: Option<Digest>,
         entries: &[u8],
         wait: Duration,
     ) -> Result<Progress, Error> {
-        ingest::append(&self.0, highest, after, digest, entries, wait).await
+        ingest::append(&self.0, highest, after, digest, end_digest, entries, wait).await
     }
 
     /// Makes the history that ends at `through` durable, or else all that has been ingested.

@@ -71,7 +71,10 @@ impl<'a> Rival<'a> {
             }
             // Nothing was heard from it if `held` is still empty, and it can only refuse.
             self.fork = self.fork.or((previous.lsn > Lsn(0)).then_some(previous.lsn));
-            if self.call(Operation::Append { previous, entries: encoded.into() }, 0).await {
+            if self
+                .call(Operation::Append { previous, end_digest: None, entries: encoded.into() }, 0)
+                .await
+            {
                 self.accepted_entries += end - first;
             }
             self.call(Operation::Flush { through: self.held }, FLUSH_WAIT_MS).await;

@@ -147,11 +147,13 @@ impl ResendBuffer {
             size += entries.len();
             size <= APPEND_BYTES
         });
-        let entries = match fitting.clone().nth(1) {
-            None => first.clone(),
-            Some(_) => fitting.map(|entries| &entries[..]).collect::<Vec<_>>().concat().into(),
+        let count = fitting.clone().count().max(1);
+        let entries = match count {
+            1 => first.clone(),
+            _ => fitting.map(|entries| &entries[..]).collect::<Vec<_>>().concat().into(),
         };
-        Some(Operation::Append { previous: self.ingested(), entries })
+        let end_digest = Some(self.segments[self.ingested_segments + count - 1].end.digest);
+        Some(Operation::Append { previous: self.ingested(), end_digest, entries })
     }
 
     /// Segments are held for a long time, so each gets an allocation of exactly its size.

@@ -16,7 +16,11 @@ type Call = JoinHandle<Result<Response, ConnectionError>>;
 fn call_within(connection: &Connection, bytes: usize, time: Duration) -> Call {
     let target =
         Target { tenant: name("t"), incarnation: Incarnation(1), generation: Generation(1) };
-    let operation = Operation::Append { previous: Mark::default(), entries: vec![1; bytes].into() };
+    let operation = Operation::Append {
+        previous: Mark::default(),
+        end_digest: None,
+        entries: vec![1; bytes].into(),
+    };
     let (connection, request) =
         (connection.clone(), Request::Tenant { target, wait_ms: 0, operation });
     tokio::spawn(async move { connection.call(&request, Instant::now() + time).await })

@@ -33,13 +33,14 @@ impl Asked {
 
     #[track_caller]
     fn appends(self, from: u64, to: u64) -> Asked {
-        let Operation::Append { previous, entries } = &self.operation else {
+        let Operation::Append { previous, end_digest, entries } = &self.operation else {
             panic!("{:?} is not an append", self.operation)
         };
         assert_eq!(
             (*previous, scan_log(*previous, entries, |_| Ok(()))),
             (mark(from), Ok(mark(to)))
         );
+        assert_eq!(*end_digest, Some(mark(to).digest));
         self
     }
 

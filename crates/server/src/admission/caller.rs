@@ -126,7 +126,7 @@ impl Caller {
     #[inline]
     pub fn highest_lsn(&self, operation: &Operation) -> Lsn {
         match (operation, &self.grants) {
-            (Operation::Append { previous, entries }, Some(grants)) if !grants.is_admin() => {
+            (Operation::Append { previous, entries, .. }, Some(grants)) if !grants.is_admin() => {
                 highest_lsn_for_writer(previous.lsn, entries.len())
             }
             _ => Lsn(u64::MAX),

@@ -155,7 +155,10 @@ pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body
     };
     asked
         .run(async |tenant, wait| {
-            tenant.append_up_to(highest, prev_lsn, prev_digest, &encoded, wait).await.map(Some)
+            tenant
+                .append_up_to(highest, prev_lsn, prev_digest, None, &encoded, wait)
+                .await
+                .map(Some)
         })
         .await
 }

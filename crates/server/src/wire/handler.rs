@@ -43,10 +43,9 @@ pub async fn answer(
             };
             return read.map_or_else(refusal, Response::Pages);
         }
-        Operation::Append { previous, entries } => {
-            tenant
-                .append_up_to(highest_lsn, previous.lsn, Some(previous.digest), &entries, wait)
-                .await
+        Operation::Append { previous, end_digest, entries } => {
+            let digest = Some(previous.digest);
+            tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, &entries, wait).await
         }
         Operation::Flush { through } => Box::pin(tenant.flush(Some(through), wait)).await,
         Operation::Watch { durable_above } => {

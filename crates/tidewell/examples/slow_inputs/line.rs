@@ -28,7 +28,12 @@ impl Line {
     }
 
     pub async fn append(&self, previous: Mark, entries: Vec<u8>) -> Result<Mark> {
-        self.ingested_after(Operation::Append { previous, entries: entries.into() }).await
+        self.ingested_after(Operation::Append {
+            previous,
+            end_digest: None,
+            entries: entries.into(),
+        })
+        .await
     }
 
     /// Also returns the end of the log.

@@ -2,7 +2,7 @@
 
 use tidewell_access::Scope;
 use tidewell_protocol::wire::{Frame, Operation, Request, Response};
-use tidewell_types::{ErrorCode, Lsn, Mark, PageNo};
+use tidewell_types::{ErrorCode, Lsn, Mark, PageNo, scan_log};
 
 use crate::rig::{Rig, entry, name};
 use crate::wire::{Wire, code, encoded};
@@ -30,14 +30,18 @@ async fn samples(rig: &Rig) -> Vec<Request> {
     let shop = rig.client.tenant(&name("shop"));
     let state = shop.state().await.unwrap();
     let tip = Mark { lsn: state.ingested_lsn, digest: state.digest };
-    let mut entries = Vec::new();
+    let (mut entries, mut more) = (Vec::new(), Vec::new());
     entry(&shop, tip.lsn.0 + 1).encode(&mut entries).unwrap();
+    entry(&shop, tip.lsn.0 + 2).encode(&mut more).unwrap();
+    let middle = scan_log(tip, &entries, |_| Ok(())).unwrap();
+    let end = scan_log(middle, &more, |_| Ok(())).unwrap();
     let mut samples = vec![Request::Ping, Request::Token(rig.token(Scope::Write(name("other"))))];
     for operation in [
         Operation::Read { lsn: tip.lsn, pages: vec![PageNo(0)] },
         Operation::Watch { durable_above: Lsn(0) },
         Operation::Flush { through: tip },
-        Operation::Append { previous: tip, entries: entries.into() },
+        Operation::Append { previous: tip, end_digest: None, entries: entries.into() },
+        Operation::Append { previous: middle, end_digest: Some(end.digest), entries: more.into() },
     ] {
         samples.push(rig.request("shop", operation).await);
     }
@@ -79,7 +83,7 @@ async fn every_frame_refuses_no_token_an_expired_one_a_forged_one_and_another_te
         }
     }
     let state = rig.client.tenant(&name("shop")).state().await.unwrap();
-    assert_eq!(state.ingested_lsn, Lsn(3), "only the last two callers may append");
+    assert_eq!(state.ingested_lsn, Lsn(5), "only the last two callers may append");
 }
 
 #[tokio::test]

@@ -155,9 +155,32 @@ async fn one_bad_change_or_entry_makes_its_whole_append_invalid() {
         let mut entries = Vec::new();
         good.encode(&mut entries).unwrap();
         entries.extend(bad);
-        let append = Operation::Append { previous: shop.tip, entries: entries.into() };
+        let append =
+            Operation::Append { previous: shop.tip, end_digest: None, entries: entries.into() };
         assert_eq!(refusal(owner.ask_for_marks(append).await), ErrorCode::Invalid);
     }
+    assert_unharmed(subjects).await;
+}
+
+#[tokio::test]
+async fn an_append_that_was_garbled_in_transit_is_refused_and_can_be_sent_again() {
+    let (_rig, mut subjects) = scene().await;
+    let shop = &mut subjects[0];
+    let (owner, previous, mut sound) = (shop.owner().await, shop.tip, Vec::new());
+    shop.compose(3).iter().for_each(|entry| entry.encode(&mut sound).unwrap());
+    let end_digest = Some(shop.tip.digest);
+    let append = |entries: &[u8]| {
+        let entries = entries.to_vec().into();
+        owner.ask_for_marks(Operation::Append { previous, end_digest, entries })
+    };
+
+    // The first change's page number follows its entry's position and count. Any number is valid.
+    let mut garbled = sound.clone();
+    garbled[12] ^= 1;
+    assert_eq!(refusal(append(&garbled).await), ErrorCode::Unavailable);
+    assert_eq!(owner.marks().await.unwrap().ingested, previous);
+
+    assert_eq!(append(&sound).await.unwrap().ingested, shop.tip);
     assert_unharmed(subjects).await;
 }
 

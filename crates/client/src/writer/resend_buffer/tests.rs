@@ -21,8 +21,12 @@ fn empty() -> ResendBuffer {
 
 /// The next append's start, end and size.
 fn next(buffer: &mut ResendBuffer) -> Option<(Mark, Mark, usize)> {
-    let Operation::Append { previous, entries } = buffer.next_append()? else { unreachable!() };
-    Some((previous, scan_log(previous, &entries, |_| Ok(())).unwrap(), entries.len()))
+    let Operation::Append { previous, end_digest, entries } = buffer.next_append()? else {
+        unreachable!()
+    };
+    let end = scan_log(previous, &entries, |_| Ok(())).unwrap();
+    assert_eq!(end_digest, Some(end.digest));
+    Some((previous, end, entries.len()))
 }
 
 /// Appends one entry, and has it acknowledged in generation 1.
