@@ -92,8 +92,10 @@ seeds passed, of which 153 had such entries.
 ## What is left
 
 - **Both shapes that stayed above the limit** read 256 pages from the store, each with 111 records of 8 KB that do not
-  compress. Their best runs were 55 and 70 ms. That one read downloads 230 MB at once, and HTTP requests share the
-  background threads with those downloads.
+  compress. Their best runs were 55 and 70 ms. That one read downloaded 230 MB at once, and HTTP requests share the
+  background threads with those downloads. A read now loads about 1,024 blocks of long chains at once. With that limit,
+  the slower shape took 21 to 41 ms in six runs and 67 ms in a seventh. A search of 36 shapes at a load average of
+  about 20 then had no run above 47 ms. No test guards the limit yet.
 - One run of a long chain whose base was in the store delayed an HTTP read by 182 ms, all of it CPU time. Four more runs
   of that shape took 25 to 55 ms, and we have not found the cause.
 - The search has not been run on a quiet machine.

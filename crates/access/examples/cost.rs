@@ -1,5 +1,7 @@
 //! Times what a token costs: its first verification, a later one, and the check of one request.
 
+#![expect(clippy::disallowed_methods, reason = "it measures real time")]
+
 use std::error::Error;
 use std::hint::black_box;
 use std::sync::Arc;

@@ -105,6 +105,7 @@ fn authority() -> CertificateParams {
     params
 }
 
+#[expect(clippy::disallowed_methods, reason = "a certificate is dated by real time")]
 fn described(mut params: CertificateParams, name: &str, lifetime: Duration) -> CertificateParams {
     let now = SystemTime::now();
     params.distinguished_name.push(DnType::CommonName, name);

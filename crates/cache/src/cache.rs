@@ -11,7 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use foldhash::{HashMap, HashSet};
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{join_all, try_join_all};
 use indexmap::IndexMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -19,15 +20,16 @@ use tidewell_layer::{Block, Layer, LayerId, Table};
 use tidewell_remote::{Priority, Store};
 use tidewell_types::{Lsn, Malformed, TenantName};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 
 use crate::decode_limiter::DecodeLimiter;
-use crate::disk::cache::DiskCache;
+use crate::disk::cache::{CONCURRENT_CHANGES, DiskCache};
 use crate::disk::directory::Disk;
 use crate::disk::eviction_guards::Guards;
 use crate::disk::extent_table::{ExtentLocation, ExtentTable};
 use crate::disk::recycled_files::RecycledFiles;
 use crate::error::Error;
-use crate::extent::{Extent, ExtentFile, ExtentKey};
+use crate::extent::{EXTENT_BYTES, Extent, ExtentFile, ExtentKey};
 use crate::fetch::fetcher::Fetcher;
 use crate::fetch::prefetcher::Prefetcher;
 use crate::fetch::single_flight::SingleFlight;
@@ -149,11 +151,19 @@ impl LayerCache {
             background.clone(),
             metrics.clone(),
         );
+        // A write that has begun cannot be dropped, so those must fit the buffers by themselves.
+        let writes_in_flight = (buffer_bytes / 2 / EXTENT_BYTES) as usize;
         let stage = Stage {
             disk_cache: disk_cache.clone(),
             memory: memory.clone(),
             held: Meter::default(),
-            spare_copy_bytes: buffer_bytes,
+            background: background.clone(),
+            unwritten: Meter::default(),
+            stalled: Meter::default(),
+            buffer_bytes: buffer_bytes / 2,
+            write_turns: Semaphore::new(writes_in_flight.clamp(1, CONCURRENT_CHANGES)),
+            skipped_bytes: metrics.skipped_write_bytes.clone(),
+            writes: Mutex::default(),
         };
         Ok(Arc::new(LayerCache {
             chunks,
@@ -272,9 +282,14 @@ impl LayerCache {
         self.started_empty
     }
 
-    /// Starts to take in a new layer, which is `pinned` if it will be read before it is uploaded.
-    pub fn stage(&self, tenant: TenantName, layer: LayerId, pinned: bool) -> Staging {
-        Staging::new(self.stage.clone(), tenant, layer, pinned)
+    /// Starts to take in a new layer. That of a flush is pinned, since it is read before its upload.
+    pub fn stage(&self, tenant: TenantName, layer: LayerId, is_flush: bool) -> Staging {
+        Staging::new(self.stage.clone(), tenant, layer, is_flush)
+    }
+
+    /// Resolves when every layer that has been staged so far has finished its writes to the disk.
+    pub fn finish_writes(&self) -> impl Future<Output = ()> + use<> {
+        join_all(self.stage.writes.lock().values().cloned()).map(drop)
     }
 
     /// Drops a layer from memory and, unless it is pinned, from the disk.
@@ -286,7 +301,12 @@ impl LayerCache {
             self.memory.remove(layer.id);
             keys.extend(Extent::all(layer).map(|extent| extent.key));
         }
-        self.disk_cache.evict(keys.into_iter())
+        let Some(writes) = self.stage.writes.lock().get(&layer.id).cloned() else {
+            return self.disk_cache.evict(keys.into_iter()).left_future();
+        };
+        let disk_cache = self.disk_cache.clone();
+        let evict = writes.then(move |()| disk_cache.evict(keys.into_iter()));
+        self.background.spawn(evict).map(drop).right_future()
     }
 
     /// Notes that reads at the newest position no longer need a layer, so it can go first.
@@ -363,7 +383,12 @@ impl LayerCache {
         self.memory.used_bytes()
     }
 
-    /// The same, with the room that is free among them.
+    /// The part of that which holds block indexes.
+    pub fn index_bytes(&self) -> u64 {
+        self.memory.index_bytes()
+    }
+
+    /// All the memory of the cache, with the room that is free among them.
     pub fn cache_taken_bytes(&self) -> u64 {
         self.memory.taken_bytes()
     }
@@ -373,14 +398,20 @@ impl LayerCache {
         &self.chunks
     }
 
-    /// Memory that holds layers until they are uploaded.
+    /// Memory that holds layers until they are uploaded and written to the disk.
     pub fn staged_bytes(&self) -> u64 {
         self.stage.held.bytes()
     }
 
-    /// Says whether writes should go at full speed, whatever that does to reads.
-    pub fn hurry_writes(&self, are_hurried: bool) {
-        self.disk_cache.hurry_writes(are_hurried);
+    /// The part of that which waits to be written to the disk.
+    pub fn unwritten_bytes(&self) -> u64 {
+        self.stage.unwritten.bytes()
+    }
+
+    /// Says whether reads are queueing for the disk. While they are, nothing is downloaded merely to
+    /// be written to it.
+    pub fn set_disk_saturated(&self, is_saturated: bool) {
+        self.disk_cache.set_saturated(is_saturated);
     }
 
     /// Changes how much memory tables and blocks may take.

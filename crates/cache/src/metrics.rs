@@ -20,6 +20,7 @@ pub struct Metrics {
     refetches: Counter,
     pub damaged_files: Counter,
     pub failed_writes: Counter,
+    pub skipped_write_bytes: Counter,
 }
 
 impl Metrics {
@@ -44,6 +45,11 @@ impl Metrics {
             ("refetches", "Evicted files that were read again in ten minutes", &self.refetches),
             ("damaged_files", "Local files dropped as damaged", &self.damaged_files),
             ("failed_disk_writes", "Local files that could not be written", &self.failed_writes),
+            (
+                "skipped_write_bytes",
+                "Flushed bytes left off a busy disk",
+                &self.skipped_write_bytes,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }

@@ -1,16 +1,31 @@
-//! Puts a new layer on the disk while it is being made.
+//! Holds a new layer until it is uploaded, and writes it to the disk cache behind its writer's back.
 //!
-//! A flushed layer is read before it is uploaded, so its extents are pinned until then. If the
-//! disk has no room for one, it stays in memory and counts against the memory for log, which holds
-//! ingest back. Nothing here ever waits for room, so a full disk cannot stop an upload.
+//! Only the store makes log durable, so **a flush never waits for the local disk.** A flushed layer
+//! is read and uploaded from memory, where it counts against the memory for log. Its writes to the
+//! disk run meanwhile (write-behind), and those that have not begun when the upload ends are
+//! dropped if the disk has fallen too far behind and is busy with reads or has stalled.
+//!
+//! A flushed layer is *pinned* until it is uploaded, so that it cannot be evicted. When uploads lag,
+//! a pinned extent that has reached the disk gives up its memory, and is read back for its upload.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use foldhash::HashMap;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all};
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tidewell_layer::{Finished, Layer, LayerId, checksum};
+use tidewell_memory::{Charge, Meter};
 use tidewell_types::TenantName;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::disk::cache::DiskCache;
 use crate::disk::directory::is_transient;
@@ -18,34 +33,46 @@ use crate::disk::extent_table::ExtentLocation;
 use crate::error::OnlyCopyLost;
 use crate::extent::{Extent, ExtentKey};
 use crate::memory::cache::MemoryCache;
-use tidewell_memory::{Charge, Meter};
+
+/// A disk that takes longer than this to write one extent has stalled.
+const STALLED_WRITE: Duration = Duration::from_secs(1);
+
+/// Resolves when every write of one layer to the disk has ended.
+pub(crate) type Writes = Shared<BoxFuture<'static, ()>>;
 
 /// What every layer that is being staged shares.
 pub(crate) struct Stage {
     pub disk_cache: Arc<DiskCache>,
     pub memory: Arc<MemoryCache>,
-    /// Pinned extents that are in memory.
+    pub background: Handle,
+    /// Flushed extents that are in memory, for their upload or for their write to the disk.
     pub held: Meter,
-    /// Up to this much is held even though it is on the disk, to save reading it back.
-    pub spare_copy_bytes: u64,
+    /// The part of that whose write to the disk has not ended.
+    pub unwritten: Meter,
+    /// The part of that whose write has been in progress for longer than [`STALLED_WRITE`].
+    pub stalled: Meter,
+    /// Above this much in `unwritten`, writes may be dropped. Up to this much is also held although it is on the disk, which
+    /// saves reading it back.
+    pub buffer_bytes: u64,
+    /// Writes wait here, where they can still be dropped.
+    pub write_turns: Semaphore,
+    pub skipped_bytes: Counter,
+    /// The finished layers that are still being written to the disk.
+    pub writes: Mutex<HashMap<LayerId, Writes>>,
 }
 
+/// A flushed extent, which stays pinned until its upload and its write have both let go of it.
 struct Pinned {
+    disk_cache: Arc<DiskCache>,
     key: ExtentKey,
     bytes: u64,
     checksum: u32,
-    copy: Option<(Bytes, Charge)>,
+    copy: Mutex<Option<(Bytes, Charge)>>,
 }
 
-/// Pins until it is dropped.
-struct Pins {
-    disk_cache: Arc<DiskCache>,
-    extents: Vec<Pinned>,
-}
-
-impl Drop for Pins {
+impl Drop for Pinned {
     fn drop(&mut self) {
-        self.extents.iter().for_each(|extent| self.disk_cache.extent_table().unpin(extent.key));
+        self.disk_cache.extent_table().unpin(self.key);
     }
 }
 
@@ -55,66 +82,100 @@ pub struct Staging {
     tenant: TenantName,
     next: ExtentKey,
     offset: u64,
-    pinned: bool,
+    is_flush: bool,
     is_unwanted: bool,
-    pins: Pins,
-    /// The write of the last extent, which goes on while the next is made.
-    writing: Option<BoxFuture<'static, bool>>,
+    pinned: Vec<Arc<Pinned>>,
+    writes: Vec<JoinHandle<()>>,
+    drop_writes: CancellationToken,
 }
 
-/// A layer that has been made. If it was pinned, it cannot be evicted until this is dropped.
+/// A layer that has been made. If a flush made it, it cannot be evicted until this is dropped.
 pub struct Staged {
     layer: Arc<Layer>,
-    pins: Pins,
+    pinned: Vec<Arc<Pinned>>,
+    stage: Arc<Stage>,
+    drop_writes: CancellationToken,
 }
 
 impl Staging {
-    pub(crate) fn new(stage: Arc<Stage>, tenant: TenantName, layer: LayerId, pinned: bool) -> Self {
-        let pins = Pins { disk_cache: stage.disk_cache.clone(), extents: Vec::new() };
+    pub(crate) fn new(
+        stage: Arc<Stage>,
+        tenant: TenantName,
+        layer: LayerId,
+        is_flush: bool,
+    ) -> Self {
         Staging {
             stage,
             tenant,
             next: ExtentKey { layer, number: 0 },
             offset: 0,
-            pinned,
+            is_flush,
             is_unwanted: false,
-            pins,
-            writing: None,
+            pinned: Vec::new(),
+            writes: Vec::new(),
+            drop_writes: CancellationToken::new(),
         }
     }
 
-    /// Says that nobody will read the layer. It goes to the disk only if it is pinned and uploads lag.
-    pub fn spare_the_disk(&mut self) {
+    /// Says that nobody will read the layer. It then goes to the disk only if it is pinned and
+    /// uploads lag.
+    pub fn skip_the_disk(&mut self) {
         self.is_unwanted = true;
     }
 
-    /// Takes the layer's next [`EXTENT_BYTES`](crate::EXTENT_BYTES) of blocks.
+    /// Takes the layer's next [`EXTENT_BYTES`](crate::EXTENT_BYTES) of blocks. A compaction waits
+    /// here for the write of the extent before, so that it runs no faster than the disk.
     pub async fn add(&mut self, data: Bytes) {
-        self.finish_writing().await;
-        let (stage, key, bytes) = (&self.stage, self.next, data.len() as u64);
+        let key = self.next;
         self.next.number += 1;
-        self.offset += bytes;
-        if self.is_unwanted && !self.pinned {
-            return;
-        }
-        stage.disk_cache.extent_table().hold_new(key, data.clone(), self.pinned);
-        if self.pinned {
-            let copy = Some((data.clone(), stage.held.charge(bytes)));
-            self.pins.extents.push(Pinned { key, bytes, checksum: checksum(&data), copy });
-        }
-        if !self.is_unwanted || stage.held.bytes() > stage.spare_copy_bytes / 2 {
-            self.writing = Some(Box::pin(stage.disk_cache.keep(self.tenant.clone(), key, data)));
+        self.offset += data.len() as u64;
+        if self.is_flush {
+            self.pin(key, data);
+        } else if !self.is_unwanted {
+            join_all(self.writes.drain(..)).await;
+            self.stage.disk_cache.extent_table().hold_new(key, data.clone(), false);
+            let write = self.stage.disk_cache.keep(self.tenant.clone(), key, data);
+            self.writes.push(self.stage.background.spawn(write.map(drop)));
         }
     }
 
-    async fn finish_writing(&mut self) {
-        if let Some(writing) = self.writing.take()
-            && writing.await
-            && let Some(pinned) = self.pins.extents.last_mut()
-            && self.stage.held.bytes() > self.stage.spare_copy_bytes
-        {
-            pinned.copy = None;
+    fn pin(&mut self, key: ExtentKey, data: Bytes) {
+        let (stage, bytes) = (self.stage.clone(), data.len() as u64);
+        stage.disk_cache.extent_table().hold_new(key, data.clone(), true);
+        let pinned = Arc::new(Pinned {
+            disk_cache: stage.disk_cache.clone(),
+            key,
+            bytes,
+            checksum: checksum(&data),
+            copy: Mutex::new(Some((data.clone(), stage.held.charge(bytes)))),
+        });
+        self.pinned.push(pinned.clone());
+
+        let do_uploads_lag = stage.held.bytes() > stage.buffer_bytes;
+        if self.is_unwanted && !do_uploads_lag {
+            stage.skipped_bytes.inc_by(bytes);
+            return;
         }
+        let (unwritten, tenant) = (stage.unwritten.charge(bytes), self.tenant.clone());
+        let dropped = self.drop_writes.clone();
+        self.writes.push(self.stage.background.spawn(async move {
+            let _unwritten = unwritten;
+            let Some(_turn) = dropped.run_until_cancelled(stage.write_turns.acquire()).await else {
+                stage.skipped_bytes.inc_by(bytes);
+                return;
+            };
+            let mut write = pin!(stage.disk_cache.keep(tenant, key, data));
+            let is_written = match timeout(STALLED_WRITE, &mut write).await {
+                Ok(is_written) => is_written,
+                Err(_) => {
+                    let _stalled = stage.stalled.charge(bytes);
+                    write.await
+                }
+            };
+            if is_written && stage.held.bytes() > stage.buffer_bytes {
+                pinned.copy.lock().take();
+            }
+        }));
     }
 
     /// Takes the rest of the layer, and keeps its table and shared blocks in memory.
@@ -123,13 +184,21 @@ impl Staging {
         for extent in Extent::covering(&layer, self.offset..layer.bytes) {
             self.add(rest.split_to(extent.bytes() as usize)).await;
         }
-        self.finish_writing().await;
-        let table = self.stage.memory.insert_table(layer.id, table);
+        let Staging { stage, writes, pinned, is_flush, drop_writes, .. } = self;
+        let (id, writes) = (layer.id, join_all(writes).map(drop));
+        if is_flush {
+            let (writes, owner) = (writes.boxed().shared(), stage.clone());
+            stage.writes.lock().insert(id, writes.clone());
+            stage.background.spawn(writes.map(move |()| drop(owner.writes.lock().remove(&id))));
+        } else {
+            writes.await;
+        }
+        let table = stage.memory.insert_table(id, table);
         for (number, block) in shared_blocks {
-            self.stage.memory.insert_wanted_block(&table, number, &block);
+            stage.memory.insert_wanted_block(&table, number, &block);
             tokio::task::coop::consume_budget().await;
         }
-        Staged { layer: Arc::new(layer), pins: self.pins }
+        Staged { layer: Arc::new(layer), pinned, stage, drop_writes }
     }
 }
 
@@ -139,25 +208,35 @@ impl Staged {
         &self.layer
     }
 
+    /// Unpins a layer that has been uploaded. Its writes to the disk normally go on, and if they
+    /// pile up, their memory slows ingest to the speed of the disk. But they are dropped rather than
+    /// compete with readers, or wait for a disk that has stalled.
+    pub fn release(self, is_disk_busy: bool) {
+        let Stage { unwritten, stalled, buffer_bytes, .. } = &*self.stage;
+        if unwritten.bytes() > *buffer_bytes && (is_disk_busy || stalled.bytes() > 0) {
+            self.drop_writes.cancel();
+        }
+    }
+
     /// In how many pieces a pinned layer can be read back.
     pub fn pieces(&self) -> usize {
-        self.pins.extents.len()
+        self.pinned.len()
     }
 
     /// One piece, checked.
     pub async fn piece(&self, number: usize) -> Result<Bytes, OnlyCopyLost> {
-        let extent = &self.pins.extents[number];
-        if let Some((data, _)) = &extent.copy {
+        let Pinned { disk_cache, key, bytes, checksum: expected, copy } = &*self.pinned[number];
+        if let Some((data, _)) = &*copy.lock() {
             return Ok(data.clone());
         }
-        let (disk_cache, lost) = (&self.pins.disk_cache, OnlyCopyLost(self.layer.object.clone()));
+        let lost = OnlyCopyLost(self.layer.object.clone());
         loop {
-            let ExtentLocation::Disk(file) = disk_cache.extent_table().location(extent.key) else {
+            let ExtentLocation::Disk(file) = disk_cache.extent_table().location(*key) else {
                 return Err(lost);
             };
-            match disk_cache.read(file, 0..extent.bytes).await {
-                Ok(data) if checksum(&data) == extent.checksum => return Ok(data),
-                Ok(_) => disk_cache.drop_damaged(extent.key, &lost),
+            match disk_cache.read(file, 0..*bytes).await {
+                Ok(data) if checksum(&data) == *expected => return Ok(data),
+                Ok(_) => disk_cache.drop_damaged(*key, &lost),
                 Err(error) if is_transient(&error) => {
                     tokio::time::sleep(Duration::from_millis(100)).await;
                 }

@@ -25,11 +25,14 @@ pub(crate) struct QueueKey {
     pub serial: u64,
 }
 
+/// One tenant's reads, by when they began and by their serial number.
+type Reads<T> = BTreeMap<(Instant, u64), T>;
+
 /// Reads that wait. Each must be removed when its caller gives up, which bounds the queue.
 #[derive(Debug)]
 pub(crate) struct FairQueue<T> {
     /// No tenant's map is empty.
-    tenants: BTreeMap<TenantId, BTreeMap<(Instant, u64), T>>,
+    tenants: BTreeMap<TenantId, Reads<T>>,
     /// The turn is that of the first tenant from this one on.
     turn: TenantId,
     len: usize,
@@ -67,9 +70,21 @@ impl<T> FairQueue<T> {
 
     /// Takes the newest read of the tenant whose turn it is.
     pub fn pop(&mut self) -> Option<(QueueKey, T)> {
+        self.pop_by(|reads| reads.keys().next_back())
+    }
+
+    /// Takes the oldest read of the tenant whose turn it is.
+    pub fn pop_oldest(&mut self) -> Option<(QueueKey, T)> {
+        self.pop_by(|reads| reads.keys().next())
+    }
+
+    fn pop_by(
+        &mut self,
+        choose: fn(&Reads<T>) -> Option<&(Instant, u64)>,
+    ) -> Option<(QueueKey, T)> {
         let next = self.tenants.range(self.turn..).next();
         let (&tenant, reads) = next.or_else(|| self.tenants.first_key_value())?;
-        let (&(began, serial), _) = reads.last_key_value()?;
+        let &(began, serial) = choose(reads)?;
         let key = QueueKey { origin: Origin { tenant, began }, serial };
         self.turn = tenant + 1;
         Some((key, self.remove(key)?))

@@ -3,7 +3,7 @@
 // A heartbeat holds counts since its server started, and that server's own uptime. Rates come from
 // two of those, so they are right however late either was fetched.
 
-import { bar, byId, counted, duration, make, show, size, sparkline, sum, whole } from "./show.js";
+import { THROTTLE_CAUSES, bar, byId, counted, duration, make, show, size, sparkline, sum, whole } from "./show.js";
 
 const HISTORY = 60;
 /** Where reads are served from is judged over this many of the newest samples. */
@@ -96,6 +96,7 @@ function headings() {
     "Reads/s",
     "Log/s",
     "Read from",
+    "Read p99",
     "Memory",
     "Disk",
     "Lag",
@@ -110,6 +111,13 @@ function state({ health, duty, tenants }) {
   if (health !== "well") return make("span.pill.bad", health);
   if (duty === "serving") return make("span.pill.good", duty);
   return make("span.pill.warn", duty === "draining" && tenants === 0 ? "drained" : duty);
+}
+
+/** Names the tenants whose appends the server is slowing, and says why. */
+function throttling({ alive, status }) {
+  if (!alive || status.throttled_tenants === 0) return [];
+  const reasons = status.throttled.map(({ tenant, cause }) => `${tenant}: ${THROTTLE_CAUSES[cause]}`);
+  return make("span.pill.warn", { title: reasons.join("\n") }, `throttling ${whole(status.throttled_tenants)}`);
 }
 
 function gauge(parts, budget) {
@@ -128,11 +136,12 @@ function row({ info, rates }) {
     info.alive ? "tr" : "tr.silent",
     { "data-key": server, title: `${url}, up for ${duration(status.uptime_ms / 1000)}` },
     make("th", server),
-    make("td", state(info)),
+    make("td", state(info), throttling(info)),
     make("td", whole(tenants)),
     cell(trend(rates, "reads")),
     cell(trend(rates, "log")),
     make("td", bar(...bySource(rates))),
+    make("td", status.read_p99_us > 0 ? `${status.read_p99_us / 1000} ms` : "–"),
     gauge(memory, status.memory_budget_bytes),
     gauge([["disk", status.disk_bytes]], status.disk_budget_bytes),
     make("td", duration(status.durable_lag_ms / 1000)),

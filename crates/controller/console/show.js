@@ -101,3 +101,10 @@ export function sparkline(kind, values) {
     line && make("path.line", { d: `M${line}` }),
   );
 }
+
+/** Why a server slows a tenant's appends, by the names that the API uses. */
+export const THROTTLE_CAUSES = {
+  undurable_log: "uploads to the store have fallen behind its log",
+  log_memory: "its log has filled its share of the server's memory",
+  compaction: "compaction has fallen behind its log",
+};

@@ -2,7 +2,7 @@
 
 import { watch } from "./ask.js";
 import { clearLayers, showLayers } from "./layers.js";
-import { byId, counted, duration, make, show, size, whole } from "./show.js";
+import { THROTTLE_CAUSES, byId, counted, duration, make, show, size, whole } from "./show.js";
 
 const panel = byId("tenant-panel");
 /** The name whose picture is on the page. */
@@ -32,11 +32,13 @@ function showPortrait(portrait) {
     `${counted(state.layers, "layer")}, ${size(state.layer_bytes)}`,
     `keeps ${seconds === undefined ? counted(positions, "position") + minimum : duration(seconds)}`,
   ];
+  const cause = THROTTLE_CAUSES[state.throttled_by];
+  const throttled = cause ? make("p.warn", `Its appends are being slowed: ${cause}.`) : [];
   const mark = (name, lsn, meaning) =>
     make(`div.${name}`, { title: meaning }, make("dt", name), make("dd", whole(lsn)));
   show(
     byId("tenant"),
-    make("div.name", make("h2", shown), make("p.dim", facts.join(" · "))),
+    make("div.name", make("h2", shown), make("p.dim", facts.join(" · ")), throttled),
     make(
       "dl",
       mark("horizon", state.horizon_lsn, "The lowest position that can be read"),

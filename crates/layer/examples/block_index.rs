@@ -10,6 +10,8 @@
 //! lookup waits for them. Times are the best of several rounds, because other work on the machine
 //! only ever adds to them.
 
+#![expect(clippy::disallowed_methods, reason = "it measures real time")]
+
 use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;

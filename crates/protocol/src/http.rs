@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidewell_types::{
     Change, Digest, Entry, Error, ErrorCode, Generation, Incarnation, Lsn, PageNo, ServerId,
-    TenantName, TenantSettings,
+    TenantName, TenantSettings, ThrottleCause,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -85,6 +85,9 @@ pub struct TenantState {
     pub horizon_lsn: Lsn,
     /// The size of the log between `durable_lsn` and `ingested_lsn`.
     pub undurable_bytes: u64,
+    /// Why its appends are being delayed or held, if they are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub throttled_by: Option<ThrottleCause>,
     /// How many layers its index names.
     pub layers: u64,
     /// Their total size.
@@ -503,6 +506,26 @@ pub struct ServerStatus {
     pub store_reads: u64,
     /// Log that it has taken.
     pub ingested_bytes: u64,
+    /// The time within which 99% of its recent reads had their bytes, as the upper bound of a
+    /// histogram's bucket. It leaves out the wait for log and for the processor.
+    pub read_p99_us: u64,
+    /// Requests that it has refused as `overloaded`.
+    pub refused_requests: u64,
+    /// Compactions that wait for their turn.
+    pub waiting_compactions: u64,
+    /// How many tenants' appends are being delayed or held.
+    pub throttled_tenants: u64,
+    /// Some of those tenants, the ones with the most undurable log first.
+    pub throttled: Vec<ThrottledTenant>,
+}
+
+/// A tenant whose appends are being delayed or held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ThrottledTenant {
+    /// Its name.
+    pub tenant: TenantName,
+    /// Why.
+    pub cause: ThrottleCause,
 }
 
 /// The body of a server's `PUT /v1/compaction`. A restart resumes compaction.

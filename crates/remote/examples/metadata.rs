@@ -8,6 +8,8 @@
 //! This process runs the emulator and writes the indexes. Each measurement runs in a child, whose
 //! memory holds nothing else. Set `TMPDIR` to keep the emulator's objects off the disk.
 
+#![expect(clippy::disallowed_methods, reason = "it measures real time")]
+
 use std::error::Error;
 use std::hint::black_box;
 use std::sync::Arc;

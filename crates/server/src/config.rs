@@ -56,7 +56,7 @@ pub struct Config {
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_undurable_seconds: u32,
     /// The most log that is not yet durable, in MB; beyond it, ingest is held back
-    #[arg(long, default_value_t = 3500, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 3900, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_undurable_mb: u32,
     /// Into how many requests the download of a layer for a crowd of readers is divided
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..))]
@@ -78,9 +78,9 @@ impl Config {
         u64::from(self.memory_mb) * MB
     }
 
-    /// Memory for requests that wait, and for their answers.
+    /// The size of each budget for requests that wait.
     pub(crate) fn waiting_bytes(&self) -> u64 {
-        (self.memory_bytes() / 16).clamp(64 * MB, 200 * MB)
+        (self.memory_bytes() / 16).clamp(16 * MB, 128 * MB)
     }
 
     /// Memory for requests that are still arriving. The largest must fit in one caller's half.
@@ -94,10 +94,15 @@ impl Config {
 
     /// The limits for tenants, given this many background threads.
     pub fn tenants(&self, threads: usize, seed: u64) -> tidewell_tenant::Config {
+        let defaults = tidewell_tenant::Config::for_memory(self.memory_bytes(), threads, seed);
+        let max_undurable_bytes = u64::from(self.max_undurable_mb) * MB;
         tidewell_tenant::Config {
             max_undurable_age: Duration::from_secs(self.max_undurable_seconds.into()),
-            max_undurable_bytes: u64::from(self.max_undurable_mb) * MB,
-            ..tidewell_tenant::Config::for_memory(self.memory_bytes(), threads, seed)
+            max_undurable_bytes,
+            // Log takes about three fifths of its size in memory. More room than that would only
+            // let a backlog evict the cache, and the misses would then prolong the backlog.
+            log_memory_bytes: defaults.log_memory_bytes.min(max_undurable_bytes / 5 * 3),
+            ..defaults
         }
     }
 

@@ -9,9 +9,10 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tidewell_access::serving::{Budget, ServerKeys};
-use tidewell_memory::Meter;
 use tidewell_tenant::Host;
 
+use crate::admission::budget::{WaitBudgets, WaitKind};
+use crate::admission::caller::Admission;
 use crate::config::Config;
 
 /// Lets an alert compare use with its limit, whatever the size of the server.
@@ -31,11 +32,22 @@ pub fn register_limits(config: &Config, registry: &mut Registry) {
     }
 }
 
+/// Counts the requests that admission control has refused, by the reason.
+pub fn register_refusals(admission: &Admission, registry: &mut Registry) {
+    let help = "Requests refused because the budget for their kind of wait was used up";
+    for kind in WaitKind::ALL {
+        let name = format!("refused_{}_requests", kind.label());
+        registry.register(name, help, admission.refused[kind as usize].clone());
+    }
+    let help = "Reads whose deadline passed while they waited for the processor";
+    registry.register("expired_reads", help, admission.expired_reads.clone());
+}
+
 /// The host, the memory of requests that wait, that of those still arriving, the keys, and what
 /// tells the memory of the process.
 pub struct Gauges(
     pub Arc<Host>,
-    pub [Meter; 2],
+    pub WaitBudgets,
     pub Budget,
     pub ServerKeys,
     pub fn() -> Option<u64>,
@@ -49,15 +61,28 @@ impl fmt::Debug for Gauges {
 
 impl Collector for Gauges {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let (usage, waiting_bytes) = (self.0.usage(), self.1.iter().map(Meter::bytes).sum());
+        let usage = self.0.usage();
+        let waiting_bytes = WaitKind::ALL.into_iter().map(|kind| self.1.used().bytes(kind)).sum();
         for (name, help, value) in [
             ("attached_tenants", "Tenants being served.", usage.attached_tenants),
             ("undurable_bytes", "Log acknowledged and not yet durable.", usage.undurable_bytes),
             ("log_memory_bytes", "Memory that holds log.", usage.log_memory_bytes),
             ("cache_memory_bytes", "Memory that caches layers.", usage.cache_memory_bytes),
+            ("block_index_bytes", "The part of that for block indexes.", usage.block_index_bytes),
+            ("unwritten_bytes", "Flushed layers that wait for the disk.", usage.unwritten_bytes),
             ("disk_bytes", "Disk that is used or reserved.", usage.disk_bytes),
             ("waiting_bytes", "Memory for requests that wait, and their answers.", waiting_bytes),
             ("arriving_bytes", "Memory for large requests that are arriving.", self.2.used()),
+            (
+                "throttled_tenants",
+                "Tenants whose appends are being slowed.",
+                usage.throttled.len() as u64,
+            ),
+            (
+                "waiting_compactions",
+                "Compactions that wait for their turn.",
+                usage.waiting_compactions,
+            ),
             ("resident_bytes", "Memory that the process takes.", self.4().unwrap_or(0)),
         ] {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;

@@ -14,7 +14,6 @@ use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tidewell_access::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
 use tidewell_cache::{FileSystem, LayerCache, LocalFiles};
-use tidewell_memory::Meter;
 use tidewell_net::{HttpError, HttpOptions, Listener, Network, acquire_when_released};
 use tidewell_protocol::control::Register;
 use tidewell_remote::{OpenError, ProbeError, Store, StoreOptions};
@@ -29,7 +28,7 @@ use crate::cluster::health_report::Visits;
 use crate::config::Config;
 use crate::heartbeat::HeartbeatLoop;
 use crate::http::router;
-use crate::metrics::{Gauges, register_limits};
+use crate::metrics::{Gauges, register_limits, register_refusals};
 use crate::runtime::memory_watchdog::{resident_bytes, watch_memory};
 use crate::runtime::threads::Threads;
 use crate::server::Server;
@@ -195,7 +194,7 @@ pub async fn serve(
         server.config.memory_bytes(),
         *resident_bytes,
     ));
-    background.spawn(server.threads.clone().keep_seating(server.host.clone()));
+    background.spawn(server.threads.clone().keep_lending_cores(server.host.clone()));
     on_ready(&identity.url);
 
     let http = network.http(&HttpOptions::default()).map_err(StartError::Http)?;
@@ -227,11 +226,12 @@ fn assemble(config: Config, environment: &Environment) -> Result<Arc<Server>, St
     let host = Host::start(tenants.clone(), store.clone(), cache, redo, background.clone());
     host.keep_publishing_heat();
     host.register_metrics(&mut metrics);
-    let (waiting_reads, waiting_log) = (Meter::default(), Meter::default());
-    let admission = Admission::new(environment.keys.clone(), config.arriving_bytes());
+    let keys = environment.keys.clone();
+    let admission = Admission::new(keys, config.arriving_bytes(), config.waiting_bytes());
+    register_refusals(&admission, &mut metrics);
     metrics.register_collector(Box::new(Gauges(
         host.clone(),
-        [waiting_reads.clone(), waiting_log.clone()],
+        admission.waiting.clone(),
         admission.arriving.clone(),
         admission.keys.clone(),
         environment.resident_bytes,
@@ -246,8 +246,6 @@ fn assemble(config: Config, environment: &Environment) -> Result<Arc<Server>, St
         threads: threads.clone(),
         metrics,
         admission,
-        waiting_reads,
-        waiting_log,
         visits: Visits::default(),
         registered,
         attempt: 0.into(),

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use tidewell_memory::Meter;
-use tidewell_protocol::http::ServerStatus;
-use tidewell_protocol::wire::Operation;
+use tidewell_protocol::http::{ServerStatus, ThrottledTenant};
 use tidewell_remote::Store;
 use tidewell_tenant::{Host, Tenant};
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
@@ -19,6 +17,9 @@ use crate::cluster::health_report::Visits;
 use crate::cluster::leader_check::LeaderCheck;
 use crate::config::Config;
 use crate::runtime::threads::Threads;
+
+/// Every heartbeat carries the status, so it names only a few.
+const NAMED_THROTTLED_TENANTS: usize = 8;
 
 /// One connection's hold on the server. Each request counts itself on this, since all the cores
 /// would queue for the server's own count.
@@ -51,10 +52,6 @@ pub struct Server {
     pub threads: Threads,
     pub metrics: Registry,
     pub admission: Admission,
-    /// Memory held by reads that wait.
-    pub waiting_reads: Meter,
-    /// The same for the rest. Reads may be waiting for log, so they must not crowd it out.
-    pub waiting_log: Meter,
     pub visits: Visits,
     /// Set once the store has proved itself and the controller has said which tenants are here.
     pub registered: SetOnce<()>,
@@ -78,24 +75,15 @@ impl Server {
         self.host.find(name, incarnation, generation, wait).await
     }
 
-    /// A tenant whose log is late fills the budget of every caller that it shares with others. Those
-    /// that hold little may pass the budget by a little, so that their reads of the disk go on.
-    ///
-    /// After a restart thousands of tenants hold little. So that the excess does not go by lot, what
-    /// counts as little shrinks as it is used, and a `caller` that holds little has a claim too.
-    pub fn is_modest(&self, name: &TenantName, caller: &Meter, more_bytes: u64) -> bool {
-        let budget = self.config.waiting_bytes();
-        let left = (budget + budget / 16).saturating_sub(self.waiting_reads.bytes());
-        let most = if caller.bytes() + more_bytes <= left { budget / 16 } else { left };
-        let holds_little =
-            |it: Tenant| it.waiting().bytes() + more_bytes <= most.min(budget / 16) / 16;
-        self.host.attached(name).is_some_and(holds_little)
-    }
-
-    /// Whether this is a read that will need more than cached pages.
-    pub fn is_slow_read(&self, name: &TenantName, operation: &Operation) -> bool {
-        let Operation::Read { lsn, pages } = operation else { return false };
-        !self.host.attached(name).is_some_and(|tenant| tenant.has_cached(*lsn, pages))
+    /// As [`Server::find`], but `None` if that would have to wait.
+    pub fn find_attached(
+        &self,
+        name: &TenantName,
+        incarnation: Option<Incarnation>,
+        generation: Option<Generation>,
+    ) -> Result<Option<Tenant>, Error> {
+        let tenant = self.host.attached(name).filter(|_| self.registered.initialized());
+        tenant.map(|tenant| tenant.named_as(incarnation, generation)).transpose()
     }
 
     pub async fn wait_until_registered(&self, wait: Duration) -> Result<(), Error> {
@@ -120,6 +108,13 @@ impl Server {
             disk_reads,
             store_reads,
             ingested_bytes: usage.ingested_bytes,
+            read_p99_us: usage.read_p99.as_micros() as u64,
+            refused_requests: self.admission.refused_requests(),
+            waiting_compactions: usage.waiting_compactions,
+            throttled_tenants: usage.throttled.len() as u64,
+            throttled: (usage.throttled.into_iter().take(NAMED_THROTTLED_TENANTS))
+                .map(|(tenant, cause)| ThrottledTenant { tenant, cause })
+                .collect(),
         }
     }
 }

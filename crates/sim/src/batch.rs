@@ -1,5 +1,7 @@
 //! Runs many seeds, each in a process of its own, and adds up what they counted.
 
+#![expect(clippy::disallowed_methods, reason = "a batch of runs is limited by real time")]
+
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::ops::Range;

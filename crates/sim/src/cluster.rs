@@ -162,11 +162,11 @@ async fn server(
         concurrent_flushes: one_of(&[1, usual.concurrent_flushes]),
         concurrent_attaches: one_of(&[1, usual.concurrent_attaches]),
         compaction_delay: Duration::from_millis(scale(5000)),
-        busy_disk_reads: match disk_is_busy {
-            true => 0,
-            false => one_of(&[0, 3, usual.busy_disk_reads, usual.busy_disk_reads]),
+        busy_disk_queue: match disk_is_busy {
+            true => 0.0,
+            false => one_of(&[0.0, 0.01, usual.busy_disk_queue, usual.busy_disk_queue]),
         },
-        least_spared_bytes: one_of(&[0, 0, 20_000]),
+        least_skipped_bytes: one_of(&[0, 0, 20_000]),
         cuts_per_verified_cut: one_of(&[1, usual.cuts_per_verified_cut]),
         ..usual
     };

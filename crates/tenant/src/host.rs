@@ -3,6 +3,7 @@
 //! A name has at most one slot, and a slot is for one generation. A higher generation ends the
 //! slot before it; a lower one is refused.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError};
@@ -17,12 +18,14 @@ use prometheus_client::registry::Registry;
 use tidewell_cache::LayerCache;
 use tidewell_layer::Namespace;
 use tidewell_remote::{AttachError, Expect, Store, attach};
-use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName};
+use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName, ThrottleCause};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::compact;
+use crate::compact::policy::Debt;
 use crate::heat;
 use crate::shared::config::Config;
 use crate::shared::context::Context;
@@ -68,7 +71,7 @@ pub struct Loss {
 }
 
 /// What a host holds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Usage {
     /// Tenants that it is serving.
     pub attached_tenants: u64,
@@ -78,6 +81,10 @@ pub struct Usage {
     pub log_memory_bytes: u64,
     /// Memory that caches layers.
     pub cache_memory_bytes: u64,
+    /// The part of that which holds block indexes.
+    pub block_index_bytes: u64,
+    /// Flushed layers that wait to be written to the disk.
+    pub unwritten_bytes: u64,
     /// Disk that is used or reserved.
     pub disk_bytes: u64,
     /// The age of the oldest log that is not durable.
@@ -86,6 +93,12 @@ pub struct Usage {
     pub reads: [u64; 3],
     /// The log that has been taken.
     pub ingested_bytes: u64,
+    /// The 99th percentile of how long recent reads waited for their bytes.
+    pub read_p99: Duration,
+    /// Compactions that wait for their turn.
+    pub waiting_compactions: u64,
+    /// The tenants whose appends are being delayed or held, most undurable log first.
+    pub throttled: Vec<(TenantName, ThrottleCause)>,
 }
 
 struct Slot {
@@ -219,18 +232,7 @@ impl Host {
             Some(tenant) => tenant,
             None => Box::pin(self.wait_for_attach(name, wait)).await?,
         };
-        let own = tenant.namespace().incarnation;
-        if generation > Some(tenant.generation()) || incarnation > Some(own) {
-            tenant.0.suspect_replacement();
-            return Err(Error::moved(format!(
-                "{name} has generation {} here",
-                tenant.generation()
-            )));
-        }
-        if incarnation.is_some_and(|incarnation| incarnation < own) {
-            return Err(Error::no_such_tenant(format!("that {name} has been deleted")));
-        }
-        Ok(tenant)
+        tenant.named_as(incarnation, generation)
     }
 
     async fn wait_for_attach(&self, name: &TenantName, wait: Duration) -> Result<Tenant, Error> {
@@ -352,11 +354,6 @@ impl Host {
         self.context.flushes_are_behind()
     }
 
-    /// How many pages have been read in all.
-    pub fn reads(&self) -> u64 {
-        self.context.metrics.reads.by_source().iter().sum()
-    }
-
     /// Stops or resumes starting compactions that nobody asked for.
     pub fn pause_compaction(&self, paused: bool) {
         self.context.compaction_paused.send_replace(paused);
@@ -365,7 +362,17 @@ impl Host {
     /// What it holds now.
     pub fn usage(&self) -> Usage {
         let (tenants, metrics) = (self.tenants(), &self.context.metrics);
+        let is_in_debt =
+            |tenant: &Tenant| compact::debt_against_ingest(&tenant.0) > Debt::default();
+        let writing =
+            tenants.iter().filter(|tenant| tenant.undurable_bytes() > 0 || is_in_debt(tenant));
+        let mut throttled = Vec::from_iter(writing.filter_map(|it| Some((it, it.throttled_by()?))));
+        throttled.sort_by_cached_key(|(tenant, _)| Reverse(tenant.undurable_bytes()));
+        let name = |(tenant, cause): (&Tenant, _)| (tenant.namespace().tenant.clone(), cause);
         Usage {
+            throttled: throttled.into_iter().map(name).collect(),
+            read_p99: metrics.reads.recent_p99(Instant::now()),
+            waiting_compactions: self.context.compactions.waiting_jobs() as u64,
             attached_tenants: tenants.len() as u64,
             durable_lag: tenants.iter().map(|tenant| tenant.0.lag.time()).max().unwrap_or_default(),
             reads: metrics.reads.by_source(),
@@ -373,6 +380,8 @@ impl Host {
             undurable_bytes: self.context.undurable.bytes(),
             log_memory_bytes: self.context.log_memory_bytes(),
             cache_memory_bytes: self.context.cache.cache_bytes(),
+            block_index_bytes: self.context.cache.index_bytes(),
+            unwritten_bytes: self.context.cache.unwritten_bytes(),
             disk_bytes: self.context.cache.disk_bytes(),
         }
     }
@@ -474,9 +483,9 @@ impl Host {
                 self.withheld_bytes.load(Ordering::Relaxed),
                 last.elapsed(),
             );
-            self.context
-                .disk_pressure
-                .note(self.context.metrics.reads.by_source()[1], last.elapsed());
+            let disk_wait = self.context.metrics.reads.disk_wait();
+            let is_saturated = self.context.disk_pressure.update(disk_wait, last.elapsed());
+            self.context.cache.set_disk_saturated(is_saturated);
             last = Instant::now();
             if self.context.layer_memory.bytes() > config.open_memory_target() {
                 self.freeze_largest(config.open_memory_target(), |open| open.layer.memory_bytes());

@@ -5,19 +5,22 @@
 //! An append of one batch takes effect in one step. A longer one is inserted by a task of its own,
 //! which finishes even if the caller stops waiting.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_types::{Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Redo};
+use tidewell_types::{
+    Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Redo, ThrottleCause,
+};
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep_until};
 
-use crate::compact;
 use crate::memtable::{Memtable, ParsedBatch};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::{Attachment, Progress};
 use crate::state::log::{ActiveMemtable, Log};
+use crate::write::backpressure::{Decision, WritePressure, decide};
 use crate::write::flush;
 use crate::write::inline_image;
 
@@ -25,8 +28,11 @@ use crate::write::inline_image;
 const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
 /// A batch also ends with this much log, which takes about half a millisecond to compress.
 const BATCH_BYTES: usize = 256 << 10;
-/// How often an append that waits for room looks again.
-const ROOM_POLL: Duration = Duration::from_millis(2);
+/// An append that is held asks again after an eighth of the time that it has waited, within these
+/// bounds. Thousands can be held through an outage.
+const HELD_POLL: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
+/// Timers are no finer than this, so a shorter delay is not worth a sleep.
+const SHORTEST_DELAY: Duration = Duration::from_millis(1);
 
 /// Appends encoded `entries` after the position `after`, whose digest is checked if it is given.
 /// The progress that it returns has this append's end as its ingested mark.
@@ -41,6 +47,13 @@ pub async fn append(
 ) -> Result<Progress, Error> {
     let progress @ Progress { ingested, .. } = attachment.progress();
     let previous = Mark { lsn: after, digest: digest.unwrap_or(ingested.digest) };
+    // This comes before the parsing, so that an append which waits has no second copy in memory.
+    if previous == ingested && !entries.is_empty() {
+        let decision = decide(&WritePressure::on(attachment), entries.len() as u64);
+        if decision != Decision::Admit {
+            Box::pin(throttle(attachment, decision, entries.len() as u64, wait)).await?;
+        }
+    }
     let (reached, batches) = parse(&*attachment.context.redo, previous, entries).await?;
     if end_digest.is_some_and(|expected| expected != reached.digest) {
         return Err(Error::unavailable(
@@ -54,13 +67,6 @@ pub async fn append(
     check_continues(attachment, previous, ingested)?;
     if batches.is_empty() {
         return Ok(progress);
-    }
-    if !server_has_room(attachment) || !tenant_has_room(attachment) {
-        attachment.context.metrics.held_appends.inc();
-        let room = attachment.ended.run_until_cancelled(wait_for_room(attachment));
-        Box::pin(timeout(wait, room)).await.map_err(|_| {
-            Error::overloaded("flushes, uploads or compaction have fallen behind the log")
-        })?;
     }
 
     // The runtime's own budget must not turn an append that can be answered at once into a task.
@@ -194,24 +200,40 @@ fn flush_bytes(attachment: &Attachment) -> u64 {
     attachment.layer_bytes().min(config.open_memory_target().min(config.open_log_target()) / 2)
 }
 
-/// Any room is enough, since the append's bytes are in memory already. So one of any size gets in.
-fn server_has_room(Attachment { context, .. }: &Attachment) -> bool {
-    context.log_memory_bytes() <= context.config.log_memory_bytes
-        && context.undurable.bytes() <= context.config.max_undurable_bytes
-}
-
-/// These limits hold back the one tenant that is too fast, before all the others are.
-fn tenant_has_room(attachment: &Attachment) -> bool {
-    attachment.undurable.bytes() <= attachment.context.config.max_undurable_bytes / 2
-        && !compact::is_outrun(attachment)
-}
-
-async fn wait_for_room(attachment: &Attachment) {
-    while !tenant_has_room(attachment) {
-        sleep(ROOM_POLL).await;
+/// Carries out `decision`, and asks again for as long as that is to hold the append. An append is
+/// refused only if it is still held after `wait`.
+async fn throttle(
+    attachment: &Arc<Attachment>,
+    mut decision: Decision,
+    append_bytes: u64,
+    wait: Duration,
+) -> Result<(), Error> {
+    let (metrics, began) = (&attachment.context.metrics, Instant::now());
+    decision.cause().inspect(|&cause| _ = metrics.throttled_appends[cause as usize].inc());
+    metrics.held_appends.inc_by(matches!(decision, Decision::Hold(_)).into());
+    while let Decision::Hold(cause) = decision {
+        attachment.check_live()?;
+        flush_if_nothing_else_would(attachment, cause);
+        if began.elapsed() >= wait {
+            return Err(Error::overloaded(format!("the tenant is held back because {cause}")));
+        }
+        let pause = (began.elapsed() / 8).clamp(*HELD_POLL.start(), *HELD_POLL.end());
+        sleep_until((Instant::now() + pause).min(began + wait)).await;
+        decision = decide(&WritePressure::on(attachment), append_bytes);
     }
-    let _first = attachment.context.room_queue.lock().await;
-    while !server_has_room(attachment) {
-        sleep(ROOM_POLL).await;
+    if let Decision::Delay(delay, _) = decision
+        && delay >= SHORTEST_DELAY
+    {
+        sleep_until(began + delay.min(wait)).await;
+    }
+    Ok(())
+}
+
+/// A large holder that is held for the log in its own memtable would wait for the timer to flush
+/// that. Small holders are left alone, since thousands of tiny flushes would free next to nothing.
+fn flush_if_nothing_else_would(attachment: &Arc<Attachment>, cause: ThrottleCause) {
+    let is_large = attachment.undurable.bytes() >= attachment.context.undurable.bytes() / 8;
+    if is_large && cause != ThrottleCause::Compaction && attachment.view.load().unsaved.len() == 1 {
+        flush::flush_for_memory(attachment);
     }
 }

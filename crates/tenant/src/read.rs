@@ -19,7 +19,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use smallvec::SmallVec;
-use tidewell_cache::{CachedIndex, Error, LayerGuard};
+use tidewell_cache::{CachedIndex, Error, LayerGuard, PageCache};
 use tidewell_layer::{Block, Chain, Layer, Version};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
 
@@ -27,6 +27,7 @@ pub use self::trace::{Contribution, Trace, trace_page};
 use crate::memtable::{LongChain, Memtable, MemtableChain, PrefetchStep};
 use crate::shared::context::Context;
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
+use crate::state::attachment::Attachment;
 use crate::state::view::{Source, View};
 
 /// How many tables one read loads at once.
@@ -35,7 +36,7 @@ const CONCURRENT_TABLES: usize = 64;
 /// A chain that has been cut has at most 120 records.
 const WINDOW_BLOCKS: usize = 128;
 
-/// A read that applies this many records to a cached page keeps the result in its place.
+/// A cached page is refreshed once this many records could be applied to it for good.
 const REFRESH_RECORDS: u32 = 12;
 /// One in this many reads of cached pages is counted for the files that it would have needed.
 const HIT_SAMPLE: u32 = 251;
@@ -91,17 +92,18 @@ pub fn prefetch_reads(view: &View, pages: impl Iterator<Item = PageNo> + Clone) 
     }
 }
 
-/// Builds `page` in `out` as of `lsn`, which `view` must cover, if it is kept and has no later change.
-/// It gives up on a page whose changes in memory do not fit a time slice.
+/// Builds `page` in `out` as of `lsn`, which `view` must cover, if it is cached and has no later
+/// change. It gives up on a page whose changes in memory do not fit a time slice.
 pub fn read_cached(
-    context: &Context,
+    attachment: &Attachment,
     view: &View,
     page: PageNo,
     lsn: Lsn,
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Option<ReadStats> {
-    let stats = read_and_refresh(&*context.redo, view, page, lsn, out, slice)?;
+    let (context, watermark) = (&*attachment.context, attachment.watermark.get());
+    let stats = read_and_refresh(&*context.redo, view, page, lsn, watermark, out, slice)?;
     thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
     if READS.replace((READS.get() + 1) % HIT_SAMPLE) == 0 {
         Read::new(context, page, lsn, slice).record_use_of_files(view);
@@ -109,23 +111,21 @@ pub fn read_cached(
     Some(stats)
 }
 
-/// The part of [`read_cached`] that uses the page cache. If it applied many records, it keeps the result.
+/// The part of [`read_cached`] that uses the page cache. It may refresh the cached page on the way,
+/// but not beyond `watermark`, so that late reads can still use the page.
 pub fn read_and_refresh(
     redo: &dyn Redo,
     view: &View,
     page: PageNo,
     lsn: Lsn,
+    watermark: Lsn,
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Option<ReadStats> {
-    let kept = view.page_cache.as_ref()?;
-    let cached_at = kept.read(redo, page, lsn, out)?;
-    let (stats, changed_at, is_stale) =
-        bring_forward(redo, view, page, cached_at..lsn, out, slice)?;
-    if is_stale && view.held_at.is_none_or(|held_at| changed_at <= held_at) {
-        kept.offer(page, lsn, changed_at, out);
-    }
-    Some(stats)
+    let pages = view.page_cache.as_ref()?;
+    let cached_at = pages.read(redo, page, lsn, out)?;
+    let refresh = Refresh { up_to: watermark.min(view.held_at.unwrap_or(lsn)).min(lsn), pages };
+    bring_forward(redo, view, page, cached_at..lsn, Some(refresh), out, slice)
 }
 
 /// As [`read_cached`], but leaves no trace in any cache. False if the page is of no use.
@@ -141,40 +141,58 @@ pub fn peek_cached(
     let cached_at = view.page_cache.as_ref().and_then(|kept| kept.peek(redo, page, out));
     let cached_at = cached_at.filter(|&cached_at| cached_at <= lsn);
     cached_at
-        .and_then(|cached_at| bring_forward(redo, view, page, cached_at..lsn, out, slice))
+        .and_then(|cached_at| bring_forward(redo, view, page, cached_at..lsn, None, out, slice))
         .is_some()
 }
 
-/// Applies what the recent layers have for a cached page. Also returns the position of its last change,
-/// and whether the result is worth keeping in its place. `None` if there are too many records.
+/// Leave to replace a cached page by its version at `up_to`, if that saves later reads enough work.
+struct Refresh<'a> {
+    up_to: Lsn,
+    pages: &'a PageCache,
+}
+
+/// Applies what the recent memtables have for a cached page. `None` if there are too many records.
 fn bring_forward(
     redo: &dyn Redo,
     view: &View,
     page: PageNo,
-    Range { start: mut changed_at, end: lsn }: Range<Lsn>,
+    Range { start: cached_at, end: lsn }: Range<Lsn>,
+    refresh: Option<Refresh>,
     out: &mut Page,
     slice: &TimeSlice,
-) -> Option<(ReadStats, Lsn, bool)> {
+) -> Option<ReadStats> {
     let mut applied = 0;
-    let (mut stats, mut is_stale) =
-        (ReadStats { layers: 1, records: 1, waited_on_store: false }, false);
+    let mut stats = ReadStats { layers: 1, records: 1, waited_on_store: false };
+    let mut is_stale = false;
     for layer in view.recent.iter().take_while(|layer| layer.start() < lsn) {
-        if let Some(chain) = layer.short_chain(page, changed_at, lsn).ok()? {
-            if applied >= RECORDS_PER_SLICE {
-                return None;
-            }
-            applied += chain.versions.len();
-            slice.charge(chain.versions.len());
-            if chain.has_base {
-                (stats.layers, stats.records, is_stale) = (0, 0, true);
-            }
-            stats.layers += 1;
-            stats.records += chain.versions.len() as u32;
-            changed_at = layer.apply(redo, page, &chain.versions, out);
+        let Some(chain) = layer.short_chain(page, cached_at, lsn).ok()? else { continue };
+        if applied >= RECORDS_PER_SLICE {
+            return None;
         }
+        applied += chain.versions.len();
+        slice.charge(chain.versions.len());
+        if chain.has_base {
+            (stats.layers, stats.records, is_stale) = (0, 0, true);
+        }
+        let mut versions = &chain.versions[..];
+        if let Some(Refresh { up_to, pages }) = refresh {
+            let (settled, rest) = versions.split_at(versions.partition_point(|it| it.lsn <= up_to));
+            is_stale |= stats.records + settled.len() as u32 >= REFRESH_RECORDS;
+            // A later memtable may have more up to that position, unless this one reaches it.
+            let is_last = layer.end().is_none_or(|end| end >= up_to);
+            if is_stale && is_last && !settled.is_empty() {
+                let changed_at = layer.apply(redo, page, settled, out);
+                pages.offer(page, up_to, changed_at, out);
+                versions = rest;
+            }
+        }
+        if !versions.is_empty() {
+            layer.apply(redo, page, versions, out);
+        }
+        stats.layers += 1;
+        stats.records += chain.versions.len() as u32;
     }
-    let is_stale = is_stale || stats.records >= REFRESH_RECORDS;
-    Some((stats, changed_at, is_stale))
+    Some(stats)
 }
 
 /// As [`read_cached`], for any page.
@@ -187,6 +205,7 @@ pub async fn read_from_layers(
     slice: &TimeSlice,
 ) -> Result<ReadStats, Error> {
     let mut read = Read::locate(context, view, page, lsn, slice).await?;
+    let _reserved = slice.reserve_blocks(read.blocks().min(WINDOW_BLOCKS)).await;
     read.load_blocks(view.page_cache.as_ref().is_some_and(|kept| kept.takes(lsn))).await?;
     let (stats, changed_at) = read.apply(out).await?;
     keep(view, page, lsn, changed_at, out);
@@ -242,6 +261,15 @@ impl<'a> Read<'a> {
             Box::pin(read.consult_long(layer)).await;
         }
         Ok(read)
+    }
+
+    /// How many blocks of layer files it needs.
+    fn blocks(&self) -> usize {
+        let blocks = self.steps.iter().map(|step| match step {
+            Step::File(step) => step.chain.blocks.len(),
+            Step::Open(..) | Step::LongOpen(..) => 0,
+        });
+        blocks.sum()
     }
 
     /// At most how many records it would apply.

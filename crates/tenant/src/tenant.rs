@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tidewell_layer::Namespace;
-use tidewell_memory::Meter;
 use tidewell_remote::{Edit, Index, Swept};
-use tidewell_types::{Digest, Error, Generation, Lsn, Mark, Page, PageNo, TenantSettings};
+use tidewell_types::{
+    Digest, Error, Generation, Incarnation, Lsn, Mark, Page, PageNo, TenantSettings, ThrottleCause,
+};
 use tokio::time::{Instant, timeout};
 
 use crate::compact;
@@ -23,8 +24,10 @@ use crate::state::attachment::{Attachment, Progress};
 use crate::state::layer_report::{self, LayerReport};
 use crate::state::traffic::Traffic;
 use crate::state::view::View;
+use crate::write::backpressure::{WritePressure, decide};
 use crate::write::flush;
 use crate::write::inline_image;
+use crate::write::page_cache_refresh;
 
 /// The processor cannot have the memory of more pages on its way.
 const PAGES_AT_ONCE: usize = 4;
@@ -49,6 +52,7 @@ impl Tenant {
         attachment.context.cache.reconcile(name, attachment.view.load().layers());
         drop(attachment.spawn(flush::flush_by_age));
         drop(attachment.spawn(inline_image::write_images_when_woken));
+        drop(attachment.spawn(page_cache_refresh::refresh_when_woken));
         drop(attachment.spawn(compact::compact_when_woken));
         drop(attachment.spawn(retention::expire_while_idle));
         drop(attachment.spawn(sweep::sweep_now_and_then));
@@ -71,6 +75,28 @@ impl Tenant {
         self.0.lose(self.0.generation);
     }
 
+    /// Fails unless this is the tenant that a request means by `incarnation` and `generation`.
+    pub fn named_as(
+        self,
+        incarnation: Option<Incarnation>,
+        generation: Option<Generation>,
+    ) -> Result<Tenant, Error> {
+        let Namespace { tenant: name, incarnation: own } = self.namespace();
+        if generation > Some(self.generation()) || incarnation > Some(*own) {
+            self.0.suspect_replacement();
+            return Err(Error::moved(format!("{name} has generation {} here", self.generation())));
+        }
+        if incarnation.is_some_and(|incarnation| incarnation < *own) {
+            return Err(Error::no_such_tenant(format!("that {name} has been deleted")));
+        }
+        Ok(self)
+    }
+
+    /// Whether a read at `lsn` can begin without waiting for log.
+    pub fn has_ingested(&self, lsn: Lsn) -> bool {
+        self.0.has_ingested(lsn)
+    }
+
     /// Its three marks.
     pub fn progress(&self) -> Progress {
         self.0.progress()
@@ -91,9 +117,9 @@ impl Tenant {
         self.0.undurable.bytes()
     }
 
-    /// For its server to count the memory that its waiting reads hold.
-    pub fn waiting(&self) -> &Meter {
-        &self.0.waiting
+    /// Why its appends are being delayed or held, if they are.
+    pub fn throttled_by(&self) -> Option<ThrottleCause> {
+        decide(&WritePressure::on(&self.0), 0).cause()
     }
 
     /// Its traffic since the last call.
@@ -124,6 +150,7 @@ impl Tenant {
         }
         let view = self.view_at(lsn)?;
         attachment.traffic.record_reads(pages.len());
+        attachment.watermark.record_read(lsn);
         heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
         let slice = &TimeSlice::default();
         let (context, mut missing) = (&attachment.context, Vec::new());
@@ -131,7 +158,7 @@ impl Tenant {
             prefetch_reads(&view, few.iter().map(|page| page.0));
             for page in few {
                 slice.yield_if_spent().await;
-                match read_cached(context, &view, page.0, lsn, page.1, slice) {
+                match read_cached(attachment, &view, page.0, lsn, page.1, slice) {
                     Some(stats) => context.metrics.reads.record_read(&stats, None),
                     None => missing.push(Box::pin(self.read_missing(&view, lsn, page, slice))),
                 }
@@ -191,7 +218,7 @@ impl Tenant {
             self.wait_for_log(lsn, wait).await?;
         }
         let (log_time, view) = (began.elapsed(), self.view_at(lsn)?);
-        let trace = trace_page(&self.0.context, &view, page, lsn, out);
+        let trace = trace_page(&self.0, &view, page, lsn, out);
         Ok(Trace { log_time, ..self.wait_for_storage(&view, wait, trace).await? })
     }
 
@@ -226,7 +253,8 @@ impl Tenant {
         Ok(())
     }
 
-    async fn wait_for_log(&self, lsn: Lsn, wait: Duration) -> Result<(), Error> {
+    /// Waits up to `wait` for `lsn` to be ingested.
+    pub async fn wait_for_log(&self, lsn: Lsn, wait: Duration) -> Result<(), Error> {
         let began = Instant::now();
         let reached = self.0.wait_for_log(began + wait, lsn).await;
         self.0.context.metrics.reads.record_wait_for_log(began.elapsed());
@@ -283,6 +311,12 @@ impl Tenant {
     fn holds(&self, mark: Mark) -> bool {
         let is_undurable = self.0.log.lock().has_mark(mark);
         is_undurable || mark == Mark::default() || self.index().recent_marks().contains(&mark)
+    }
+
+    /// Waits until the layers that have been flushed so far are in the disk cache, or have been
+    /// left out of it. Durability does not depend on that.
+    pub async fn finish_disk_writes(&self) {
+        self.0.context.cache.finish_writes().await;
     }
 
     /// Waits until the durable position is above `durable_above`, or at most `wait`.

@@ -11,14 +11,13 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 const HUGE_PAGES_FROM_MB: u32 = 5000;
 
 /// Memory that is kept after it was freed saves page faults, but counts against the budget. A busy
-/// server frees about a gigabyte a second, so a small one keeps a fiftieth of its budget. A large
-/// one seldom gives any back, because that interrupts all its cores.
+/// server frees about a gigabyte a second, so it keeps a fiftieth of its budget.
 #[expect(unsafe_code, reason = "the allocator is configured through its C interface")]
 pub fn fit_to(memory_mb: u32) {
     if memory_mb < HUGE_PAGES_FROM_MB {
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
-    let delay_ms = if memory_mb < HUGE_PAGES_FROM_MB { memory_mb / 50 } else { 4000 };
+    let delay_ms = memory_mb / 50;
     // SAFETY: this only stores a number, and a server calls it before it starts its threads.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, delay_ms.into()) }
 }

@@ -7,6 +7,7 @@ mod ids;
 mod log;
 mod redo;
 mod settings;
+mod throttle;
 mod time;
 
 pub use change::{Change, SyntheticRedo};
@@ -16,6 +17,7 @@ pub use ids::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, ServerId, Tena
 pub use log::{Entry, LogRecord, LogScanner, scan_log};
 pub use redo::{InvalidRecord, Redo};
 pub use settings::{Retention, TenantSettings};
+pub use throttle::ThrottleCause;
 pub use time::unix_seconds;
 
 /// The size of every page, in bytes.

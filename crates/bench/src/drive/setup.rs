@@ -70,6 +70,8 @@ async fn prepare(stage: &Arc<Stage>) -> Result<Prepared, Error> {
     let jobs = tenants.clone().map(|tenant| fill_in_time(stage.clone(), tenant));
     let writers = run_all(TENANTS_AT_ONCE, jobs).await?;
 
+    wait_for_disk_writes(stage).await;
+
     let (warm, cold): (Vec<_>, Vec<_>) = tenants.partition(|&tenant| plan.data_of(tenant).warm);
     progress.stage("setup: evicting", cold.len());
     run_all(TENANTS_AT_ONCE, cold.into_iter().map(|tenant| evict(stage.clone(), tenant))).await?;
@@ -82,6 +84,19 @@ async fn prepare(stage: &Arc<Stage>) -> Result<Prepared, Error> {
     progress.stage("setup: warming", reads.len());
     let jobs = reads.into_iter().map(|(tenant, first)| warm_up(stage.clone(), tenant, first));
     Ok(Prepared { writers, warming: Sheet::join(run_all(WARMING_READS_AT_ONCE, jobs).await?) })
+}
+
+/// A server writes flushed layers to its disk after they are durable, and setup ends only then.
+async fn wait_for_disk_writes(stage: &Stage) {
+    let Some(own) = &stage.own else { return };
+    let is_unwritten =
+        |line: &str| line.strip_prefix("tidewell_unwritten_bytes ").is_some_and(|it| it != "0");
+    for server in 0..stage.run.plan.workload.cluster.servers {
+        let scrape = || own.servers.cluster.get(node(server), "/metrics");
+        while scrape().await.is_ok_and(|metrics| metrics.lines().any(is_unwritten)) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
 }
 
 /// Pauses or resumes the servers' own compactions, if some group's history is to be left in files.

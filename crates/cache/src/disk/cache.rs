@@ -6,6 +6,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,7 +26,8 @@ use crate::extent::{ExtentFile, ExtentKey, SMALL_BYTES};
 use crate::io::uring::Outcome;
 use crate::metrics::Metrics;
 
-const CONCURRENT_CHANGES: usize = 16;
+/// How many files are being written or removed at once.
+pub const CONCURRENT_CHANGES: usize = 16;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
@@ -47,6 +49,7 @@ pub struct DiskCache {
     disk: Arc<Disk>,
     changes: Semaphore,
     failed_at: Mutex<Option<Instant>>,
+    is_saturated: AtomicBool,
     /// When a file was last set aside. While this is set, a job tends the spares.
     spared_at: Mutex<Option<Instant>>,
     background: Handle,
@@ -65,6 +68,7 @@ impl DiskCache {
             disk: Arc::new(disk),
             changes: Semaphore::new(CONCURRENT_CHANGES),
             failed_at: Mutex::new(None),
+            is_saturated: AtomicBool::new(false),
             spared_at: Mutex::new(None),
             background,
             metrics,
@@ -75,13 +79,18 @@ impl DiskCache {
         self.extent_table.lock()
     }
 
-    pub fn hurry_writes(&self, are_hurried: bool) {
-        self.disk.bulk().hurry(are_hurried);
-    }
-
     /// False for a while after the disk has refused a write, or to make room for one.
     pub fn takes_writes(&self) -> bool {
         self.failed_at.lock().is_none_or(|at| at.elapsed() > REST_AFTER_FAILURE)
+    }
+
+    pub fn set_saturated(&self, is_saturated: bool) {
+        self.is_saturated.store(is_saturated, Relaxed);
+    }
+
+    /// Whether an extent may be downloaded for the sake of keeping it on the disk.
+    pub fn wants_downloads(&self) -> bool {
+        !self.is_saturated.load(Relaxed) && self.takes_writes()
     }
 
     /// Reads part of a file, unchecked. A file that cannot be read is dropped.

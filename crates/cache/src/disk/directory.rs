@@ -152,10 +152,6 @@ impl Disk {
         self.unlink(&self.path(file))
     }
 
-    pub fn bulk(&self) -> &IoThrottle {
-        &self.bulk
-    }
-
     pub fn spares(&self) -> &RecycledFiles {
         &self.spares
     }

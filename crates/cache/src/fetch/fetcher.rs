@@ -69,7 +69,9 @@ impl Fetcher {
         background: Handle,
         metrics: Metrics,
     ) -> Self {
-        let buffer_bytes = buffer_bytes.clamp(2 * EXTENT_BYTES, 1 << 30) as usize;
+        // One extent for each part of a download and a few on their way to the disk fill the link.
+        let most_bytes = (download_parts as u64 + 4).min(128) * EXTENT_BYTES;
+        let buffer_bytes = buffer_bytes.clamp(2 * EXTENT_BYTES, most_bytes) as usize;
         Fetcher {
             store,
             disk_cache,
@@ -237,9 +239,9 @@ impl Fetcher {
         let Ok(buffer) = self.buffers.clone().try_acquire_many_owned(extent.bytes() as u32) else {
             return;
         };
-        let takes_writes = self.disk_cache.takes_writes();
+        let is_wanted = self.disk_cache.wants_downloads();
         let mut extent_table = self.disk_cache.extent_table();
-        let admitted = takes_writes && extent_table.deserves_download(extent);
+        let admitted = is_wanted && extent_table.deserves_download(extent);
         if !admitted && extent.bytes() > TINY_BYTES {
             return;
         }

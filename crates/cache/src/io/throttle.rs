@@ -2,11 +2,11 @@
 //!
 //! A read that arrives during a piece waits for it, so pieces are large only while there are no readers.
 //! A piece waits a moment for its turn and then goes anyway. So the more transfers are behind, the more
-//! of the device they take, and readers cannot starve a flush.
+//! of the device they take, and readers cannot starve them.
 
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,15 +21,9 @@ const CAREFUL_PIECES: u32 = 4;
 pub struct IoThrottle {
     turn: Mutex<()>,
     careful_pieces: AtomicU32,
-    is_hurried: AtomicBool,
 }
 
 impl IoThrottle {
-    /// While flushes are behind, the log takes the cache's memory, and care for readers would harm them.
-    pub fn hurry(&self, is_hurried: bool) {
-        self.is_hurried.store(is_hurried, Relaxed);
-    }
-
     pub fn record_small_read(&self) {
         if self.careful_pieces.load(Relaxed) < CAREFUL_PIECES {
             self.careful_pieces.store(CAREFUL_PIECES, Relaxed);
@@ -48,8 +42,8 @@ impl IoThrottle {
         let mut start = 0;
         while start < bytes {
             let _turn = self.turn.try_lock_for(LONGEST_WAIT);
-            let is_small = !self.is_hurried.load(Relaxed)
-                && self.careful_pieces.try_update(Relaxed, Relaxed, |n| n.checked_sub(1)).is_ok();
+            let is_small =
+                self.careful_pieces.try_update(Relaxed, Relaxed, |n| n.checked_sub(1)).is_ok();
             let end =
                 bytes.min(start + if is_small { SMALL_PIECE_BYTES } else { LARGE_PIECE_BYTES });
             transfer(start..end)?;

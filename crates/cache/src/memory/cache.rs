@@ -85,15 +85,21 @@ impl MemoryCache {
         memory
     }
 
-    /// Tables may take half, and the rest gets whatever they leave.
+    /// Tables may take three quarters, since a read that lacks one must load all of it. Blocks and
+    /// pages get whatever they leave.
     pub fn set_limit(&self, bytes: u64) {
-        self.tables.set_capacity(bytes / 2);
+        self.tables.set_capacity(bytes / 4 * 3);
         self.items.set_limit(bytes.saturating_sub(self.tables.weight()));
     }
 
     /// The memory that holds something.
     pub fn used_bytes(&self) -> u64 {
         self.tables.weight() + self.items.used_bytes()
+    }
+
+    /// The memory that holds block indexes.
+    pub fn index_bytes(&self) -> u64 {
+        self.tables.weight()
     }
 
     /// All the memory that it has taken.

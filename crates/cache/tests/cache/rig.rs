@@ -89,7 +89,9 @@ impl Rig {
     pub async fn stage(&self, number: u8, pages: u64, pinned: bool) -> Staged {
         let finished = build(number, pages);
         let tenant = finished.layer.object.namespace.tenant.clone();
-        self.cache.stage(tenant, finished.layer.id, pinned).finish(finished).await
+        let staged = self.cache.stage(tenant, finished.layer.id, pinned).finish(finished).await;
+        self.cache.finish_writes().await;
+        staged
     }
 
     /// Leaves a layer on the disk for another tenant than all the other layers have.

@@ -12,7 +12,10 @@
 //!   them. They too might be waiting for log or for the store, so the count starts again now and
 //!   then. Each `overloaded` on the connection halves this limit, and time raises it again (AIMD).
 //!
-//! New reads go before old ones, except that one old read may always be in flight.
+//! New reads go before old ones, except that one old read may always be in flight. Old reads go
+//! newest first too, so that a backlog which cannot be drained wastes little work on reads that are
+//! about to expire. But now and then the oldest is sent. A server holds its cache at the oldest
+//! position that it sees being read, and would otherwise move on and need files for the rest.
 
 use std::time::Duration;
 
@@ -29,6 +32,8 @@ pub(super) const MOST_PAGES_COUNTED: u64 = WINDOW_PAGES / 4;
 /// waited longer in the client is old, and one that has waited longer at the server is waiting for
 /// something other than its turn.
 const PROMPT_ANSWER: Duration = Duration::from_millis(25);
+/// A prime, so that it seldom falls in step with the turns of the tenants.
+const TURNS_PER_OLDEST: u64 = 13;
 
 /// What the window must be told when a request is answered.
 #[derive(Clone, Copy, Debug, Default)]
@@ -50,6 +55,8 @@ pub(super) struct SendWindow<T> {
     /// Reads that wait, each with its pages. One moves to the backlog when it turns out to be old.
     new: FairQueue<(T, u64)>,
     backlog: FairQueue<(T, u64)>,
+    /// How many reads have been sent from the backlog.
+    backlog_turns: u64,
     /// The unanswered pages of the backlog that were sent since `backlog_count_start`.
     backlog_pages: u64,
     /// When that count began, and `sent_pages` at that time.
@@ -66,6 +73,7 @@ impl<T> SendWindow<T> {
             probe: None,
             new: FairQueue::default(),
             backlog: FairQueue::default(),
+            backlog_turns: 0,
             backlog_pages: 0,
             backlog_count_start: None,
             last_overload: None,
@@ -129,7 +137,10 @@ impl<T> SendWindow<T> {
         if self.backlog_pages >= self.backlog_limit(now) {
             return None;
         }
-        let (_, (read, pages)) = self.backlog.pop()?;
+        let is_oldests_turn = self.backlog_turns % TURNS_PER_OLDEST == TURNS_PER_OLDEST - 1;
+        let (_, (read, pages)) =
+            if is_oldests_turn { self.backlog.pop_oldest() } else { self.backlog.pop() }?;
+        self.backlog_turns += 1;
         self.backlog_count_start.get_or_insert((now, self.sent_pages));
         self.backlog_pages += pages;
         Some((read, Receipt { backlog_pages: pages, ..self.send(pages) }))
@@ -221,7 +232,10 @@ mod tests {
         window.record_answer(old[old.len() - 1].1);
         enqueue(&mut window, now, 2000..2002);
         let sent: Vec<_> = send_all(&mut window, now).into_iter().map(|it| it.0).collect();
-        assert_eq!(sent, [2001, 2000, 999 - BACKLOG_PAGES]);
+        let oldest = Vec::from_iter(old.iter().map(|it| it.0).filter(|&read| read < 500));
+        assert_eq!(oldest.len() as u64, BACKLOG_PAGES / TURNS_PER_OLDEST);
+        assert!(oldest.contains(&0));
+        assert_eq!(sent, [2001, 2000, 999 - BACKLOG_PAGES + oldest.len() as u64]);
     }
 
     #[test]

@@ -33,6 +33,7 @@ fn state(generation: u64, horizon_lsn: Lsn) -> Json<TenantState> {
         durable_digest: Digest(0),
         horizon_lsn,
         undurable_bytes: 0,
+        throttled_by: None,
         layers: 0,
         layer_bytes: 0,
         settings: Default::default(),

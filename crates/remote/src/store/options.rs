@@ -42,6 +42,7 @@ pub struct StoreOptions {
 
 impl StoreOptions {
     /// The defaults, which fit in a limit of 1,024 open files.
+    #[expect(clippy::disallowed_methods, reason = "this is the wall clock that is passed in")]
     pub fn new(seed: u64) -> Self {
         StoreOptions {
             seed,

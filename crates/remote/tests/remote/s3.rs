@@ -1,5 +1,7 @@
 //! The same code over real S3 requests, against the emulator.
 
+#![expect(clippy::disallowed_methods, reason = "the emulator runs on real time")]
+
 use std::sync::Arc;
 use std::time::SystemTime;
 

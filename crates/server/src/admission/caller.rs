@@ -4,39 +4,54 @@
 //! tenant, until that token expires. It is then charged to the next scope that it presents or uses.
 //! All connections of one scope spend one share of each budget, so opening more gains nothing, and
 //! a tenant's readers cannot spend its writer's share. A connection with a token for
-//! administration, or to a server without keys, has shares of its own.
+//! administration, or to a server without keys, may carry the requests of many tenants. It has a
+//! share for each of them, so that one tenant whose log is late does not shut out the others.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use tidewell_access::serving::{Budget, ConnectionPermit, Lease, ServerKeys};
 use tidewell_access::{Claims, Grants, Scope, Token, highest_lsn_for_writer, system_clock};
-use tidewell_memory::Meter;
 use tidewell_protocol::wire::Operation;
 use tidewell_types::{Error, Lsn, TenantName};
 
-/// One caller's part of the memory for reads that wait, and of that for log.
-pub type Share = [Meter; 2];
+use crate::admission::budget::{Holdings, WaitBudgets, WaitKind};
 
 /// What all callers are checked by and charged to.
 pub struct Admission {
     pub keys: ServerKeys,
     /// Memory for frames and HTTP bodies that are still arriving.
     pub arriving: Budget,
-    shares: Mutex<HashMap<Scope, Weak<Share>>>,
+    /// Memory for requests that wait.
+    pub waiting: WaitBudgets,
+    /// How many requests were refused for want of room to wait, by [`WaitKind`].
+    pub refused: [Counter; WaitKind::ALL.len()],
+    /// How many reads reached their deadline in a queue.
+    pub expired_reads: Counter,
+    shares: Mutex<HashMap<Scope, Weak<Holdings>>>,
 }
 
 impl Admission {
-    pub fn new(keys: ServerKeys, arriving_bytes: u64) -> Admission {
-        Admission { keys, arriving: Budget::new(arriving_bytes), shares: Mutex::default() }
+    pub fn new(keys: ServerKeys, arriving_bytes: u64, waiting_bytes: u64) -> Admission {
+        Admission {
+            keys,
+            arriving: Budget::new(arriving_bytes),
+            waiting: WaitBudgets::new(waiting_bytes),
+            refused: Default::default(),
+            expired_reads: Counter::default(),
+            shares: Mutex::default(),
+        }
     }
 
-    fn share_of(&self, scope: &Scope) -> Arc<Share> {
-        if *scope == Scope::Admin {
-            return Arc::default();
-        }
+    /// How many requests have been refused for any of these reasons.
+    pub fn refused_requests(&self) -> u64 {
+        self.refused.iter().chain([&self.expired_reads]).map(Counter::get).sum()
+    }
+
+    fn share_of(&self, scope: &Scope) -> Arc<Holdings> {
         let mut shares = self.shares.lock();
         if let Some(share) = shares.get(scope).and_then(Weak::upgrade) {
             return share;
@@ -50,6 +65,13 @@ impl Admission {
     }
 }
 
+/// Where a caller's waiting requests are counted.
+enum Shares {
+    /// Together with those on all other connections of the scope that pays for it.
+    Scope(Arc<Holdings>),
+    ByTenant(foldhash::HashMap<TenantName, Holdings>),
+}
+
 pub struct Caller {
     /// `None` if the server has no keys.
     grants: Option<Grants>,
@@ -61,7 +83,7 @@ struct Account {
     /// The token that pays for the connection, which may have expired.
     payer: Option<Claims>,
     permit: ConnectionPermit,
-    waiting: Arc<Share>,
+    shares: Shares,
 }
 
 impl Account {
@@ -73,7 +95,10 @@ impl Account {
     fn charge_to(&mut self, admission: &Admission, claims: Claims) -> Result<(), Error> {
         self.permit.claim(&claims.scope, claims.time_left(system_clock())?)?;
         if self.payer.as_ref().is_none_or(|payer| payer.scope != claims.scope) {
-            self.waiting = admission.share_of(&claims.scope);
+            self.shares = match &claims.scope {
+                Scope::Admin => Shares::ByTenant(Default::default()),
+                scope => Shares::Scope(admission.share_of(scope)),
+            };
         }
         self.payer = Some(claims);
         Ok(())
@@ -86,13 +111,8 @@ impl Caller {
         if grants.is_none() {
             _ = permit.claim(&Scope::Admin, Duration::MAX);
         }
-        Caller { grants, account: Account { payer: None, permit, waiting: Arc::default() } }
-    }
-
-    /// Its share of the memory for requests that wait.
-    #[inline]
-    pub fn waiting(&self) -> &Share {
-        &self.account.waiting
+        let shares = Shares::ByTenant(Default::default());
+        Caller { grants, account: Account { payer: None, permit, shares } }
     }
 
     pub fn present(&mut self, admission: &Admission, token: &Token) -> Result<(), Error> {
@@ -130,6 +150,36 @@ impl Caller {
                 highest_lsn_for_writer(previous.lsn, entries.len())
             }
             _ => Lsn(u64::MAX),
+        }
+    }
+
+    /// The memory of one kind that its waiting requests for `tenant` hold.
+    pub fn held_bytes(&self, kind: WaitKind, tenant: &TenantName) -> u64 {
+        match &self.account.shares {
+            Shares::Scope(holdings) => holdings.bytes(kind),
+            Shares::ByTenant(all) => all.get(tenant).map_or(0, |holdings| holdings.bytes(kind)),
+        }
+    }
+
+    /// Where to count answers that wait for the socket. They are no longer told apart by tenant.
+    pub fn holdings_for_answers(&self) -> Holdings {
+        match &self.account.shares {
+            Shares::Scope(holdings) => Holdings::clone(holdings),
+            Shares::ByTenant(_) => Holdings::default(),
+        }
+    }
+
+    /// Where to count a waiting request for `tenant`.
+    pub fn holdings(&mut self, tenant: &TenantName) -> &Holdings {
+        match &mut self.account.shares {
+            Shares::Scope(holdings) => holdings,
+            Shares::ByTenant(all) => {
+                if all.len() == all.capacity() {
+                    all.retain(|_, holdings| !holdings.is_empty());
+                    all.reserve(all.len());
+                }
+                all.entry(tenant.clone()).or_default()
+            }
         }
     }
 

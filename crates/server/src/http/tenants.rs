@@ -95,6 +95,7 @@ impl Asked {
             durable_digest: durable.digest,
             horizon_lsn: horizon,
             undurable_bytes: tenant.undurable_bytes(),
+            throttled_by: tenant.throttled_by(),
             layers: index.map().layer_count() as u64,
             layer_bytes: index.map().bytes(),
             settings: index.settings(),

@@ -1,12 +1,13 @@
-//! Which cores each thread runs on, and who gives way to whom.
+//! The division of the processor: which cores each thread runs on, and with what weight.
 //!
-//! Left to itself, the kernel wakes a reader on a core that another is using, or stops an append while it
-//! holds a lock that readers need. So each reader has a core, and the log has the rest. Background
-//! work has the time that they leave.
+//! Left to itself, the kernel wakes a read thread on a core that another is using. So each read
+//! thread has a core of its own. The other cores, three in eight, belong to the log: to ingest and
+//! to the background work that flushes and compacts it. However many reads arrive, they cannot take
+//! those cores, so an overload of reads cannot make the log pile up.
 //!
-//! A reader that is busy cannot count on taking its core back from such work before the kernel's next tick. So
-//! while there are many reads, the background keeps to the log's cores and those of a few *reserve* readers,
-//! unless the log piles up.
+//! Background work borrows the read threads' cores while those are nearly idle, or while flushes are
+//! behind. It does not borrow them otherwise, because a busy read thread cannot count on getting its
+//! core back before the kernel's next tick.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -16,10 +17,8 @@ use parking_lot::Mutex;
 use rustix::process::getpriority_process;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
-/// Log comes first, since every read of a tenant whose log is late must wait, and costs more too.
-const READER_NICENESS: i32 = 3;
-/// Any lower a priority, and flushes fall behind when the cores are nearly full.
-const BACKGROUND_NICENESS: i32 = 6;
+/// Of all threads but those for ingest, since every read of a tenant whose log is late must wait.
+const NICENESS: i32 = 3;
 /// A thread that asks for shorter turns than another takes the core from it as soon as it wakes.
 const READER_TURN: Duration = Duration::from_micros(100);
 
@@ -32,52 +31,47 @@ pub struct ThreadAffinity {
     turn: Duration,
 }
 
-/// A seat for each thread.
+/// An affinity for each thread.
 pub struct AffinityPlan {
     pub readers: Vec<ThreadAffinity>,
     pub ingest: Vec<ThreadAffinity>,
     pub background: Vec<ThreadAffinity>,
     /// For a thread that makes blocking calls.
     pub disk: ThreadAffinity,
-    /// So many of the last readers are the reserve.
-    pub reserve: usize,
-    pub quarters: BackgroundCpuSet,
+    pub background_cores: BackgroundCpuSet,
 }
 
-/// Where the background's threads may run.
+/// The cores that background threads may use at the moment.
 #[derive(Default)]
 pub struct BackgroundCpuSet {
-    narrow: Vec<usize>,
-    wide: Vec<usize>,
-    /// The threads, and whether they have the narrow ones.
+    own: Vec<usize>,
+    all: Vec<usize>,
+    /// The threads, and whether they are confined to their own cores.
     threads: Mutex<(Vec<Pid>, bool)>,
 }
 
 impl BackgroundCpuSet {
-    /// For the calling thread, which has taken its seat.
-    pub fn move_in(&self) {
-        let (threads, is_narrow) = &mut *self.threads.lock();
+    /// Makes the calling thread follow this set until it calls [`BackgroundCpuSet::leave`].
+    pub fn join(&self) {
+        let (threads, is_confined) = &mut *self.threads.lock();
         threads.push(gettid());
-        self.confine(gettid(), *is_narrow);
+        set_cores(None, if *is_confined { &self.own } else { &self.all });
     }
 
-    pub fn move_out(&self) {
+    pub fn leave(&self) {
         self.threads.lock().0.retain(|&thread| thread != gettid());
     }
 
-    pub fn set_narrow(&self, narrow: bool) {
-        let (threads, is_narrow) = &mut *self.threads.lock();
-        if std::mem::replace(is_narrow, narrow) != narrow {
-            threads.iter().for_each(|&thread| self.confine(thread, narrow));
+    pub fn set_confined(&self, confined: bool) {
+        let (threads, is_confined) = &mut *self.threads.lock();
+        if std::mem::replace(is_confined, confined) != confined {
+            let cores = if confined { &self.own } else { &self.all };
+            threads.iter().for_each(|&thread| set_cores(Some(thread), cores));
         }
-    }
-
-    fn confine(&self, thread: Pid, is_narrow: bool) {
-        tie(Some(thread), if is_narrow { &self.narrow } else { &self.wide });
     }
 }
 
-fn tie(thread: Option<Pid>, cores: &[usize]) {
+fn set_cores(thread: Option<Pid>, cores: &[usize]) {
     let mut set = CpuSet::new();
     cores.iter().for_each(|&core| set.set(core));
     let _ = sched_setaffinity(thread, &set);
@@ -96,26 +90,24 @@ impl AffinityPlan {
 
     fn on(cores: &[usize], usable: usize, owns_them: bool, priority: i32) -> AffinityPlan {
         let is_tied = owns_them && usable >= 4;
-        let seat = |own: &[usize], niceness, turn| ThreadAffinity {
+        let affinity = |own: &[usize], niceness, turn| ThreadAffinity {
             cores: if is_tied { own } else { cores }.to_vec(),
             priority: priority + niceness,
             turn,
         };
-        let for_log = usable.div_ceil(4);
+        let for_log = if is_tied { 3 * usable / 8 } else { usable.div_ceil(4) };
         let readers = if is_tied { usable - for_log } else { (3 * usable).div_ceil(4) };
         let (own, rest) = cores.split_at(readers.min(cores.len()));
-        let reserve = if is_tied { readers / 6 } else { 0 };
-        let narrow = if reserve > 0 { &cores[readers - reserve..] } else { cores }.to_vec();
         AffinityPlan {
-            reserve,
-            quarters: BackgroundCpuSet { narrow, wide: cores.to_vec(), threads: Mutex::default() },
-            readers: own.chunks(1).map(|own| seat(own, READER_NICENESS, READER_TURN)).collect(),
-            ingest: vec![seat(rest, 0, Duration::ZERO); for_log],
-            background: vec![
-                seat(cores, BACKGROUND_NICENESS, Duration::ZERO);
-                usable.div_ceil(2).max(2)
-            ],
-            disk: seat(cores, READER_NICENESS, READER_TURN),
+            background_cores: BackgroundCpuSet {
+                own: if is_tied { rest } else { cores }.to_vec(),
+                all: cores.to_vec(),
+                threads: Mutex::default(),
+            },
+            readers: own.chunks(1).map(|own| affinity(own, NICENESS, READER_TURN)).collect(),
+            ingest: vec![affinity(rest, 0, Duration::ZERO); for_log],
+            background: vec![affinity(cores, NICENESS, Duration::ZERO); usable.div_ceil(2).max(2)],
+            disk: affinity(cores, NICENESS, READER_TURN),
         }
     }
 }
@@ -123,8 +115,8 @@ impl AffinityPlan {
 impl ThreadAffinity {
     /// Puts the calling thread here, as far as the system allows. Turns have a length since Linux 6.12.
     #[expect(unsafe_code, reason = "no library wraps this call")]
-    pub fn take(&self) {
-        tie(None, &self.cores);
+    pub fn apply(&self) {
+        set_cores(None, &self.cores);
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_OTHER as u32,
@@ -146,48 +138,31 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_narrow_quarters_are_the_cores_of_the_log_and_of_the_reserve() {
-        for count in 1..=64 {
-            let cores = Vec::from_iter(100..100 + count);
-            let AffinityPlan { readers, ingest, reserve, quarters, .. } =
-                AffinityPlan::on(&cores, count, true, 0);
-            assert!(reserve < readers.len() && (reserve > 0) == (count >= 8), "{count}");
-            let shared = readers[readers.len() - reserve..].iter().chain(&ingest[..1]);
-            let shared = Vec::from_iter(shared.flat_map(|seat| seat.cores.clone()));
-            assert_eq!(&quarters.narrow, if reserve > 0 { &shared } else { &cores });
-            assert_eq!(quarters.wide, cores);
-
-            let AffinityPlan { reserve, quarters, .. } = AffinityPlan::on(&cores, count, false, 0);
-            assert_eq!((reserve, quarters.narrow), (0, cores));
-        }
-    }
-
-    #[test]
-    fn a_thread_follows_its_quarters_from_moving_in_until_moving_out() {
+    fn a_thread_follows_the_background_set_from_joining_until_leaving() {
         let allowed = || {
             let set = sched_getaffinity(None).unwrap();
             Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)))
         };
         let follow = move || {
-            let (wide, narrow) = (allowed(), allowed()[..1].to_vec());
-            let quarters = BackgroundCpuSet { narrow, wide, threads: Mutex::default() };
-            quarters.set_narrow(true);
-            assert_eq!(allowed(), quarters.wide);
-            quarters.move_in();
-            assert_eq!(allowed(), quarters.narrow);
-            quarters.set_narrow(false);
-            assert_eq!(allowed(), quarters.wide);
-            quarters.move_out();
-            quarters.set_narrow(true);
-            assert_eq!(allowed(), quarters.wide);
+            let (all, own) = (allowed(), allowed()[..1].to_vec());
+            let cores = BackgroundCpuSet { own, all, threads: Mutex::default() };
+            cores.set_confined(true);
+            assert_eq!(allowed(), cores.all);
+            cores.join();
+            assert_eq!(allowed(), cores.own);
+            cores.set_confined(false);
+            assert_eq!(allowed(), cores.all);
+            cores.leave();
+            cores.set_confined(true);
+            assert_eq!(allowed(), cores.all);
         };
         std::thread::spawn(follow).join().unwrap();
     }
 
     #[test]
     fn readers_and_the_log_have_cores_of_their_own_only_where_the_server_has() {
-        let of = |seats: &[ThreadAffinity]| {
-            seats.iter().map(|seat| seat.cores.clone()).collect::<Vec<_>>()
+        let of = |threads: &[ThreadAffinity]| {
+            threads.iter().map(|thread| thread.cores.clone()).collect::<Vec<_>>()
         };
         let tied = AffinityPlan::on(&[2, 3, 6, 7], 4, true, 0);
         assert_eq!(
@@ -198,7 +173,7 @@ mod tests {
             let AffinityPlan { readers, ingest, .. } =
                 AffinityPlan::on(cores, cores.len(), owns_them, 0);
             assert!(!readers.is_empty() && !ingest.is_empty());
-            assert!(readers.iter().chain(&ingest).all(|seat| seat.cores == cores));
+            assert!(readers.iter().chain(&ingest).all(|thread| thread.cores == cores));
         }
     }
 }

@@ -1,97 +1,94 @@
-//! How busy each thread that reads is, and when a connection should move to another.
+//! Measures how busy each read thread is, and decides when a connection moves to another.
 //!
-//! A connection stays on one thread, so that a read wakes no other. But one compute's connection can
-//! carry a thousand times what the next does. So connections leave a busy thread, one at a time, for as
-//! long as that evens things out. In the end the busiest has a thread nearly to itself.
+//! A connection stays on one thread, so that a read wakes no other thread. But one compute's
+//! connection can carry a thousand times the load of the next. So connections leave a busy thread,
+//! one at a time, for as long as that evens the load out. In the end the busiest connection has a
+//! thread nearly to itself. This is the only way in which reads move between threads.
 //!
-//! Nothing leaves a thread that is not busy. Spreading reads wakes more threads, which costs a quarter more.
+//! Nothing leaves a thread that is not busy, because waking more threads costs more processor time.
 
-use std::time::{Duration, Instant};
+use std::ops::Range;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
-const MEMORY: Duration = Duration::from_millis(100);
-/// A move must lower the greater of the two loads by this share of it, or chance would keep them moving.
+/// The time constant of the moving averages.
+pub const AVERAGE_OVER: Duration = Duration::from_millis(100);
+/// A thread is busy if its connections' turns take this share of its time. Waking up and polling
+/// for events come on top of that.
+const BUSY: f32 = 0.5;
+/// A move must lower the greater of the two loads by this share, or chance would keep them moving.
 const LEAST_GAIN: f32 = 0.1;
 /// A thread compares itself with the others no more often than this.
-const LOOK_PERIOD: Duration = Duration::from_micros(500);
+const COMPARISON_PERIOD: Duration = Duration::from_micros(500);
 
-/// What a read costs on top if it needs a file.
-pub const WORK_PER_MISS: usize = 6;
-
-/// Work a second, lately. A request counts as one, and so does each of its pages.
+/// The share of one core that a thread or a connection has used lately, as an exponentially
+/// weighted moving average.
 #[derive(Clone, Copy)]
-pub struct Rate {
-    value: f32,
+pub struct BusyShare {
+    share: f32,
     as_of: Instant,
 }
 
-impl Rate {
-    pub fn zero(now: Instant) -> Rate {
-        Rate { value: 0.0, as_of: now }
+impl BusyShare {
+    pub fn idle(now: Instant) -> BusyShare {
+        BusyShare { share: 0.0, as_of: now }
     }
 
     fn at(self, now: Instant) -> f32 {
-        self.value * (-now.saturating_duration_since(self.as_of).div_duration_f32(MEMORY)).exp()
+        let age = now.saturating_duration_since(self.as_of);
+        self.share * (-age.div_duration_f32(AVERAGE_OVER)).exp()
     }
 
-    fn add(&mut self, now: Instant, more: f32) {
-        *self = Rate { value: (self.at(now) + more).max(0.0), as_of: now };
+    fn add(&mut self, now: Instant, share: f32) {
+        *self = BusyShare { share: (self.at(now) + share).max(0.0), as_of: now };
     }
 }
 
-/// What a connection should do about the load of its thread. Threads go by their numbers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Advice {
-    Stay,
-    MoveTo(usize),
-    /// It is too much for any one thread, so all of them should take turns to build its pages.
-    Share,
-}
-
-/// One thread's rate, and when it last looked at the others.
+/// How busy one thread is, and when it last compared itself with the others.
 #[repr(align(128))]
-pub struct Load(Mutex<(Rate, Instant)>);
+pub struct ThreadLoad(Mutex<(BusyShare, Instant)>);
 
-impl Load {
-    pub fn new(now: Instant) -> Load {
-        Load(Mutex::new((Rate::zero(now), now)))
+impl ThreadLoad {
+    pub fn new(now: Instant) -> ThreadLoad {
+        ThreadLoad(Mutex::new((BusyShare::idle(now), now)))
     }
 
-    /// Counts `work` of a connection of this thread, and now and then says what that should do. If it
-    /// should move, its rate has been handed over.
-    pub fn record_work<'a>(
+    /// The share of its time that the thread has worked lately.
+    pub fn busy_share(&self, now: Instant) -> f32 {
+        self.0.lock().0.at(now)
+    }
+
+    /// Counts one `turn` of a connection on this thread. If the connection should move, this returns
+    /// the position in `all` of its new thread, to which its load has already been transferred.
+    pub fn record_turn<'a, All: Iterator<Item = &'a ThreadLoad>>(
         &self,
-        connection: &mut Rate,
-        work: usize,
-        is_busy: bool,
-        now: Instant,
-        all: impl Iterator<Item = &'a Load>,
-    ) -> Option<Advice> {
-        let more = work as f32 / MEMORY.as_secs_f32();
-        connection.add(now, more);
+        connection: &mut BusyShare,
+        Range { start, end: now }: Range<Instant>,
+        all: impl FnOnce() -> All,
+    ) -> Option<usize> {
+        let share = (now - start).div_duration_f32(AVERAGE_OVER);
+        connection.add(now, share);
         let own = {
-            let (rate, looked_at) = &mut *self.0.lock();
-            rate.add(now, more);
-            if !is_busy {
-                return Some(Advice::Stay);
-            } else if now < *looked_at + LOOK_PERIOD {
+            let (busy, compared_at) = &mut *self.0.lock();
+            busy.add(now, share);
+            if busy.share < BUSY || now < *compared_at + COMPARISON_PERIOD {
                 return None;
             }
-            *looked_at = now;
-            rate.value
+            *compared_at = now;
+            busy.share
         };
-        // Another thread may be stopped while it holds its lock, and is then no place to go.
-        let rate_of = |(at, load): (_, &'a Load)| Some((load.0.try_lock()?.0.at(now), at, load));
+        // Another thread may be descheduled while it holds its lock, and is then no place to go.
+        let share_of = |(at, load): (_, &'a Self)| Some((load.0.try_lock()?.0.at(now), at, load));
         let (idlest, at, other) =
-            all.enumerate().filter_map(rate_of).min_by(|a, b| a.0.total_cmp(&b.0))?;
-        if idlest + connection.value < own * (1.0 - LEAST_GAIN) {
-            other.0.try_lock()?.0.add(now, connection.value);
-            self.0.lock().0.add(now, -connection.value);
-            return Some(Advice::MoveTo(at));
+            all().enumerate().filter_map(share_of).min_by(|a, b| a.0.total_cmp(&b.0))?;
+        if idlest + connection.share >= own * (1.0 - LEAST_GAIN) {
+            return None;
         }
-        let is_too_much = connection.value > 0.7 * own && idlest < 0.7 * own;
-        Some(if is_too_much { Advice::Share } else { Advice::Stay })
+        other.0.try_lock()?.0.add(now, connection.share);
+        self.0.lock().0.add(now, -connection.share);
+        Some(at)
     }
 }
 
@@ -99,23 +96,24 @@ impl Load {
 mod tests {
     use super::*;
 
+    const TURN: Duration = Duration::from_micros(15);
+
     /// Runs connections with these rates on four threads for three seconds, dealt out in turn.
     /// Returns the threads' rates at the end, and how many moves there were in the last second.
-    fn settle(rates: &[u32], are_busy: bool) -> ([u32; 4], u32) {
+    fn settle(rates: &[u32]) -> ([u32; 4], u32) {
         let (began, mut random) = (Instant::now(), fastrand::Rng::with_seed(1));
-        let loads = [(); 4].map(|()| Load::new(began));
+        let loads = [(); 4].map(|()| ThreadLoad::new(began));
         let mut connections =
-            Vec::from_iter((0..rates.len()).map(|at| (at % 4, Rate::zero(began))));
+            Vec::from_iter((0..rates.len()).map(|at| (at % 4, BusyShare::idle(began))));
         let (mut moves, total) = (0, rates.iter().sum::<u32>());
         let ends = Vec::from_iter(
             rates.iter().scan(0, |sum, rate| Some(*sum + rate).inspect(|&it| *sum = it)),
         );
         for request in 0..3 * total {
-            let (now, lot) =
-                (began + Duration::from_secs(request.into()) / total, random.u32(..total));
-            let (thread, rate) = &mut connections[ends.partition_point(|&end| end <= lot)];
-            if let Some(Advice::MoveTo(other)) =
-                loads[*thread].record_work(rate, 1, are_busy, now, loads.iter())
+            let now = began + Duration::from_secs(request.into()) / total;
+            let lot = random.u32(..total);
+            let (thread, busy) = &mut connections[ends.partition_point(|&end| end <= lot)];
+            if let Some(other) = loads[*thread].record_turn(busy, now..now + TURN, || loads.iter())
             {
                 (*thread, moves) = (other, moves + u32::from(request > 2 * total));
             }
@@ -129,25 +127,13 @@ mod tests {
     fn small_connections_leave_the_thread_of_a_large_one_and_then_stay_put() {
         let mut rates = vec![100; 1000];
         (rates[0], rates[4]) = (45_000, 20_000);
-        let (threads, moves) = settle(&rates, true);
+        let (threads, moves) = settle(&rates);
         assert!(threads.iter().all(|&rate| rate < 48_000), "{threads:?}");
         assert!(moves < 30, "{moves}");
     }
 
     #[test]
-    fn a_connection_that_fills_a_thread_alone_is_shared_only_while_another_has_room() {
-        for (others, expected) in [(100, Advice::Share), (8000, Advice::Stay)] {
-            let now = Instant::now();
-            let (loads, mut rate) = ([Load::new(now), Load::new(now)], Rate::zero(now));
-            loads[1].record_work(&mut Rate::zero(now), others, false, now, loads.iter());
-            let advice =
-                loads[0].record_work(&mut rate, 8000, true, now + LOOK_PERIOD, loads.iter());
-            assert_eq!(advice, Some(expected));
-        }
-    }
-
-    #[test]
     fn nothing_moves_while_no_thread_is_busy() {
-        assert_eq!(settle(&[10_000, 10, 10, 10, 10_000], false), ([20_000, 10, 10, 10], 0));
+        assert_eq!(settle(&[10_000, 10, 10, 10, 10_000]), ([20_000, 10, 10, 10], 0));
     }
 }

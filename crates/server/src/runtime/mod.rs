@@ -2,6 +2,5 @@
 
 pub mod affinity;
 pub mod balancer;
-pub mod fair_scheduler;
 pub mod memory_watchdog;
 pub mod threads;

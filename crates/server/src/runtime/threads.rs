@@ -1,29 +1,27 @@
 //! The server's three kinds of threads, which keep a read from ever queueing behind other work.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tidewell_cache::serve_disk_reads;
 use tidewell_memory::Meter;
 use tidewell_tenant::Host;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::admission::load_shedder;
 use crate::runtime::affinity::{AffinityPlan, BackgroundCpuSet, ThreadAffinity};
-use crate::runtime::balancer::{Advice, Load, Rate};
-use crate::runtime::fair_scheduler;
+use crate::runtime::balancer::{AVERAGE_OVER, BusyShare, ThreadLoad};
 
-/// Waking another thread costs more than it gains, until it has this many fewer reads waiting.
-const UNEVEN_READS: u64 = 64;
-/// On one thread.
+/// With fewer connections than this on every thread, they are the pools of a few clients. A pool
+/// spreads its own load, and moving its connections would only keep more threads awake.
 const MANY_CONNECTIONS: u64 = 16;
-/// With this many reads a second for each reader, background work leaves their cores.
-const MANY_READS: f64 = 5000.0;
-const SEATING_PERIOD: Duration = Duration::from_millis(100);
+/// Background work borrows the cores of read threads that on average are less busy than this.
+const NEARLY_IDLE: f32 = 0.05;
 
 /// Where to run things.
 #[derive(Clone)]
@@ -31,12 +29,10 @@ pub struct Threads {
     /// Each is one thread with its own sockets and its own queue to the disk, so a read is served
     /// from start to finish without waking another.
     readers: Vec<ReadThread>,
-    /// Those after so many are the reserve, which shares its cores and takes only what pools overflow with.
-    regulars: usize,
-    quarters: Arc<BackgroundCpuSet>,
+    background_cores: Arc<BackgroundCpuSet>,
     /// Connections that have not asked for a page, and large appends.
     pub ingest: Handle,
-    /// Flushes, compaction, the store and HTTP, at a lower priority.
+    /// Flushes, compaction, the store and HTTP.
     pub background: Handle,
 }
 
@@ -44,23 +40,15 @@ pub struct Threads {
 #[derive(Clone)]
 pub(crate) struct ReadThread {
     pub runtime: Handle,
+    /// Counts connections, and not bytes.
     pub connections: Meter,
-    load: Arc<Load>,
-    pub is_reserve: bool,
-    /// Counts its reads that wait.
-    pub waiting: Meter,
+    load: Arc<ThreadLoad>,
 }
 
 impl ReadThread {
-    fn on(runtime: Handle, is_reserve: bool) -> ReadThread {
-        let load = Arc::new(Load::new(Instant::now()));
-        ReadThread {
-            runtime,
-            connections: Meter::default(),
-            load,
-            is_reserve,
-            waiting: Meter::default(),
-        }
+    fn on(runtime: Handle) -> ReadThread {
+        let load = Arc::new(ThreadLoad::new(Instant::now()));
+        ReadThread { runtime, connections: Meter::default(), load }
     }
 }
 
@@ -73,24 +61,26 @@ pub struct Running {
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let AffinityPlan { readers, ingest, background, disk, reserve, quarters } =
+        let AffinityPlan { readers, ingest, background, disk, background_cores } =
             AffinityPlan::here(shares_cores)?;
-        let (regulars, quarters) = (readers.len() - reserve, Arc::new(quarters));
+        let background_cores = Arc::new(background_cores);
         let stop = CancellationToken::new();
         let running = Running {
             _readers: stop.clone().drop_guard(),
             ingest: pool("ingest", ingest, disk.clone(), None)?,
-            background: pool("background", background, disk.clone(), Some(quarters.clone()))?,
+            background: pool(
+                "background",
+                background,
+                disk.clone(),
+                Some(background_cores.clone()),
+            )?,
         };
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
-        let readers = readers.enumerate().map(|(number, seat)| {
-            Ok(ReadThread::on(reader(seat, disk.clone(), &stop)?, number >= regulars))
-        });
+        let readers = readers.map(|own| reader(own, disk.clone(), &stop).map(ReadThread::on));
         let threads = Threads {
-            regulars: regulars.min(readers.len()),
-            quarters,
             readers: readers.collect::<io::Result<_>>()?,
+            background_cores,
             ingest: running.ingest.handle().clone(),
             background: running.background.handle().clone(),
         };
@@ -99,61 +89,45 @@ impl Threads {
 
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
-        let (readers, quarters) = (vec![ReadThread::on(runtime.clone(), false)], Arc::default());
-        Threads { readers, regulars: 1, quarters, ingest: runtime.clone(), background: runtime }
-    }
-
-    /// Keeps background work off the readers' cores whenever that can be afforded. Runs for ever.
-    pub(crate) async fn keep_seating(self, host: Arc<Host>) {
-        let (mut before, many) = (0, MANY_READS * self.readers.len() as f64);
-        loop {
-            tokio::time::sleep(SEATING_PERIOD).await;
-            let reads = host.reads();
-            let rate = (reads - std::mem::replace(&mut before, reads)) as f64
-                / SEATING_PERIOD.as_secs_f64();
-            self.quarters.set_narrow(rate > many && !host.flushes_are_behind());
+        let readers = vec![ReadThread::on(runtime.clone())];
+        Threads {
+            readers,
+            background_cores: Arc::default(),
+            ingest: runtime.clone(),
+            background: runtime,
         }
     }
 
-    /// The reader with the fewest connections. The reserve is dealt one each, for clients' pools.
-    pub(crate) fn idlest_reader(&self) -> &ReadThread {
-        let (regulars, reserve) = self.readers.split_at(self.regulars);
-        let unused = reserve.iter().filter(|it| it.connections.bytes() == 0 && !self.is_crowded());
-        let idlest = regulars.iter().chain(unused).min_by_key(|reader| reader.connections.bytes());
-        idlest.expect("there is at least one")
+    /// Lends the read threads' cores to background work, and takes them back. Runs for ever.
+    pub(crate) async fn keep_lending_cores(self, host: Arc<Host>) {
+        loop {
+            tokio::time::sleep(AVERAGE_OVER).await;
+            let now = Instant::now();
+            let busy: f32 = self.readers.iter().map(|thread| thread.load.busy_share(now)).sum();
+            let are_idle = busy < NEARLY_IDLE * self.readers.len() as f32;
+            self.background_cores.set_confined(!are_idle && !host.flushes_are_behind());
+        }
     }
 
-    /// Whether connections are too many to be the pools of a few clients, which spread their own load.
-    pub(crate) fn is_crowded(&self) -> bool {
-        self.readers.iter().any(|reader| reader.connections.bytes() >= MANY_CONNECTIONS)
+    /// The read thread with the fewest connections.
+    pub(crate) fn least_connected(&self) -> &ReadThread {
+        let least = self.readers.iter().min_by_key(|thread| thread.connections.bytes());
+        least.expect("there is at least one")
     }
 
-    /// Counts `work` for a read by a connection on `own`, and may have new advice for it.
-    pub(crate) fn record_read(
+    /// Counts one turn of a connection on the thread `own`. Returns the thread that the connection
+    /// should move to, if there is a better one.
+    pub(crate) fn record_turn(
         &self,
         own: &ReadThread,
-        rate: &mut Rate,
-        work: usize,
-    ) -> Option<Advice> {
-        let all = self.readers[..self.regulars].iter().map(|reader| &*reader.load);
-        let is_busy = load_shedder::is_busy() && self.is_crowded();
-        own.load.record_work(rate, work, is_busy, Instant::now(), all)
-    }
-
-    pub(crate) fn reader(&self, number: usize) -> &ReadThread {
-        &self.readers[number]
-    }
-
-    /// The reader whose turn it is to help with a connection that is too much for one.
-    pub(crate) fn sharer(&self, turn: usize) -> &ReadThread {
-        &self.readers[turn % self.regulars]
-    }
-
-    /// A reader with far fewer reads waiting than `own` has, which should take its next.
-    pub(crate) fn relief_for(&self, own: &ReadThread) -> Option<&ReadThread> {
-        let most = own.waiting.bytes().checked_sub(UNEVEN_READS)?;
-        let idlest = self.readers.iter().min_by_key(|reader| reader.waiting.bytes());
-        idlest.filter(|reader| reader.waiting.bytes() <= most)
+        connection: &mut BusyShare,
+        turn: Range<Instant>,
+    ) -> Option<ReadThread> {
+        let candidates = || {
+            let are_many = self.readers.iter().any(|it| it.connections.bytes() >= MANY_CONNECTIONS);
+            self.readers.iter().filter(move |_| are_many).map(|thread| &*thread.load)
+        };
+        own.load.record_turn(connection, turn, candidates).map(|at| self.readers[at].clone())
     }
 }
 
@@ -166,16 +140,14 @@ impl Running {
 }
 
 fn reader(
-    seat: ThreadAffinity,
+    own: ThreadAffinity,
     disk: ThreadAffinity,
     stop: &CancellationToken,
 ) -> io::Result<Handle> {
     let runtime = Builder::new_current_thread()
         .thread_name("disk")
-        .on_thread_start(move || disk.take())
+        .on_thread_start(move || disk.apply())
         .max_blocking_threads(16)
-        .on_thread_park(load_shedder::record_parking)
-        .on_thread_unpark(load_shedder::record_unparked)
         .enable_all()
         .build()?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
@@ -185,81 +157,29 @@ fn reader(
         }
     });
     let run = move || {
-        seat.take();
-        load_shedder::begin_on_this_thread();
-        runtime.spawn(fair_scheduler::serve());
+        own.apply();
         runtime.block_on(stop.cancelled());
     };
     thread::Builder::new().name("reader".into()).spawn(run)?;
     Ok(handle)
 }
 
-/// The runtime starts its workers first. Later threads make blocking calls, and get the seat `disk`: a
+/// The runtime starts its workers first. Later threads make blocking calls, and get the affinity `disk`: a
 /// flush waits for each of its thousands of small writes, and they take next to no time on a core.
 fn pool(
     name: &str,
-    seats: Vec<ThreadAffinity>,
+    workers: Vec<ThreadAffinity>,
     disk: ThreadAffinity,
-    quarters: Option<Arc<BackgroundCpuSet>>,
+    cores: Option<Arc<BackgroundCpuSet>>,
 ) -> io::Result<Runtime> {
     let (mut builder, started) = (Builder::new_multi_thread(), AtomicUsize::new(0));
-    builder.worker_threads(seats.len()).thread_name(name);
-    let left = quarters.clone();
-    builder.on_thread_stop(move || left.iter().for_each(|quarters| quarters.move_out()));
+    builder.worker_threads(workers.len()).thread_name(name);
+    let left = cores.clone();
+    builder.on_thread_stop(move || left.iter().for_each(|cores| cores.leave()));
     builder.on_thread_start(move || {
-        seats.get(started.fetch_add(1, Relaxed)).unwrap_or(&disk).take();
-        quarters.iter().for_each(|quarters| quarters.move_in());
+        workers.get(started.fetch_add(1, Relaxed)).unwrap_or(&disk).apply();
+        cores.iter().for_each(|cores| cores.join());
     });
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Two regular readers, and two in reserve.
-    fn with_a_reserve() -> Threads {
-        let readers = [false, false, true, true].map(|it| ReadThread::on(Handle::current(), it));
-        Threads { readers: readers.into(), regulars: 2, ..Threads::only(Handle::current()) }
-    }
-
-    fn connections(threads: &Threads) -> Vec<u64> {
-        threads.readers.iter().map(|reader| reader.connections.bytes()).collect()
-    }
-
-    #[tokio::test]
-    async fn the_reserve_is_dealt_one_connection_each_and_only_after_the_others() {
-        let threads = with_a_reserve();
-        let deal = |count| {
-            Vec::from_iter((0..count).map(|_| threads.idlest_reader().connections.charge(1)))
-        };
-        let _first = deal(2);
-        assert_eq!(connections(&threads), [1, 1, 0, 0]);
-        let _more = deal(10);
-        assert_eq!(connections(&threads), [5, 5, 1, 1]);
-        assert!((0..8).all(|turn| !threads.sharer(turn).is_reserve));
-    }
-
-    #[tokio::test]
-    async fn the_reserve_is_dealt_none_while_any_reader_is_crowded() {
-        let threads = with_a_reserve();
-        let _many = [0, 1].map(|at| threads.reader(at).connections.charge(MANY_CONNECTIONS - 1));
-        assert!(!threads.is_crowded() && threads.idlest_reader().is_reserve);
-        let one_more = threads.reader(0).connections.charge(1);
-        assert!(threads.is_crowded() && std::ptr::eq(threads.idlest_reader(), threads.reader(1)));
-        drop(one_more);
-        assert!(!threads.is_crowded() && threads.idlest_reader().is_reserve);
-    }
-
-    #[tokio::test]
-    async fn a_read_goes_to_another_thread_only_if_that_has_far_fewer_waiting() {
-        let readers = Vec::from_iter([(); 3].map(|()| ReadThread::on(Handle::current(), false)));
-        let threads = Threads { readers: readers.clone(), ..Threads::only(Handle::current()) };
-        let relief = || threads.relief_for(&readers[0]).map(|other| other.waiting.bytes());
-        let _even = [0, 1, 2].map(|at| readers[at].waiting.charge(1000 + at as u64));
-        assert_eq!(relief(), None);
-        let _more = readers[0].waiting.charge(UNEVEN_READS + 2);
-        assert_eq!(relief(), Some(1001));
-    }
 }

@@ -1,48 +1,79 @@
 //! Turns one request of the binary protocol into its response.
 
-use std::pin::pin;
-use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::poll;
 use smallvec::SmallVec;
 use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
 use tidewell_tenant::{Progress, Tenant};
 use tidewell_types::{Error, ErrorCode, Lsn, PageNo};
+use tokio::time::Instant;
 
-use crate::server::ServerRef;
+use crate::admission::budget::Reservation;
+use crate::server::{Server, ServerRef};
 use crate::wire::buffer::Buffer;
 
-/// Unless it `may_wait`, a read that would have to is refused before it has started any fetch.
-pub async fn answer(
+/// A request for pages that has not begun.
+pub struct Read {
+    pub target: Target,
+    pub lsn: Lsn,
+    pub pages: Vec<PageNo>,
+    /// Until when it may wait for its tenant to be attached and its position to be ingested.
+    pub wait_until: Instant,
+    /// The memory for its answer, if that was reserved when it was admitted.
+    pub reserved: Option<Reservation>,
+}
+
+impl Read {
+    /// Its tenant, if that is attached and has ingested the position, so that the read can begin.
+    pub fn tenant_if_ready(&self, server: &Server) -> Result<Option<Tenant>, Error> {
+        let Target { tenant, incarnation, generation } = &self.target;
+        let tenant = server.find_attached(tenant, Some(*incarnation), Some(*generation))?;
+        Ok(tenant.filter(|tenant| tenant.has_ingested(self.lsn)))
+    }
+
+    /// Waits until the read can begin. It holds no page buffers meanwhile.
+    pub async fn wait_until_ready(self, server: ServerRef) -> Result<Read, Error> {
+        let Target { tenant, incarnation, generation } = &self.target;
+        let left = || self.wait_until.saturating_duration_since(Instant::now());
+        let tenant = server.find(tenant, Some(*incarnation), Some(*generation), left()).await?;
+        tenant.wait_for_log(self.lsn, left()).await?;
+        Ok(self)
+    }
+
+    /// Builds the pages in the very buffer that is sent.
+    pub async fn answer(self, tenant: Tenant) -> Result<Pages, Error> {
+        let Read { lsn, pages, wait_until, reserved: _reserved, .. } = self;
+        let mut buffer = Buffer::of_slots(pages.len());
+        let (mut flags, mut reads) = (SmallVec::<[_; 8]>::new(), SmallVec::<[_; 8]>::new());
+        for (&page, [flag, out @ ..]) in pages.iter().zip(buffer.slots()) {
+            flags.push(flag);
+            reads.push((page, out, false));
+        }
+        tenant.read(lsn, &mut reads, wait_until.saturating_duration_since(Instant::now())).await?;
+        let durability = if tenant.is_durable(lsn) { 0 } else { Pages::NOT_DURABLE };
+        for (flag, (_, _, waited_on_store)) in flags.into_iter().zip(reads) {
+            *flag = durability | if waited_on_store { Pages::WAITED_ON_STORE } else { 0 };
+        }
+        let pages = Pages::new(tenant.generation(), Bytes::from_owner(buffer));
+        Ok(pages.expect("they are whole slots"))
+    }
+}
+
+/// Answers an append, a flush or a watch.
+pub async fn answer_log_request(
     server: ServerRef,
     Target { tenant, incarnation, generation }: Target,
     wait: Duration,
-    may_wait: bool,
     highest_lsn: Lsn,
     operation: Operation,
 ) -> Response {
-    server.visits.note();
     let tenant = match server.find(&tenant, Some(incarnation), Some(generation), wait).await {
         Ok(tenant) => tenant,
         Err(error) => return refusal(error),
     };
     let progress = match operation {
-        Operation::Read { lsn, pages } => {
-            if !may_wait && !tenant.has_cached(lsn, &pages) {
-                return too_many_waiting();
-            }
-            let mut read = pin!(read(&tenant, lsn, &pages, wait));
-            let read = match poll!(&mut read) {
-                Poll::Ready(read) => read,
-                Poll::Pending => {
-                    let _held = tenant.waiting().charge((pages.len() * Pages::SLOT_BYTES) as u64);
-                    read.await
-                }
-            };
-            return read.map_or_else(refusal, Response::Pages);
-        }
+        Operation::Read { .. } => unreachable!("the connection queues reads by themselves"),
         Operation::Append { previous, end_digest, entries } => {
             let digest = Some(previous.digest);
             tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, &entries, wait).await
@@ -63,28 +94,8 @@ pub async fn answer(
     }
 }
 
-pub fn too_many_waiting() -> Response {
-    refusal(Error::overloaded("too many requests are waiting"))
-}
-
 pub fn refusal(error: Error) -> Response {
     Response::Refused { error, marks: None }
-}
-
-/// Builds the pages in the very buffer that is sent.
-async fn read(tenant: &Tenant, lsn: Lsn, pages: &[PageNo], wait: Duration) -> Result<Pages, Error> {
-    let mut buffer = Buffer::of_slots(pages.len());
-    let (mut flags, mut reads) = (SmallVec::<[_; 8]>::new(), SmallVec::<[_; 8]>::new());
-    for (&page, [flag, out @ ..]) in pages.iter().zip(buffer.slots()) {
-        flags.push(flag);
-        reads.push((page, out, false));
-    }
-    tenant.read(lsn, &mut reads, wait).await?;
-    let durability = if tenant.is_durable(lsn) { 0 } else { Pages::NOT_DURABLE };
-    for (flag, (_, _, waited_on_store)) in flags.into_iter().zip(reads) {
-        *flag = durability | if waited_on_store { Pages::WAITED_ON_STORE } else { 0 };
-    }
-    Ok(Pages::new(tenant.generation(), Bytes::from_owner(buffer)).expect("they are whole slots"))
 }
 
 fn marks(tenant: &Tenant, Progress { ingested, durable, horizon }: Progress) -> Marks {

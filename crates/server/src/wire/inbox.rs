@@ -8,8 +8,6 @@ use tidewell_access::serving::Lease;
 use tidewell_protocol::wire::Frame;
 use tidewell_types::{Error, Malformed};
 
-use crate::admission::load_shedder::Queue;
-
 /// The least that one read from the socket has room for.
 const RECEIVE_BYTES: usize = 8 << 10;
 /// A frame up to this size is charged to no budget.
@@ -22,7 +20,6 @@ pub struct Inbox {
     lease: Option<Lease>,
     /// How much more of a refused frame there is to throw away.
     skipping: usize,
-    queue: Queue,
 }
 
 pub enum Arrival {
@@ -67,19 +64,9 @@ impl Inbox {
         }
     }
 
-    /// Whether more has arrived after the last frame.
-    pub fn has_more(&self) -> bool {
-        !self.received.is_empty()
-    }
-
     /// Whether it holds memory for a frame of which the rest has yet to come.
     pub fn is_midway(&self) -> bool {
         self.lease.is_some()
-    }
-
-    /// Notes that input has been put in its [`Inbox::room`].
-    pub fn record_input(&mut self) {
-        self.queue.record_input(self.received.len() < self.received.capacity());
     }
 
     /// Where to put more input, once [`Inbox::next`] has found nothing.

@@ -5,3 +5,4 @@ pub mod connection;
 pub mod handler;
 pub mod inbox;
 pub mod outbox;
+pub mod requests;

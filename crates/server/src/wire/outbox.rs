@@ -10,6 +10,8 @@ use tidewell_net::Stream;
 use tidewell_protocol::wire::Response;
 use tokio::io::AsyncWrite;
 
+/// A connection builds no more answers, and reads no more requests, while this much is unsent.
+pub const FULL_BYTES: usize = 128 << 10;
 const PIECES_PER_WRITE: usize = 128;
 
 #[derive(Default)]
@@ -22,6 +24,10 @@ pub struct Outbox {
 impl Outbox {
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= FULL_BYTES
     }
 
     pub fn push(&mut self, id: u64, response: Response) {

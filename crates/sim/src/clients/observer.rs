@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::{User, rest};
 use crate::tally::add;
 
-const COUNTERS: [(&str, &str); 15] = [
+const COUNTERS: [(&str, &str); 16] = [
     ("tidewell_compactions_total", "done: compactions"),
     ("tidewell_inline_images_total", "reached: a long chain was cut"),
     ("tidewell_disk_reads_total", "done: reads of a disk"),
@@ -20,12 +20,16 @@ const COUNTERS: [(&str, &str); 15] = [
     ("tidewell_flushes_total", "done: flushes"),
     ("tidewell_held_appends_total", "reached: an append was held back"),
     ("tidewell_prefetched_bytes_total", "done: bytes prefetched by a heat map"),
-    ("tidewell_queued_snapshots_total", "reached: a snapshot waited for its turn"),
+    (
+        "tidewell_appends_throttled_by_undurable_log_total",
+        "reached: undurable log slowed an append",
+    ),
+    ("tidewell_appends_throttled_by_log_memory_total", "reached: memory for log slowed an append"),
     ("tidewell_ranged_fetches_total", "done: ranges fetched from the store"),
     ("tidewell_images_from_cache_total", "reached: images were made from kept pages"),
     ("tidewell_shared_blocks_total", "reached: a flush put a block in the cache"),
-    ("tidewell_spared_flushes_total", "reached: a flush was left off a busy disk"),
-    ("tidewell_spared_images_total", "reached: images were left off a busy disk"),
+    ("tidewell_diskless_flushes_total", "reached: a flush was left off a busy disk"),
+    ("tidewell_diskless_images_total", "reached: images were left off a busy disk"),
     ("tidewell_store_hedges_total", "reached: a slow fetch was hedged"),
 ];
 

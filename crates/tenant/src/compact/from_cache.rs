@@ -33,7 +33,7 @@ const PAGES_PER_TURN: usize = 64;
 /// How many pages are being read at once, for the sake of those that were not copied.
 const CONCURRENT_PAGES: usize = 32;
 
-/// Pages as of one position, each as a base. They count as log in memory.
+/// Pages as of one position, each as a base. They count as retained memory.
 pub struct Snapshot {
     pub lsn: Lsn,
     pages: Memtable,
@@ -56,7 +56,9 @@ pub async fn cached_pages(
     let (kept, bytes) =
         (attachment.view.load().page_cache.clone()?, base.map_or(0, Stratum::bytes));
     // This spares a tenant that is far from it the loading of all its tables.
-    if kept.pages() * 2 * (PAGE_BYTES as u64) < bytes || !attachment.context.log_can_spare(bytes) {
+    if kept.pages() * 2 * (PAGE_BYTES as u64) < bytes
+        || !attachment.context.can_afford_snapshot(bytes, 0)
+    {
         return None;
     }
     let most = 2 * kept.pages() as usize;
@@ -78,7 +80,7 @@ pub async fn take_snapshot(attachment: &Arc<Attachment>, pages: &[PageNo]) -> Op
         (lsn, Hold(attachment))
     };
     let (chunks, mut contents) = (context.cache.chunks(), Box::new([0; PAGE_BYTES]));
-    let copy = Memtable::new(Lsn(0), CarryOver::default(), chunks, &context.layer_memory);
+    let copy = Memtable::new(Lsn(0), CarryOver::default(), chunks, &context.retained_memory);
     let slice = TimeSlice::default();
     for some in pages.chunks(PAGES_PER_TURN) {
         let (view, mut batch) =
@@ -111,7 +113,7 @@ pub async fn write_snapshot(
     }
     let expected_bytes = base.unwrap_or(&deltas[0]).bytes();
     let mut output = RunWriter::new(attachment, Destination::DiskAndStore, expected_bytes);
-    output.spare_the_disk_of(changed.iter().copied());
+    output.skip_the_disk_if_cached(changed.iter().copied());
     for (span, old_layer) in spans_of(base) {
         let changed = &changed[..changed.partition_point(|page| page <= span.end())];
         let changed = &changed[changed.partition_point(|page| page < span.start())..];

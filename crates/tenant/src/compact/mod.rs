@@ -3,49 +3,48 @@
 //! A job reads only committed strata and uploads its output as it goes. Readers see nothing of it
 //! before its one commit, so a job that fails or is cut short leaves only unnamed objects behind.
 
+mod duty_cycle;
 mod from_cache;
 mod image;
 mod merge;
 mod plan;
+pub mod policy;
 mod scan;
+pub mod scheduler;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use tidewell_cache::EXTENT_BYTES;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_remote::Edit;
 use tidewell_types::{Error, ErrorCode, Lsn};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use self::duty_cycle::DutyCycle;
 use self::from_cache::{cached_pages, take_snapshot, write_snapshot};
-use self::plan::{DEPTH, Plan, plan, plan_above, plan_around, plan_images, plan_thorough};
+use self::plan::{MAX_DEPTH, Plan, plan, plan_above, plan_around, plan_images, plan_thorough};
+use self::policy::{Debt, may_defer};
 use self::scan::{Reading, WINDOWS_BYTES};
+use self::scheduler::JobPermit;
 use crate::state::attachment::Attachment;
 use crate::state::damage::Place;
+use crate::state::read_watermark::WINDOW;
 use crate::state::view::View;
 use crate::write::flush::flush_through;
 use crate::write::run_writer::{Destination, Written};
 
 /// What a large job holds: its windows, and extents on their way to the disk and the store.
 const JOB_MEMORY_BYTES: u64 = WINDOWS_BYTES + 8 * EXTENT_BYTES;
-const SMALLEST_JOB_MEMORY_BYTES: u64 = 2 << 20;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(600);
-/// A tenant has outrun compaction when this many deltas of some size lie above its newest image.
-const OUTRUN_DEPTH: usize = 8 * DEPTH;
-/// While readers need the disk, a job waits until this many deltas lie above the newest image.
-const DEFERRED_DEPTH: usize = 4 * DEPTH;
-const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
+/// A job that is put off, or waits for its turn, looks at its tenant again this often.
+const REVIEW_PERIOD: Duration = Duration::from_millis(500);
 /// A snapshot costs memory, so a tenant rests this many times as long as it had one.
 const REST_AFTER_A_SNAPSHOT: u32 = 3;
-/// Unless this many deltas come first.
-const RESTING_DEPTH: usize = 3 * DEPTH;
 const LONGEST_FLUSH: Duration = Duration::from_secs(10);
 const LONGEST_SNAPSHOT: Duration = Duration::from_secs(60);
-const MEMORY_POLL: Duration = Duration::from_millis(20);
 
 /// A standing job.
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -61,13 +60,11 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
             continue;
         }
         sleep_until(context.started + context.config.compaction_delay).await;
-        let deferred_until = Instant::now() + LONGEST_DEFERRAL;
-        let is_below = |depth| !attachment.view.load().has_deltas_on_top(depth);
-        while Instant::now() < deferred_until
-            && (context.disk_pressure.is_high() && is_below(DEFERRED_DEPTH)
-                || Instant::now() < rested_at && is_below(RESTING_DEPTH))
+        let due_at = Instant::now();
+        while (context.disk_pressure.is_high() || Instant::now() < rested_at)
+            && may_defer(attachment.view.load().deltas_on_top(MAX_DEPTH), due_at.elapsed())
         {
-            sleep(LONGEST_DEFERRAL.mul_f64((1.0 + context.jitter()) / 100.0)).await;
+            sleep(REVIEW_PERIOD.mul_f64(1.0 + context.jitter())).await;
         }
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
         let began = Instant::now();
@@ -95,16 +92,31 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
     Ok(())
 }
 
-/// Whether the tenant's ingest should wait for its compaction. Many small deltas do not count,
-/// since they are dealt with in moments once their turn comes. Nor do those that damage keeps it from.
-pub fn is_outrun(attachment: &Attachment) -> bool {
-    let view = attachment.view.load();
-    let newest = || view.index.map().iter().rev().take(OUTRUN_DEPTH);
-    let least_bytes = attachment.context.config.layer_bytes / 8 * OUTRUN_DEPTH as u64;
-    view.has_deltas_on_top(OUTRUN_DEPTH)
-        && newest().map(Stratum::bytes).sum::<u64>() >= least_bytes
-        && newest().last().is_some_and(|oldest| attachment.damage.is_below(oldest))
-        && !*attachment.context.compaction_paused.borrow()
+/// Deltas that damage keeps compaction from covering do not count.
+fn debt(attachment: &Attachment) -> Debt {
+    let index = &attachment.view.load().index;
+    let sound = index.map().iter().rev().take_while(|it| attachment.damage.is_below(it));
+    Debt::of(sound, attachment.context.config.layer_bytes)
+}
+
+/// The debt that back-pressure goes by. While compaction is paused there is none.
+pub fn debt_against_ingest(attachment: &Attachment) -> Debt {
+    let least = Debt::SLOWS_INGEST.0 as usize;
+    let may_matter = attachment.view.load().deltas_on_top(least) == least
+        && !*attachment.context.compaction_paused.borrow();
+    if may_matter { debt(attachment) } else { Debt::default() }
+}
+
+/// Waits for a job's turn, and moves it up in the queue as its tenant's debt grows.
+async fn admit(attachment: &Attachment, bytes: u64, is_asked_for: bool) -> JobPermit<'_> {
+    let due_at = Instant::now();
+    loop {
+        let debt = if is_asked_for { Debt::SLOWS_INGEST } else { debt(attachment) };
+        let turn = attachment.context.compactions.admit(bytes, due_at, debt);
+        if let Ok(permit) = timeout(REVIEW_PERIOD, turn).await {
+            return permit;
+        }
+    }
 }
 
 fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
@@ -134,11 +146,9 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
     };
 
     let context = &attachment.context;
-    let turn = context.disk_pressure.is_high().then(|| context.snapshot_turn.acquire());
-    let must_wait = turn.is_some() && context.snapshot_turn.available_permits() == 0;
-    context.metrics.queued_snapshots.inc_by(must_wait.into());
-    let turn = OptionFuture::from(turn).await;
-    let memory = context.compaction_memory.borrow(JOB_MEMORY_BYTES).await;
+    let snapshot_bytes = base.as_ref().unwrap_or(&deltas[0]).bytes();
+    let permit = admit(attachment, JOB_MEMORY_BYTES + snapshot_bytes, false).await;
+    let deadline = Instant::now() + LONGEST_SNAPSHOT;
     let recall = async {
         let snapshot = take_snapshot(attachment, &pages).await?;
         flush_through(attachment, snapshot.lsn, Instant::now() + LONGEST_FLUSH).await.ok()?;
@@ -147,11 +157,12 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
         deltas.last().filter(|last| last.end() == snapshot.lsn)?;
         Some((write_snapshot(attachment, snapshot, base.as_ref(), deltas).await.ok()??, plan))
     };
-    // The snapshot must not be what holds ingest back, least of all while the store is down.
-    let deadline = Instant::now() + LONGEST_SNAPSHOT;
+    // The snapshot must not keep memory that the log needs, least of all while the store is down.
     let overstayed = async {
-        while context.log_can_spare(0) && Instant::now() < deadline {
-            sleep(MEMORY_POLL).await;
+        while context.can_afford_snapshot(snapshot_bytes, snapshot_bytes)
+            && Instant::now() < deadline
+        {
+            sleep(WINDOW / 2).await;
         }
     };
     let recalled = tokio::select! {
@@ -159,7 +170,7 @@ async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error
         () = overstayed => None,
         recalled = recall => recalled,
     };
-    drop((memory, turn));
+    drop(permit);
     attachment.wake.sweeper.notify_one();
     let Some((written, plan)) = recalled else { return Ok(false) };
     context.metrics.images_from_cache.inc();
@@ -175,7 +186,7 @@ async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
     let Some(plan) = next_plan(attachment, damaged) else { return Ok(()) };
     let floor = attachment.view.load().index.durable().lsn;
     let done = CancellationToken::new();
-    let is_long = input_bytes(&plan) > OUTRUN_DEPTH as u64 / 2 * attachment.layer_bytes();
+    let is_long = input_bytes(&plan) > MAX_DEPTH as u64 * attachment.layer_bytes();
     let job = async {
         let _done = done.drop_guard_ref();
         run(attachment, plan, true).await
@@ -196,11 +207,11 @@ async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
 
 async fn run(attachment: &Attachment, plan: Plan, is_paced: bool) -> Result<(), Error> {
     let context = &attachment.context;
-    let wanted = (3 * input_bytes(&plan)).clamp(SMALLEST_JOB_MEMORY_BYTES, JOB_MEMORY_BYTES);
-    let memory = context.compaction_memory.borrow(wanted).await;
+    let permit = admit(attachment, JOB_MEMORY_BYTES.min(3 * input_bytes(&plan)), !is_paced).await;
     // Not the whole view, which would keep memtables in memory for as long as the job runs.
     let view = View::of_saved(attachment.view.load().index.clone());
-    let reading = Reading { context, paced: is_paced.then_some(attachment) };
+    let duty_cycle = is_paced.then(|| DutyCycle::begin(attachment));
+    let reading = Reading { context, duty_cycle: duty_cycle.as_ref() };
     let is_past = is_under_an_image(&view, &plan);
     let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };
     let written = match &plan {
@@ -216,7 +227,7 @@ async fn run(attachment: &Attachment, plan: Plan, is_paced: bool) -> Result<(), 
             merged.await.map(Some)
         }
     };
-    drop(memory);
+    drop(permit);
     // If it has failed, no commit will say that there may be orphans.
     attachment.wake.sweeper.notify_one();
 

@@ -21,7 +21,7 @@ use crate::state::damage::Place;
 /// This many deltas above the newest image are too many.
 pub const DEPTH: usize = 6;
 /// With this many, some are merged even if their sizes differ, well before ingest is held back.
-const MAX_DEPTH: usize = 4 * DEPTH;
+pub const MAX_DEPTH: usize = 4 * DEPTH;
 /// The most strata that one job reads, which bounds its memory.
 const MAX_INPUTS: usize = 128;
 /// Small files collect near the top, so only this many strata are searched for them.

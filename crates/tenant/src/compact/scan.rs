@@ -1,61 +1,41 @@
 //! Reads strata from end to end, page by page, holding one window of each in memory.
+//!
+//! Each input loads its next window while the present one is being used (readahead). Without that, a
+//! job whose inputs are only in the store would wait for one small request after another, and fall
+//! behind a busy tenant's log.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_cache::{CachedIndex, Error};
 use tidewell_layer::{Block, Layer, Stratum, Version};
 use tidewell_types::{Lsn, Malformed, PageNo};
+use tokio_util::task::AbortOnDropHandle;
 
+use super::duty_cycle::DutyCycle;
 use crate::shared::context::Context;
-use crate::state::attachment::Attachment;
 
 /// What the windows of one job take together.
 pub const WINDOWS_BYTES: u64 = 24 << 20;
 const LARGEST_WINDOW_BYTES: u64 = 4 << 20;
-/// Opening a file counts against the pace as much as reading this many bytes.
-const FILE_COST_BYTES: u64 = 256 << 10;
 const BLOCKS_PER_TURN: usize = 16;
 /// How many inputs load their first window at once.
 const CONCURRENT_OPENS: usize = 16;
-
-/// With this many deltas above its newest image, a tenant no longer waits for the others' jobs.
-const URGENT_DEPTH: usize = 24;
-/// With this many its ingest is about to be held back, which is worse for readers than a busy disk.
-const CRITICAL_DEPTH: usize = 42;
-/// How much slower other jobs go while readers need the disk.
-const PRESSED_SLOWDOWN: u64 = 8;
-const COURTESY: Duration = Duration::from_millis(20);
-const MOST_COURTESIES: usize = 10;
 
 /// How a job reads.
 #[derive(Clone, Copy)]
 pub struct Reading<'a> {
     pub context: &'a Context,
-    /// Whose job it is, unless somebody is waiting for it.
-    pub paced: Option<&'a Attachment>,
+    /// `None` if somebody is waiting for the job.
+    pub duty_cycle: Option<&'a DutyCycle<'a>>,
 }
 
 impl Reading<'_> {
-    async fn pace(&self, bytes: u64) {
-        if let Some(attachment) = self.paced {
-            let Context { compaction_pace, urgent_compaction_pace, disk_pressure, .. } =
-                self.context;
-            let is_as_deep_as = |depth| attachment.view.load().has_deltas_on_top(depth);
-            if !disk_pressure.is_high() || is_as_deep_as(CRITICAL_DEPTH) {
-                compaction_pace.wait_for(bytes).await;
-            } else if is_as_deep_as(URGENT_DEPTH) {
-                urgent_compaction_pace.wait_for(bytes).await;
-            } else {
-                compaction_pace.wait_for(PRESSED_SLOWDOWN * bytes).await;
-            }
-            // Flushes that fall behind hold up ingest and every read at the tip. This can wait.
-            for _ in (0..MOST_COURTESIES).take_while(|_| self.context.flushes_are_behind()) {
-                tokio::time::sleep(COURTESY).await;
-            }
+    async fn pace(&self) {
+        if let Some(duty_cycle) = self.duty_cycle {
+            duty_cycle.rest().await;
         }
     }
 }
@@ -69,7 +49,7 @@ pub struct Scan<'a> {
 
 impl<'a> Scan<'a> {
     pub async fn open(reading: Reading<'a>, inputs: Vec<Vec<Arc<Layer>>>) -> Result<Self, Error> {
-        let window_bytes = LARGEST_WINDOW_BYTES.min(WINDOWS_BYTES / inputs.len().max(1) as u64);
+        let window_bytes = LARGEST_WINDOW_BYTES.min(WINDOWS_BYTES / 2 / inputs.len().max(1) as u64);
         let open = |layers| Input::open(reading, layers, window_bytes);
         let opens: Vec<_> = inputs.into_iter().map(open).collect();
         let inputs = stream::iter(opens).buffered(CONCURRENT_OPENS).try_collect().await?;
@@ -102,9 +82,10 @@ struct Input<'a> {
     reading: Reading<'a>,
     window_bytes: u64,
     unopened: std::vec::IntoIter<Arc<Layer>>,
-    /// The layer being read, and its first block that is not in `window` yet.
+    /// The layer being read, and its first block that has not been asked for.
     open: Option<(Arc<Layer>, Arc<CachedIndex>, u32)>,
     window: VecDeque<Block>,
+    next_window: Option<AbortOnDropHandle<Result<Vec<Block>, Error>>>,
     /// The rest of the current block, with the place of each record in `records`.
     versions: VecDeque<(PageNo, Lsn, Range<usize>)>,
     records: Vec<u8>,
@@ -123,6 +104,7 @@ impl<'a> Input<'a> {
             unopened: layers.into_iter(),
             open: None,
             window: VecDeque::new(),
+            next_window: None,
             versions: VecDeque::new(),
             records: Vec::new(),
             scratch: Vec::new(),
@@ -141,34 +123,46 @@ impl<'a> Input<'a> {
     }
 
     async fn refill(&mut self) -> Result<(), Error> {
-        let cache = &self.reading.context.cache;
+        let context = self.reading.context;
         while self.versions.is_empty() {
-            match (self.window.pop_front(), &mut self.open) {
-                (Some(block), Some((layer, ..))) => {
-                    let layer = layer.clone();
-                    self.decode(&block).map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
-                    if self.window.len().is_multiple_of(BLOCKS_PER_TURN) {
-                        self.reading.context.give_way().await;
-                    }
+            if let (Some(block), Some((layer, ..))) = (self.window.pop_front(), &self.open) {
+                let layer = layer.clone();
+                self.decode(&block).map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
+                if self.window.len().is_multiple_of(BLOCKS_PER_TURN) {
+                    context.give_way().await;
                 }
-                (_, Some((layer, table, next))) if *next < table.blocks() => {
-                    let bytes_to = |end| table.span(*next..end).end - table.span(*next..end).start;
-                    let ends = *next + 1..table.blocks();
-                    let full = ends.into_iter().find(|&end| bytes_to(end) >= self.window_bytes);
-                    let end = full.unwrap_or(table.blocks());
-                    self.reading.pace(bytes_to(end)).await;
-                    self.window = cache.blocks_for_scan(layer, table, *next..end).await?.into();
-                    *next = end;
-                }
-                _ => {
-                    let Some(layer) = self.unopened.next() else { break };
-                    self.reading.pace(FILE_COST_BYTES).await;
-                    let table = cache.table_for_scan(&layer).await?;
-                    self.open = Some((layer, table, 0));
-                }
+            } else if let Some(next_window) = self.next_window.take() {
+                let stopping = |_| Error::Unavailable("the server is stopping".into());
+                self.window = next_window.await.map_err(stopping)??.into();
+                self.reading.pace().await;
+                self.ask_for_next_window();
+            } else if let Some(layer) = self.unopened.next() {
+                let table = context.cache.table_for_scan(&layer).await?;
+                self.open = Some((layer, table, 0));
+                self.ask_for_next_window();
+            } else {
+                break;
             }
         }
         Ok(())
+    }
+
+    /// Starts to load the blocks that follow, unless the open layer has no more.
+    fn ask_for_next_window(&mut self) {
+        let Some((layer, table, next)) = self.open.as_mut().filter(|it| it.2 < it.1.blocks())
+        else {
+            return;
+        };
+        let start = *next;
+        let is_full = |&end: &u32| {
+            let span = table.span(start..end);
+            span.end - span.start >= self.window_bytes
+        };
+        *next = (start + 1..table.blocks()).find(is_full).unwrap_or(table.blocks());
+        let (cache, blocks) = (self.reading.context.cache.clone(), start..*next);
+        let (layer, table) = (layer.clone(), table.clone());
+        let load = async move { cache.blocks_for_scan(&layer, &table, blocks).await };
+        self.next_window = Some(AbortOnDropHandle::new(tokio::spawn(load)));
     }
 
     fn decode(&mut self, block: &Block) -> Result<(), Malformed> {

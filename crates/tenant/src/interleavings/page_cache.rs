@@ -32,16 +32,19 @@ enum Actor {
     Miss(u64),
     /// Reads the page from the cache at this position.
     Hit(u64),
+    /// Reads the page at [`INGESTED`], and may refresh it only as far as this read watermark.
+    HitAbove(u64),
     /// Drops the tenant's cached pages.
     Evict,
 }
 
-const ACTORS: [Actor; 6] = [
+const ACTORS: [Actor; 7] = [
     Actor::Miss(SAVED),
     Actor::Miss(RETIRING - 1),
     Actor::Miss(INGESTED),
     Actor::Hit(RETIRING - 1),
     Actor::Hit(INGESTED),
+    Actor::HitAbove(INGESTED - 1),
     Actor::Evict,
 ];
 
@@ -51,16 +54,18 @@ impl Actor {
             Actor::Miss(lsn) => {
                 keep(&current.load(), PAGE, Lsn(lsn), Some(Lsn(lsn)), &page_after(1..=lsn));
             }
-            Actor::Hit(lsn) => _ = is_cached_and_exact(&current.load(), lsn),
+            Actor::Hit(lsn) => _ = is_cached_and_exact(&current.load(), lsn, lsn),
+            Actor::HitAbove(mark) => _ = is_cached_and_exact(&current.load(), INGESTED, mark),
             Actor::Evict => current.rcu(|view| view.without_cached_pages()),
         }
     }
 }
 
 /// Returns false for a miss, and panics at a wrong page.
-fn is_cached_and_exact(view: &View, lsn: u64) -> bool {
+fn is_cached_and_exact(view: &View, lsn: u64, watermark: u64) -> bool {
     let (mut found, slice) = ([0; PAGE_BYTES], TimeSlice::default());
-    let read = read_and_refresh(&SyntheticRedo, view, PAGE, Lsn(lsn), &mut found, &slice);
+    let read =
+        read_and_refresh(&SyntheticRedo, view, PAGE, Lsn(lsn), Lsn(watermark), &mut found, &slice);
     let is_right = read.is_none() || found == page_after(1..=lsn);
     assert!(is_right, "the cached page at {lsn} begins with {:?}", &found[..16]);
     read.is_some()
@@ -109,7 +114,7 @@ fn race_with_every_pair_of_actors(starts_cached: bool, ends_in_an_image: bool) {
             retire_oldest(&view, &SyntheticRedo, async || {}).now_or_never().unwrap();
             threads.into_iter().for_each(|thread| thread.join().unwrap());
 
-            let is_cached = is_cached_and_exact(&view.load(), INGESTED);
+            let is_cached = is_cached_and_exact(&view.load(), INGESTED, INGESTED);
             // A cache that kept nothing would pass every other check.
             let evicts = actors.iter().any(|actor| matches!(actor, Actor::Evict));
             assert!(is_cached || evicts || !starts_cached, "the page was lost");

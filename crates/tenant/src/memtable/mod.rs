@@ -154,6 +154,12 @@ impl Memtable {
         self.writer.lock().cut_bytes
     }
 
+    /// Counts its memory against `meter` from now on.
+    pub fn charge_to(&self, meter: &Meter) {
+        let memory = &mut self.writer.lock().memory;
+        *memory = meter.charge(memory.bytes());
+    }
+
     /// How many pages it has versions of.
     pub fn page_count(&self) -> u64 {
         self.writer.lock().pages as u64

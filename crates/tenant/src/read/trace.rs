@@ -1,6 +1,6 @@
 //! One read, taken step by step, with a look at where its bytes are before each step.
 //!
-//! These are the steps of [`read_page`](super::read_page), which itself looks at nothing and reads
+//! These are the steps of [`read_from_layers`](super::read_from_layers), which itself looks at nothing and reads
 //! no clock. Other readers and downloads go on meanwhile, so a place may change just after the look.
 
 use std::time::Duration;
@@ -12,8 +12,8 @@ use tidewell_types::{Lsn, Page, PageNo};
 use tokio::time::Instant;
 
 use super::{FileStep, Read, Step, keep, read_cached};
-use crate::shared::context::Context;
 use crate::shared::time_slice::TimeSlice;
+use crate::state::attachment::Attachment;
 use crate::state::view::{Source, View};
 
 /// How one read was answered.
@@ -55,12 +55,13 @@ pub enum Contribution {
 
 /// Builds `page` as of `lsn`, which `view` must cover, in `out`.
 pub async fn trace_page(
-    context: &Context,
+    attachment: &Attachment,
     view: &View,
     page: PageNo,
     lsn: Lsn,
     out: &mut Page,
 ) -> Result<Trace, Error> {
+    let context = &*attachment.context;
     let (cache, mut trace) = (&context.cache, Trace::default());
     let tables = view.sources(page, lsn).filter_map(|source| match source {
         Source::Open(_) => None,
@@ -72,7 +73,7 @@ pub async fn trace_page(
     let slice = &TimeSlice::default();
     let kept = view.page_cache.as_ref().and_then(|kept| kept.changed_at(page));
     if let Some(changed_at) = kept
-        && let Some(stats) = read_cached(context, view, page, lsn, out, slice)
+        && let Some(stats) = read_cached(attachment, view, page, lsn, out, slice)
     {
         let contributions = after_kept(view, page, changed_at, lsn);
         let (records, redo_time) = (stats.records, began.elapsed());

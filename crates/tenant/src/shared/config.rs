@@ -6,10 +6,6 @@ use tidewell_cache::EXTENT_BYTES;
 
 /// Code, threads, connections to the store and the allocator's slack, as measured under load.
 const FIXED_MEMORY_BYTES: u64 = 300_000_000;
-/// Enough for thousands of slow tenants to be flushed by age alone. More does better in the cache.
-const AGED_LOG_BYTES: u64 = 1_400_000_000;
-/// With room for flushes to fall some seconds behind.
-const MOST_LOG_MEMORY_BYTES: u64 = 2_800_000_000;
 /// Enough for 2,000 cuts, however small the budget for log.
 const LEAST_CUT_BYTES: u64 = 16 << 20;
 
@@ -34,14 +30,13 @@ pub struct Config {
     pub upload_memory_bytes: u64,
     /// Memory for compactions.
     pub compaction_memory_bytes: u64,
-    /// How fast compaction reads, in bytes a second.
-    pub compaction_rate: u64,
     /// How long after the start compaction waits, so that attaching and reading come first.
     pub compaction_delay: Duration,
-    /// From this many reads of the disk a second, background work leaves it to readers.
-    pub busy_disk_reads: u64,
+    /// The disk is busy while on average at least this many reads are waiting for it. Background
+    /// work then leaves it to readers.
+    pub busy_disk_queue: f64,
     /// A smaller stratum is written even to a busy disk.
-    pub least_spared_bytes: u64,
+    pub least_skipped_bytes: u64,
     /// How many pages of each snapshot are compared with the layers before its images are written.
     pub verified_snapshot_pages: usize,
     /// One in this many images that a cut makes from a cached page is compared with the layers.
@@ -57,22 +52,21 @@ impl Config {
     pub fn for_memory(memory_bytes: u64, threads: usize, seed: u64) -> Config {
         let percent = |share: u64| memory_bytes / 100 * share;
         let divided = percent(88) - FIXED_MEMORY_BYTES.min(percent(58));
-        let log_memory_bytes = (divided / 5 * 3).min(MOST_LOG_MEMORY_BYTES);
+        let log_memory_bytes = divided / 5 * 3;
         Config {
             shared_memory_bytes: divided,
             cache_memory_bytes: divided,
             log_memory_bytes,
-            max_undurable_bytes: 3_500_000_000,
+            max_undurable_bytes: 3_900_000_000,
             max_undurable_age: Duration::from_secs(60),
             layer_bytes: 64 << 20,
-            concurrent_flushes: 4 * threads,
+            // Each fills one extent at a time.
+            concurrent_flushes: (2 * threads).min((percent(4) / EXTENT_BYTES) as usize).max(1),
             upload_memory_bytes: percent(4),
             compaction_memory_bytes: percent(6),
-            compaction_rate: 60_000_000 * threads as u64,
             compaction_delay: Duration::from_secs(5),
-            // About a fifth of what a cloud machine's disk can do.
-            busy_disk_reads: 20_000,
-            least_spared_bytes: EXTENT_BYTES,
+            busy_disk_queue: 2.0,
+            least_skipped_bytes: EXTENT_BYTES,
             // Few enough that these reads alone do not bring a layer that was left off the disk there.
             verified_snapshot_pages: 16,
             cuts_per_verified_cut: 256,
@@ -81,16 +75,15 @@ impl Config {
         }
     }
 
-    /// Above this much memory in memtables, the largest are flushed. What remains below the limit is
+    /// Above this much memory in memtables, the largest are flushed. The other half of the limit is
     /// for flushes in progress, and the cache has the use of it while they keep up.
     pub(crate) fn open_memory_target(&self) -> u64 {
-        let affordable = (self.shared_memory_bytes / 5).max(AGED_LOG_BYTES);
-        affordable.min(self.log_memory_bytes / 3 * 2)
+        self.log_memory_bytes / 2
     }
 
     /// The same for the log that they hold, as it arrived.
     pub(crate) fn open_log_target(&self) -> u64 {
-        self.max_undurable_bytes / 5 * 4
+        self.max_undurable_bytes / 2
     }
 
     /// The memory that cuts may add to one open layer. A record of 13 bytes can cause a cut of 8 KB,

@@ -27,7 +27,6 @@ impl MemorySplit {
         let (whole, log) = (config.shared_memory_bytes, context.log_memory_bytes());
         let limit = self.cache_limit(config, log, withheld_bytes, elapsed);
         cache.set_cache_limit(limit);
-        cache.hurry_writes(context.flushes_are_behind());
         let free = whole.saturating_sub(withheld_bytes + log + cache.cache_taken_bytes());
         let ready = if log == 0 { 0 } else { whole / READY_SHARE };
         let most = free + whole / LEEWAY_SHARE;

@@ -2,7 +2,7 @@
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
-use tidewell_types::ErrorCode;
+use tidewell_types::{ErrorCode, ThrottleCause};
 
 use crate::shared::read_metrics::ReadMetrics;
 
@@ -13,13 +13,14 @@ pub struct Metrics {
     unavailable_reads: Counter,
     pub ingested_bytes: Counter,
     pub held_appends: Counter,
+    /// By [`ThrottleCause`].
+    pub throttled_appends: [Counter; ThrottleCause::ALL.len()],
     pub inline_images: Counter,
     pub flushes: Counter,
     pub flushed_bytes: Counter,
     pub shared_blocks: Counter,
-    pub spared_flushes: Counter,
-    pub spared_images: Counter,
-    pub queued_snapshots: Counter,
+    pub diskless_flushes: Counter,
+    pub diskless_images: Counter,
     pub compactions: Counter,
     pub images_from_cache: Counter,
     pub verified_cached_pages: Counter,
@@ -36,6 +37,11 @@ impl Metrics {
 
     pub fn register(&self, registry: &mut Registry) {
         registry.register_collector(Box::new(self.reads.clone()));
+        for cause in ThrottleCause::ALL {
+            let name = format!("appends_throttled_by_{}", cause.label());
+            let help = format!("Appends of a tenant that were delayed or held because {cause}");
+            registry.register(name, help, self.throttled_appends[cause as usize].clone());
+        }
         for (name, help, counter) in [
             ("corrupt_reads", "Reads that met damage in the store", &self.corrupt_reads),
             ("unavailable_reads", "Reads that the store did not answer", &self.unavailable_reads),
@@ -45,9 +51,8 @@ impl Metrics {
             ("flushes", "Memtables flushed", &self.flushes),
             ("flushed_bytes", "Bytes of layers made by flushes", &self.flushed_bytes),
             ("shared_blocks", "Blocks that flushes put in the cache", &self.shared_blocks),
-            ("spared_flushes", "Flushes left off a busy disk", &self.spared_flushes),
-            ("spared_images", "Image strata left off a busy disk", &self.spared_images),
-            ("queued_snapshots", "Snapshots that waited for another", &self.queued_snapshots),
+            ("diskless_flushes", "Flushes left off a busy disk", &self.diskless_flushes),
+            ("diskless_images", "Image strata left off a busy disk", &self.diskless_images),
             ("compactions", "Compactions committed", &self.compactions),
             ("images_from_cache", "Image strata made from cached pages", &self.images_from_cache),
             (

@@ -1,11 +1,10 @@
-//! How background work shares memory, time and the disk: first come, first served, and readers first.
+//! The pool that uploads borrow their buffers from, and the measure of how busy the disk is.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep_until};
 
 /// A pool of memory that jobs borrow from.
 pub struct Pool {
@@ -32,57 +31,34 @@ impl Pool {
     }
 }
 
-/// Spreads work out so that it averages a number of bytes a second.
-pub struct Pacer {
-    bytes_per_second: f64,
-    busy_until: Mutex<Instant>,
-}
-
-impl Pacer {
-    /// Work may run this far ahead, since shorter sleeps cost more than they smooth.
-    const SLACK: Duration = Duration::from_millis(10);
-
-    pub fn new(bytes_per_second: u64) -> Pacer {
-        let bytes_per_second = bytes_per_second.max(1) as f64;
-        Pacer { bytes_per_second, busy_until: Mutex::new(Instant::now()) }
-    }
-
-    pub async fn wait_for(&self, bytes: u64) {
-        let now = Instant::now();
-        let turn = {
-            let mut busy_until = self.busy_until.lock();
-            let turn = now.max(*busy_until);
-            *busy_until = turn + Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
-            turn
-        };
-        if turn > now + Self::SLACK {
-            sleep_until(turn).await;
-        }
-    }
-}
-
 /// Whether readers need so much of the disk that background work should leave it to them.
+///
+/// The measure is the mean number of reads that are waiting for the disk, which by Little's law is
+/// the time that they have waited in each second. It means the same on a slow disk and a fast one.
 pub struct DiskPressure {
-    high_reads_per_second: f64,
-    /// How many reads had needed the disk at the last look, and how many a second have lately.
-    reads: Mutex<(u64, f64)>,
+    busy_queue: f64,
+    /// The total wait of all reads at the last look, and the moving average of the queue's length.
+    state: Mutex<(Duration, f64)>,
     is_high: AtomicBool,
 }
 
 impl DiskPressure {
-    const MEMORY: Duration = Duration::from_secs(1);
+    const AVERAGE_OVER: Duration = Duration::from_secs(1);
+    /// No device gains from a deeper queue than this.
+    const SATURATED_QUEUE: f64 = 256.0;
 
-    pub fn new(high_reads_per_second: u64) -> DiskPressure {
-        let high_reads_per_second = high_reads_per_second as f64;
-        DiskPressure { high_reads_per_second, reads: Mutex::default(), is_high: false.into() }
+    pub fn new(busy_queue: f64) -> DiskPressure {
+        DiskPressure { busy_queue, state: Mutex::default(), is_high: false.into() }
     }
 
-    pub fn note(&self, reads_so_far: u64, elapsed: Duration) {
-        let (before, rate) = &mut *self.reads.lock();
-        let reads = (reads_so_far - std::mem::replace(before, reads_so_far)) as f64;
-        let memory = Self::MEMORY.as_secs_f64();
-        *rate = (*rate * memory + reads) / (memory + elapsed.as_secs_f64());
-        self.is_high.store(*rate >= self.high_reads_per_second, Relaxed);
+    /// The last call was `elapsed` ago. Returns whether the disk is saturated.
+    pub fn update(&self, total_wait: Duration, elapsed: Duration) -> bool {
+        let (wait_before, queue) = &mut *self.state.lock();
+        let waited = total_wait.saturating_sub(std::mem::replace(wait_before, total_wait));
+        let memory = Self::AVERAGE_OVER.as_secs_f64();
+        *queue = (*queue * memory + waited.as_secs_f64()) / (memory + elapsed.as_secs_f64());
+        self.is_high.store(*queue >= self.busy_queue, Relaxed);
+        *queue >= Self::SATURATED_QUEUE
     }
 
     pub fn is_high(&self) -> bool {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -28,9 +29,20 @@ const WAIT_MICROS: [u64; BOUNDS] = [
 /// The farthest place that a read had to go to.
 const SOURCES: [&str; 3] = ["memory", "disk", "store"];
 
+/// Recent reads are those of the last one to two periods of this length.
+const RECENT: Duration = Duration::from_secs(5);
+
 /// Clones share the counts.
 #[derive(Clone, Debug, Default)]
-pub struct ReadMetrics(Arc<ThreadLocal<OneThread>>);
+pub struct ReadMetrics(Arc<ThreadLocal<OneThread>>, Arc<Mutex<Checkpoints>>);
+
+/// The counts of all waits at two earlier times, of which the newer is dated.
+#[derive(Debug, Default)]
+struct Checkpoints {
+    older: [u64; BOUNDS + 1],
+    newer: [u64; BOUNDS + 1],
+    taken_at: Option<Instant>,
+}
 
 #[derive(Debug, Default)]
 #[repr(align(128))]
@@ -87,6 +99,32 @@ impl ReadMetrics {
         std::array::from_fn(|source| self.total(|own| &own.waits[source]).1.iter().sum())
     }
 
+    /// How long all reads together have waited for the disk.
+    pub fn disk_wait(&self) -> Duration {
+        Duration::from_micros(self.total(|own| &own.waits[1]).0)
+    }
+
+    /// The upper bound of the bucket that holds the 99th percentile of recent reads' waits for
+    /// bytes, or zero if there were none.
+    pub fn recent_p99(&self, now: Instant) -> Duration {
+        let by_source = [0, 1, 2].map(|source| self.total(|own| &own.waits[source]).1);
+        let counts: [u64; BOUNDS + 1] =
+            std::array::from_fn(|at| by_source.iter().map(|it| it[at]).sum());
+        let checkpoints = &mut *self.1.lock();
+        if checkpoints.taken_at.is_none_or(|taken_at| now >= taken_at + RECENT) {
+            *checkpoints =
+                Checkpoints { older: checkpoints.newer, newer: counts, taken_at: Some(now) };
+        }
+        let recent =
+            || counts.iter().zip(checkpoints.older).map(|(now, then)| now.saturating_sub(then));
+        let (all, mut so_far) = (recent().sum::<u64>(), 0);
+        let bucket = recent().position(|count| {
+            so_far += count;
+            so_far > 0 && 100 * so_far >= 99 * all
+        });
+        Duration::from_micros(bucket.map_or(0, |bucket| WAIT_MICROS[bucket.min(BOUNDS - 1)]))
+    }
+
     fn total(&self, which: impl Fn(&OneThread) -> &Histogram) -> (u64, [u64; BOUNDS + 1]) {
         let add = |cell: &dyn Fn(&Histogram) -> &AtomicU64| {
             self.0.iter().fold(0, |sum, own| cell(which(own)).load(Relaxed).wrapping_add(sum))
@@ -131,6 +169,19 @@ fn write(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_percentile_forgets_reads_after_two_periods() {
+        let (metrics, began) = (ReadMetrics::default(), Instant::now());
+        let stats = ReadStats { layers: 1, records: 1, waited_on_store: false };
+        let record = |reads, wait| (0..reads).for_each(|_| metrics.record_read(&stats, wait));
+        assert_eq!(metrics.recent_p99(began), Duration::ZERO);
+        record(98, None);
+        record(2, Some(Duration::from_micros(700)));
+        assert_eq!(metrics.recent_p99(began + RECENT), Duration::from_millis(1));
+        record(1, None);
+        assert_eq!(metrics.recent_p99(began + 2 * RECENT), Duration::from_micros(10));
+    }
 
     #[test]
     fn the_reads_of_every_thread_are_added_up_by_source() {

@@ -10,19 +10,34 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::ready;
 
+use tokio::sync::{Semaphore, SemaphorePermit};
+
 /// The records that a task handles before it yields. A small record takes about 50 ns, and one of
 /// 8 KB up to 3 µs, so a slice lasts between 0.1 and 6 ms.
 pub const RECORDS_PER_SLICE: usize = 2048;
+/// The blocks of long chains that one task loads at once, about 8 MB. A read of 256 pages can need
+/// 230 MB, whose downloads would all queue ahead of other tenants' on the background threads.
+const BLOCKS_AT_ONCE: usize = 1024;
+/// A page that needs at most this many blocks is read without waiting for the task's other pages.
+const UNCOUNTED_BLOCKS: usize = 8;
 
 /// The work that one task has done since it last yielded.
 ///
 /// Futures that the task runs concurrently share one `TimeSlice`, and all of them stop when it is
 /// spent. The counters are atomic only so that such a task can move between threads.
-#[derive(Default)]
 pub struct TimeSlice {
     records: AtomicUsize,
     /// How many slices have ended.
     number: AtomicUsize,
+    /// How many more blocks of long chains the task may load.
+    blocks: Semaphore,
+}
+
+impl Default for TimeSlice {
+    fn default() -> TimeSlice {
+        let blocks = Semaphore::new(BLOCKS_AT_ONCE);
+        TimeSlice { records: AtomicUsize::new(0), number: AtomicUsize::new(0), blocks }
+    }
 }
 
 impl TimeSlice {
@@ -62,6 +77,14 @@ impl TimeSlice {
             work.as_mut().poll(context)
         })
         .await
+    }
+
+    /// Waits until the task may load this many blocks, which it may hold as long as the result.
+    pub async fn reserve_blocks(&self, blocks: usize) -> Option<SemaphorePermit<'_>> {
+        if blocks <= UNCOUNTED_BLOCKS {
+            return None;
+        }
+        self.blocks.acquire_many(blocks.min(BLOCKS_AT_ONCE) as u32).await.ok()
     }
 
     /// Counts work that has just been done, and yields if that has spent the slice.

@@ -28,6 +28,7 @@ use crate::state::lag::Lag;
 use crate::state::layer_report::{self, Leaving};
 use crate::state::log::Log;
 use crate::state::lsn_waiters::LsnWaiters;
+use crate::state::read_watermark::ReadWatermark;
 use crate::state::traffic::TrafficCounter;
 use crate::state::view::View;
 use crate::sync::ArcSwap;
@@ -62,8 +63,6 @@ pub struct Attachment {
     pub appending: Arc<tokio::sync::Mutex<()>>,
     /// This tenant's share of [`Context::undurable`].
     pub undurable: Meter,
-    /// Memory that its waiting reads hold.
-    pub waiting: Meter,
     pub committer: tokio::sync::Mutex<Committer>,
     /// Held by the one compaction that may touch the bottom of the history.
     pub compacting: tokio::sync::Mutex<()>,
@@ -76,6 +75,7 @@ pub struct Attachment {
     pub retiring: tokio::sync::Mutex<()>,
     pub wake: Wakers,
     pub traffic: TrafficCounter,
+    pub watermark: ReadWatermark,
     pub lag: Lag,
     pub leaving: Leaving,
     pub ended: CancellationToken,
@@ -94,6 +94,7 @@ pub struct Attachment {
 pub struct Wakers {
     pub flush_timer: Notify,
     pub inline_images: Notify,
+    pub page_cache_refresh: Notify,
     pub compactor: Notify,
     pub retention: Notify,
     pub sweeper: Notify,
@@ -116,7 +117,6 @@ impl Attachment {
             log: Mutex::new(Log { ingested: durable, ..Log::default() }),
             appending: Arc::default(),
             undurable: Meter::default(),
-            waiting: Meter::default(),
             committer: tokio::sync::Mutex::new(committer),
             compacting: tokio::sync::Mutex::default(),
             damage: Damage::default(),
@@ -124,6 +124,7 @@ impl Attachment {
             retiring: tokio::sync::Mutex::default(),
             wake: Wakers::default(),
             traffic: TrafficCounter::default(),
+            watermark: ReadWatermark::new(Instant::now(), durable.lsn),
             lag: Lag::default(),
             leaving: Leaving::default(),
             cancel_flag: CancelFlag::of(&ended),
@@ -146,6 +147,7 @@ impl Attachment {
     /// Lets reads in up to `ingested`, all of which the view must hold.
     pub fn publish_ingested(&self, ingested: Mark) {
         self.lag.record_ingested(ingested.lsn);
+        self.watermark.tick(Instant::now(), ingested.lsn);
         self.progress.send_if_modified(|progress| {
             progress.ingested = ingested;
             self.lsn_waiters.raise(ingested.lsn);

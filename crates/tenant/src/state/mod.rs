@@ -7,5 +7,6 @@ pub mod lag;
 pub mod layer_report;
 pub mod log;
 pub mod lsn_waiters;
+pub mod read_watermark;
 pub mod traffic;
 pub mod view;

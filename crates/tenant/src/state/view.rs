@@ -109,10 +109,10 @@ impl View {
         self.strata().flat_map(Stratum::tiles).map(|tile| &*tile.layer)
     }
 
-    /// Whether at least this many saved deltas lie above the newest image.
-    pub fn has_deltas_on_top(&self, count: usize) -> bool {
-        let newest = self.index.map().iter().rev().take(count);
-        newest.take_while(|stratum| stratum.kind() == StratumKind::Delta).count() == count
+    /// How many saved deltas lie above the newest image, counted up to `most`.
+    pub fn deltas_on_top(&self, most: usize) -> usize {
+        let newest = self.index.map().iter().rev().take(most);
+        newest.take_while(|stratum| stratum.kind() == StratumKind::Delta).count()
     }
 
     /// The layer in `object`, if the index names it.

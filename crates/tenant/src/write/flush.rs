@@ -19,7 +19,6 @@ use crate::shared::context::Context;
 use crate::state::attachment::Attachment;
 use crate::state::log::{ActiveMemtable, Log, Ready};
 use crate::write::inline_image::write_deferred_images;
-use crate::write::page_cache_refresh::retire_a_layer;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 
 /// Cutting chains may need the store, and a flush must not.
@@ -40,7 +39,7 @@ pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
         stretch.layer.freeze(end);
         log.carry_over = stretch.layer.carry_over();
         drop(attachment.spawn(|attachment| flush(attachment, stretch, end)));
-        drop(attachment.spawn(retire_a_layer));
+        attachment.wake.page_cache_refresh.notify_one();
     }
 }
 
@@ -110,6 +109,7 @@ async fn flush(
     let _ = timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)).await;
     let Written { stratum, waiting, .. } = write(&attachment, &layer, end).await;
     attachment.view.rcu(|view| view.with_flushed(&stratum));
+    layer.charge_to(&context.retained_memory);
     drop(layer);
     context.metrics.flushes.inc();
     context.metrics.flushed_bytes.inc_by(stratum.bytes());
@@ -124,8 +124,8 @@ async fn flush(
 async fn write(attachment: &Attachment, layer: &Memtable, end: Lsn) -> Written {
     let _turn = attachment.context.flush_turns.acquire().await;
     let pages = layer.pages().await;
-    let mut output = RunWriter::new(attachment, Destination::Disk, layer.memory_bytes());
-    output.spare_the_disk_of(pages.iter().map(|&(page, _)| page));
+    let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
+    output.skip_the_disk_if_cached(pages.iter().map(|&(page, _)| page));
     output.plan_for_misses(attachment.traffic.take_misses());
     output.reach(PageNo(0)).await;
     for (at, &(page, history)) in pages.iter().enumerate() {
@@ -150,7 +150,7 @@ async fn upload(
     staged: Staged,
     mut upload: Upload,
 ) -> Result<Uploaded, Error> {
-    let Context { upload_memory, store, .. } = &*attachment.context;
+    let Context { upload_memory, store, disk_pressure, .. } = &*attachment.context;
     let buffer_bytes = staged.layer().bytes.min(UPLOAD_BUFFER_BYTES);
     let _share = attachment.upload_share.borrow(buffer_bytes).await;
     let _memory = upload_memory.borrow(buffer_bytes).await;
@@ -160,7 +160,10 @@ async fn upload(
             upload.push(piece).await;
         }
         match upload.finish(staged.layer().clone()).await {
-            Ok(uploaded) => return Ok(uploaded),
+            Ok(uploaded) => {
+                staged.release(disk_pressure.is_high());
+                return Ok(uploaded);
+            }
             Err(UploadError::PartsLost(object)) => upload = store.upload(object),
             Err(error) => return Err(attachment.abandon(&error)),
         }

@@ -1,5 +1,6 @@
 //! The write path after an append: memtables become layer files, and the page cache follows.
 
+pub mod backpressure;
 pub mod flush;
 pub mod inline_image;
 pub mod page_cache_refresh;

@@ -1,31 +1,33 @@
-//! Keeps materialized pages current, so that a read near the tip needs no file at all.
+//! Keeps the page cache current, so that a read near the tip needs no file at all.
 //!
-//! A view's *recent* layers are the end of the log, in memory. What always holds is that **a kept
-//! page lacks no change from before the recent layers.** So a read takes the cached page and applies
-//! what the recent layers have after it. Compaction, which replaces files and makes their cached
-//! blocks useless, does not touch any of this.
+//! A view's *recent* memtables are the end of the log, whether or not they have been flushed. The
+//! invariant is that **a cached page lacks no change from before the recent memtables.** So a read
+//! takes the cached page and applies what the recent memtables have after it. Compaction, which
+//! replaces files and makes their cached blocks useless, does not touch any of this.
 //!
-//! Before a layer stops being recent, its records are applied to those of its pages that are kept.
-//! The *floor* is raised to its end first, and a page that was built below the floor is not kept,
-//! so none can slip in behind that pass.
+//! The oldest recent memtable is *retired* once no read is asking for a position within it, as the
+//! [read watermark](crate::state::read_watermark) tells. Its records are first applied to those of
+//! its pages that are cached. Before that, the page cache's *floor* is raised to the memtable's end.
+//! A page that was built below the floor is not cached, so none can slip in behind that pass.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tidewell_cache::{PageCache, Pending};
 use tidewell_layer::Version;
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo, Redo};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::memtable::{Memtable, VersionList};
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
+use crate::state::read_watermark::WINDOW;
 use crate::state::view::View;
 use crate::sync::ArcSwap;
 
-/// Computes read a little behind the tip, where a page that has been brought forward is no use.
-const LINGER: Duration = Duration::from_millis(300);
-/// Every read looks in each recent layer, so a tenant that flushes without pause keeps few.
-const MAX_LINGERING: usize = 4;
+/// Every read looks in each recent memtable, so a tenant that flushes without pause keeps few.
+const MAX_RECENT: usize = 16;
 /// Most reads that hold a view are over by then.
 const READ_TIME: Duration = Duration::from_millis(50);
 const LARGE_BYTES: u64 = 4 << 20;
@@ -47,20 +49,41 @@ pub fn will_stay_cached(
         })
 }
 
-/// A job for each layer that is frozen. It retires the oldest, which is that one or is frozen too.
-pub async fn retire_a_layer(attachment: Arc<Attachment>) -> Result<(), Error> {
-    if attachment.view.load().recent.len() <= MAX_LINGERING {
-        tokio::time::sleep(LINGER).await;
+/// A standing job that retires frozen memtables, oldest first.
+pub async fn refresh_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
+    loop {
+        let woken = attachment.wake.page_cache_refresh.notified();
+        let oldest_end = attachment.view.load().recent.first().and_then(|oldest| oldest.end());
+        match oldest_end {
+            None => woken.await,
+            Some(end) if is_due(&attachment, end) => Box::pin(retire(&attachment)).await,
+            Some(_) => drop(Box::pin(timeout(WINDOW / 2, woken)).await),
+        }
     }
+}
+
+/// Whether reads have passed the oldest recent memtable, which ends at `end`, or else the tenant
+/// cannot afford to wait for them. It may keep as much of the log's memory as is still free.
+fn is_due(attachment: &Attachment, end: Lsn) -> bool {
+    let Attachment { context, watermark, view, .. } = attachment;
+    watermark.tick(Instant::now(), attachment.progress().ingested.lsn);
+    let recent = &view.load().recent;
+    let frozen = recent.iter().filter(|layer| layer.end().is_some());
+    let free_bytes = context.config.log_memory_bytes.saturating_sub(context.log_memory_bytes());
+    watermark.get() >= end
+        || recent.len() > MAX_RECENT
+        || frozen.map(|layer| layer.memory_bytes()).sum::<u64>() > free_bytes
+}
+
+async fn retire(attachment: &Attachment) {
     let alone = attachment.retiring.lock().await;
     let context = &attachment.context;
     let layer = retire_oldest(&attachment.view, &*context.redo, || context.give_way()).await;
     drop(alone);
     // Freeing a large layer takes milliseconds, so a reader should not be the last to let go.
     if layer.memory_bytes() > LARGE_BYTES {
-        tokio::time::sleep(READ_TIME).await;
+        tokio::spawn(sleep(READ_TIME).map(|()| drop(layer)));
     }
-    Ok(())
 }
 
 /// Applies the oldest recent layer to the cached pages, and then takes it out of the `current` view.

@@ -27,8 +27,9 @@ const BYTES_PER_TURN: usize = 64 << 10;
 /// Where the layers go as they are written.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Destination {
-    /// Pinned on the disk, to be uploaded afterwards, so that the store is not needed yet.
-    Disk,
+    /// Pinned in the cache, to be uploaded afterwards, so that a flush waits for neither the store
+    /// nor the disk.
+    Pinned,
     /// Uploaded, and kept on the disk too if there is room.
     DiskAndStore,
     /// Uploaded only, because few reads will want them.
@@ -52,7 +53,7 @@ struct Current {
 pub struct RunWriter<'a> {
     attachment: &'a Attachment,
     destination: Destination,
-    is_spared: bool,
+    skips_the_disk: bool,
     layer_bytes: u64,
     expected_bytes: u64,
     expected_misses: usize,
@@ -70,7 +71,7 @@ impl<'a> RunWriter<'a> {
         RunWriter {
             attachment,
             destination,
-            is_spared: false,
+            skips_the_disk: false,
             layer_bytes: attachment.layer_bytes(),
             expected_bytes,
             expected_misses: 0,
@@ -90,14 +91,14 @@ impl<'a> RunWriter<'a> {
     }
 
     /// Leaves the new layers off the disk, if it is busy and reads of `pages` will not need them.
-    pub fn spare_the_disk_of(&mut self, pages: impl ExactSizeIterator<Item = PageNo>) {
+    pub fn skip_the_disk_if_cached(&mut self, pages: impl ExactSizeIterator<Item = PageNo>) {
         let Context { config, disk_pressure, metrics, .. } = &*self.attachment.context;
-        self.is_spared = self.expected_bytes >= config.least_spared_bytes
+        self.skips_the_disk = self.expected_bytes >= config.least_skipped_bytes
             && disk_pressure.is_high()
             && will_stay_cached(self.attachment, pages);
-        let is_flush = self.destination == Destination::Disk;
-        let spared = if is_flush { &metrics.spared_flushes } else { &metrics.spared_images };
-        spared.inc_by(self.is_spared.into());
+        let is_flush = self.destination == Destination::Pinned;
+        let counter = if is_flush { &metrics.diskless_flushes } else { &metrics.diskless_images };
+        counter.inc_by(self.skips_the_disk.into());
     }
 
     /// Makes sure that a new layer covers `page`, which must be above all that were added.
@@ -114,12 +115,12 @@ impl<'a> RunWriter<'a> {
         }
         self.current.get_or_insert_with(|| {
             let Attachment { context, names, namespace, .. } = self.attachment;
-            let (object, pinned) = (names.next(), self.destination == Destination::Disk);
+            let (object, pinned) = (names.next(), self.destination == Destination::Pinned);
             let stage = || {
                 let mut staging =
                     context.cache.stage(namespace.tenant.clone(), object.id(), pinned);
-                if self.is_spared {
-                    staging.spare_the_disk();
+                if self.skips_the_disk {
+                    staging.skip_the_disk();
                 }
                 staging
             };
@@ -152,7 +153,7 @@ impl<'a> RunWriter<'a> {
         self.bytes_this_turn = 0;
         let Current { writer, staging, upload, .. } = self.current.as_mut().expect("it has bytes");
         while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
-            if self.destination != Destination::Disk {
+            if self.destination != Destination::Pinned {
                 upload.push(extent.clone()).await;
             }
             if let Some(staging) = staging {
@@ -188,10 +189,10 @@ impl<'a> RunWriter<'a> {
             Some(staging) => {
                 let staged = staging.finish(finished).await;
                 let layer = staged.layer().clone();
-                if self.is_spared {
+                if self.skips_the_disk {
                     self.attachment.context.cache.skip_admission(&layer);
                 }
-                if self.destination == Destination::Disk {
+                if self.destination == Destination::Pinned {
                     self.tiles.push(Tile { first_page, layer });
                     return self.waiting.push((staged, upload));
                 }

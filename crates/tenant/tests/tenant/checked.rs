@@ -119,8 +119,10 @@ impl Checked {
         self.append(entries).await;
     }
 
+    /// Also waits for the writes to the disk, so that a test knows which files there are.
     pub async fn flush(&self) {
         assert_eq!(self.tenant.flush(Some(self.end()), WAIT).await.unwrap().durable, self.end());
+        self.tenant.finish_disk_writes().await;
     }
 
     pub async fn compact(&self) {

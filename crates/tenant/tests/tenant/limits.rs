@@ -86,7 +86,7 @@ fn memory_pressure_flushes_the_largest_tenants_and_ingest_goes_on() {
 fn a_flush_for_want_of_memory_puts_off_the_next_by_age_for_a_whole_period() {
     simulate(async {
         let server = Server::new(Setup::manual().with(|config| {
-            (config.max_undurable_age, config.log_memory_bytes) = (MINUTE, 1 << 20);
+            (config.max_undurable_age, config.log_memory_bytes) = (MINUTE, (4 << 20) / 3);
         }));
         let mut large = Checked::create(&server, "large").await;
         let mut others = Vec::new();

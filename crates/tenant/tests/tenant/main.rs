@@ -12,6 +12,7 @@ mod leaks;
 mod limits;
 mod memory;
 mod model;
+mod overload;
 mod preemption;
 mod random;
 mod reads;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use prometheus_client::registry::Registry;
 use tempfile::TempDir;
-use tidewell_cache::{self as cache, LayerCache};
+use tidewell_cache::{self as cache, FileSystem, LayerCache};
 use tidewell_remote::testing::{Faults, Hold, Kind, Logged, TestBucket};
 use tidewell_remote::{Store, StoreOptions};
 use tidewell_tenant::{Config, Host};
@@ -60,6 +60,8 @@ pub struct Setup {
     pub faults: Faults,
     /// Whether compactions start without being asked for.
     pub compacts: bool,
+    /// Stands between the cache and its directory.
+    pub wrap_files: fn(Arc<dyn FileSystem>) -> Arc<dyn FileSystem>,
 }
 
 impl Setup {
@@ -77,6 +79,7 @@ impl Setup {
             part_bytes: 8 << 20,
             faults: Faults::default(),
             compacts: true,
+            wrap_files: |files| files,
         }
     }
 
@@ -219,7 +222,7 @@ impl Server {
         };
         let store = Store::new(bucket.clone(), options);
         let cache = cache::Config {
-            files: cache::LocalFiles::under(directory.path()).unwrap(),
+            files: (setup.wrap_files)(cache::LocalFiles::under(directory.path()).unwrap()),
             directory: directory.path().to_owned(),
             disk_bytes: setup.disk_bytes,
             cache_bytes: setup.config.cache_memory_bytes.min(16 << 20),

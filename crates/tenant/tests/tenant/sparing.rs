@@ -12,7 +12,7 @@ const PAGES: u64 = 100;
 /// Its disk always counts as busy, and no stratum is too small to be left off it.
 fn busy() -> Setup {
     Setup { disk_bytes: 64 << 20, ..Setup::manual() }
-        .with(|config| (config.busy_disk_reads, config.least_spared_bytes) = (0, 0))
+        .with(|config| (config.busy_disk_queue, config.least_skipped_bytes) = (0.0, 0))
 }
 
 /// A tenant whose pages are all kept, and not yet flushed.
@@ -31,7 +31,7 @@ async fn begin_flush(checked: &Checked) {
 }
 
 fn spared(server: &Server) -> u64 {
-    server.metric("spared_flushes_total")
+    server.metric("diskless_flushes_total")
 }
 
 /// How much of the newest stratum is on this machine.
@@ -116,8 +116,8 @@ fn while_the_store_is_down_spared_flushes_spill_to_the_disk_and_memory_stays_bou
 
 #[test]
 fn a_flush_goes_to_the_disk_if_that_is_calm_or_the_flush_small_or_its_pages_not_kept() {
-    let calm = busy().with(|config| config.busy_disk_reads = 1);
-    let choosy = busy().with(|config| config.least_spared_bytes = 8 << 20);
+    let calm = busy().with(|config| config.busy_disk_queue = 1.0);
+    let choosy = busy().with(|config| config.least_skipped_bytes = 8 << 20);
     for (setup, kept) in [(calm, PAGES), (choosy, PAGES), (busy(), PAGES - 10)] {
         simulate(async {
             let server = Server::new(setup);
@@ -200,7 +200,7 @@ fn spared_images_leave_no_file_and_are_exact_after_an_eviction_and_a_crash() {
         server.host.pause_compaction(false);
         // A busy disk puts compaction off.
         sleep(2 * MINUTE).await;
-        assert_eq!((server.metric("spared_images_total"), depth(&checked)), (1, 0));
+        assert_eq!((server.metric("diskless_images_total"), depth(&checked)), (1, 0));
         assert_eq!(local_bytes(&server, &checked), 0);
         checked.tenant.evict().await;
         checked.check_history().await;
@@ -212,29 +212,36 @@ fn spared_images_leave_no_file_and_are_exact_after_an_eviction_and_a_crash() {
 }
 
 #[test]
-fn snapshots_take_turns_on_a_busy_disk_and_one_that_is_detached_passes_its_turn_on() {
+fn a_snapshot_waits_for_compaction_memory_and_gets_that_of_one_which_is_detached() {
     simulate(async {
-        let server = Server::new(busy().layers_of(256 << 10));
-        let (first, second) =
-            (due_for_images(&server, "a").await, due_for_images(&server, "b").await);
+        let setup = busy().layers_of(256 << 10).with(|config| config.compaction_memory_bytes = 2);
+        let server = Server::new(setup);
+        let mut tenants = Vec::new();
+        for name in ["a", "b", "c"] {
+            tenants.push(due_for_images(&server, name).await);
+        }
         sleep(2 * MINUTE).await;
         let uploads = server.bucket.hold(is_layer_write);
         server.bucket.take_log();
         server.host.pause_compaction(false);
         settle().await;
-        let begun = || server.metric("spared_images_total");
-        assert_eq!((begun(), server.metric("queued_snapshots_total")), (1, 1));
+        let begun = || server.metric("diskless_images_total");
+        assert_eq!(begun(), 2, "each job counts for half of the memory");
 
         let key = server.bucket.take_log().into_iter().find(is_layer_write).unwrap().key;
-        let (holder, waiter) =
-            if key.starts_with("objects/a/") { (first, second) } else { (second, first) };
+        let holds =
+            |it: &Checked| key.starts_with(&format!("objects/{}/", it.tenant.namespace().tenant));
+        let holder = tenants.remove(tenants.iter().position(holds).unwrap());
         server.host.detach(&holder.tenant.namespace().tenant, holder.tenant.generation()).await;
         settle().await;
-        assert_eq!(begun(), 2);
+        assert_eq!(begun(), 3);
         drop(uploads);
         settle().await;
-        assert_eq!((server.metric("images_from_cache_total"), depth(&waiter)), (1, 0));
-        waiter.tenant.evict().await;
-        waiter.check_history().await;
+        assert_eq!(server.metric("images_from_cache_total"), 2);
+        for checked in &tenants {
+            assert_eq!(depth(checked), 0);
+            checked.tenant.evict().await;
+            checked.check_history().await;
+        }
     });
 }

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use serde_json::json;
-use tidewell_protocol::http::ServerInfo;
+use tidewell_protocol::http::{ServerInfo, ThrottledTenant};
 
 use super::connect::Connect;
 use super::node::state;
@@ -20,9 +20,19 @@ pub async fn run(Args { connect }: Args) -> Result<()> {
     let tenants: u64 = servers.iter().map(|server| server.tenants).sum();
     let undurable_bytes: u64 = live().map(|server| server.status.undurable_bytes).sum();
 
-    let headings =
-        ["SERVER", "STATE", "TENANTS", "NOT DURABLE", "LAG", "MEMORY", "DISK", "READS", "CACHED"];
-    let text = format!(
+    let headings = [
+        "SERVER",
+        "STATE",
+        "TENANTS",
+        "NOT DURABLE",
+        "LAG",
+        "MEMORY",
+        "DISK",
+        "READS",
+        "CACHED",
+        "P99",
+    ];
+    let mut text = format!(
         "{}: servers alive {}/{}, tenants {tenants}, log not yet durable {}\n\n{}",
         connect.url,
         live().count(),
@@ -30,12 +40,23 @@ pub async fn run(Args { connect }: Args) -> Result<()> {
         size(undurable_bytes),
         table(headings, servers.iter().map(row)),
     );
+    text.extend(live().flat_map(throttled));
     let answer =
         json!({"tenants": tenants, "undurable_bytes": undurable_bytes, "servers": servers});
     connect.format.print(&answer, text)
 }
 
-fn row(server: &ServerInfo) -> [String; 9] {
+/// A line for each tenant that the server names as throttled, and one for the others.
+fn throttled(ServerInfo { server, status, .. }: &ServerInfo) -> Vec<String> {
+    let named = status.throttled.iter().map(|ThrottledTenant { tenant, cause }| {
+        format!("\nserver {server} is throttling {tenant}: {cause}")
+    });
+    let others = status.throttled_tenants.saturating_sub(status.throttled.len() as u64);
+    let others = (others > 0).then(|| format!("\nserver {server} is throttling {others} more"));
+    named.chain(others).collect()
+}
+
+fn row(server: &ServerInfo) -> [String; 10] {
     let status = &server.status;
     let percent = |part: u64, whole: u64| 100.0 * part as f64 / whole.max(1) as f64;
     let used = |bytes, budget| format!("{} ({:.0}%)", size(bytes), percent(bytes, budget));
@@ -62,5 +83,9 @@ fn row(server: &ServerInfo) -> [String; 9] {
         known(used(status.disk_bytes, status.disk_budget_bytes)),
         known(reads.to_string()),
         known(if reads == 0 { "-".into() } else { format!("{:.1}%", percent(cached, reads)) }),
+        known(match status.read_p99_us {
+            0 => "-".into(),
+            micros => format!("{} ms", micros as f64 / 1000.0),
+        }),
     ]
 }

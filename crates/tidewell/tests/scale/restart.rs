@@ -34,6 +34,8 @@ impl Fleet {
             tenant
         };
         let tenants = for_all(0..files.div_ceil(FILES_A_TENANT), create).await;
+        eventually("the layers were written", async || rig.metric("unwritten_bytes").await == 0)
+            .await;
         let fleet = Fleet { tenants, files: rig.files() };
         assert!(fleet.files.len() as u64 >= files, "{} files", fleet.files.len());
         fleet

@@ -1,0 +1,132 @@
+//! The memory budgets for requests that wait, and the one rule by which they admit a request.
+//!
+//! A request is admitted if its holder has no more of the budget than is still free. This is the
+//! *dynamic threshold* that network switches use for their shared buffers (Choudhury and Hahne).
+//! One flooding holder can take half of a budget and `n` of them `n / (n + 1)`, so a holder with
+//! few waiting requests always finds room, and no list of active holders has to be kept. A holder
+//! with none is admitted even to a full budget, up to a quarter beyond it.
+
+use tidewell_memory::{Charge, Meter};
+
+/// What a request is waiting for. Each kind has its own budget, so that none can crowd out another.
+/// For example, reads that wait for log must leave room for the appends that bring it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WaitKind {
+    /// A read that has not begun, and so has no buffers. It waits for its turn on the processor,
+    /// for its position to be ingested, or for its tenant to be attached.
+    QueuedRead,
+    /// A read that waits for the disk or the store, a large read from its admission on, or an
+    /// answer that waits for its socket.
+    ActiveRead,
+    /// An append, a flush or a watch.
+    Log,
+}
+
+impl WaitKind {
+    pub const ALL: [WaitKind; 3] = [WaitKind::QueuedRead, WaitKind::ActiveRead, WaitKind::Log];
+
+    /// Its label in metrics.
+    pub fn label(self) -> &'static str {
+        match self {
+            WaitKind::QueuedRead => "queued_read",
+            WaitKind::ActiveRead => "active_read",
+            WaitKind::Log => "log",
+        }
+    }
+}
+
+/// The bytes that one holder, or the whole server, has of each budget. Clones share the counts.
+#[derive(Clone, Default)]
+pub struct Holdings([Meter; WaitKind::ALL.len()]);
+
+impl Holdings {
+    pub fn bytes(&self, kind: WaitKind) -> u64 {
+        self.0[kind as usize].bytes()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|meter| meter.bytes() == 0)
+    }
+}
+
+/// Memory that counts against a budget and against its holder until this is dropped.
+pub struct Reservation {
+    _charges: [Charge; 2],
+}
+
+/// The server's three budgets.
+#[derive(Clone)]
+pub struct WaitBudgets {
+    /// The size of each one.
+    limit_bytes: u64,
+    used: Holdings,
+}
+
+impl WaitBudgets {
+    pub fn new(limit_bytes: u64) -> WaitBudgets {
+        WaitBudgets { limit_bytes, used: Holdings::default() }
+    }
+
+    pub fn used(&self) -> &Holdings {
+        &self.used
+    }
+
+    /// Whether a holder may start another wait. Its bytes are looked up only if they can matter.
+    pub fn has_room(&self, kind: WaitKind, held_bytes: impl FnOnce() -> u64) -> bool {
+        let used_bytes = self.used.bytes(kind);
+        used_bytes < self.limit_bytes / 2 || admits(held_bytes(), used_bytes, self.limit_bytes)
+    }
+
+    pub fn reserve(&self, kind: WaitKind, holder: &Holdings, bytes: usize) -> Reservation {
+        let charge = |holdings: &Holdings| holdings.0[kind as usize].charge(bytes as u64);
+        Reservation { _charges: [charge(&self.used), charge(holder)] }
+    }
+}
+
+/// Any room admits a request of any size, so the bound is passed by at most one request for
+/// each thread. Demanding room for the whole request would let small ones starve a large one.
+fn admits(held_bytes: u64, used_bytes: u64, limit_bytes: u64) -> bool {
+    held_bytes <= limit_bytes.saturating_sub(used_bytes) && used_bytes < limit_bytes / 4 * 5
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Lets the holders take turns to reserve a kilobyte until all of them are refused.
+    fn flood(budgets: &WaitBudgets, kind: WaitKind, holders: &[Holdings]) -> Vec<Reservation> {
+        let mut reservations = Vec::new();
+        loop {
+            let before = reservations.len();
+            for holder in holders {
+                if budgets.has_room(kind, || holder.bytes(kind)) {
+                    reservations.push(budgets.reserve(kind, holder, 1000));
+                }
+            }
+            if reservations.len() == before {
+                return reservations;
+            }
+        }
+    }
+
+    #[test]
+    fn any_number_of_floods_leaves_room_for_a_newcomer_and_in_the_other_budgets() {
+        for (floods, expected_bytes) in [(1, 601_000), (2, 801_000), (11, 1_101_000)] {
+            let budgets = WaitBudgets::new(1_200_000);
+            let holders = Vec::from_iter((0..floods).map(|_| Holdings::default()));
+            let reservations = flood(&budgets, WaitKind::QueuedRead, &holders);
+            assert_eq!(budgets.used().bytes(WaitKind::QueuedRead), expected_bytes);
+            assert!(budgets.has_room(WaitKind::QueuedRead, || 50_000));
+            assert!(budgets.has_room(WaitKind::Log, || holders[0].bytes(WaitKind::Log)));
+            drop(reservations);
+            assert!(budgets.used().is_empty() && holders.iter().all(Holdings::is_empty));
+        }
+    }
+
+    #[test]
+    fn holders_that_have_nothing_pass_a_budget_by_no_more_than_a_quarter() {
+        let budgets = WaitBudgets::new(100_000);
+        let holders = Vec::from_iter((0..1000).map(|_| Holdings::default()));
+        assert_eq!(flood(&budgets, WaitKind::ActiveRead, &holders).len(), 125);
+    }
+}

@@ -1,0 +1,327 @@
+//! The requests of one connection, from their admission until their answers are ready to be sent.
+//!
+//! ```text
+//!                     ┌────────────► queue ──► run ──► answer
+//!   read ──► admit ───┤                ▲        │ │      ▲
+//!                     └─ (idle: run)   └─ wait ◄┘ └► wait for the disk or the store
+//!                                     for log or attach
+//! ```
+//!
+//! Waiting reads are futures that the connection polls itself, and not tasks of the runtime. So a
+//! connection does a bounded amount of work in each *turn*, however many of its reads wake up at
+//! once, and it builds no more pages than its socket takes. Every wait is charged to a
+//! [budget](crate::admission::budget) before it begins.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tidewell_protocol::wire::{Frame, Operation, Pages, Request, Response, Target};
+use tidewell_types::{Error, PageNo, TenantName};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::admission::budget::{Reservation, WaitKind};
+use crate::admission::caller::Caller;
+use crate::admission::read_queue::{Next, ReadQueue};
+use crate::server::ServerRef;
+use crate::wire::handler::{Read, answer_log_request, refusal};
+use crate::wire::outbox::{self, Outbox};
+
+/// A turn ends after this many steps, or when the outbox is full. Running, resuming or refusing a
+/// read takes one step, and one more for each [`STEP_TIME`] that it lasts.
+const STEPS_PER_TURN: u32 = 48;
+const STEP_TIME: Duration = Duration::from_micros(10);
+/// A read may queue for the processor this long, even if it asked not to wait for log.
+const SHORTEST_QUEUE_DEADLINE: Duration = Duration::from_secs(1);
+/// A larger append would keep the connection's other tenants waiting for too long.
+const INLINE_APPEND_BYTES: usize = 256 << 10;
+/// The same on a thread that answers reads.
+const INLINE_APPEND_BYTES_AMONG_READS: usize = 8 << 10;
+/// What the future of a waiting request takes, and that of each page which it is building.
+const FUTURE_BYTES: usize = 2 << 10;
+
+/// How the wait of a read ends.
+enum Resumed {
+    Answered(Response),
+    /// Its tenant is attached and its position is ingested, so it goes back into the queue.
+    Ready(Read),
+}
+
+/// How many more steps the present turn allows. Clones share the count, and one thread uses them.
+#[derive(Clone)]
+struct Steps(Arc<AtomicU32>);
+
+impl Steps {
+    fn are_used_up(&self) -> bool {
+        self.0.load(Relaxed) == 0
+    }
+
+    /// Counts a piece of work that has just ended.
+    fn spend_since(&self, began: Instant) {
+        let steps = 1 + began.elapsed().div_duration_f32(STEP_TIME) as u16 as u32;
+        self.0.store(self.0.load(Relaxed).saturating_sub(steps), Relaxed);
+    }
+
+    /// Makes every poll of `future` count, and wait for the next turn if this one is used up.
+    fn limit<F: Future + ?Sized>(self, mut future: Pin<Box<F>>) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
+            if self.are_used_up() {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let began = Instant::now();
+            let polled = future.as_mut().poll(context);
+            self.spend_since(began);
+            polled
+        })
+    }
+}
+
+pub struct Requests {
+    pub server: ServerRef,
+    pub caller: Caller,
+    pub outbox: Outbox,
+    /// Whether the connection runs on a thread that answers reads.
+    pub is_among_reads: bool,
+    queue: ReadQueue<(u64, Read, Reservation)>,
+    waiting_reads: FuturesUnordered<BoxFuture<'static, (u64, Resumed)>>,
+    log_tasks: JoinSet<(u64, Response, Reservation)>,
+    steps: Steps,
+}
+
+impl Requests {
+    pub fn new(server: ServerRef, caller: Caller) -> Requests {
+        Requests {
+            server,
+            caller,
+            outbox: Outbox::default(),
+            is_among_reads: false,
+            queue: ReadQueue::default(),
+            waiting_reads: FuturesUnordered::new(),
+            log_tasks: JoinSet::new(),
+            steps: Steps(Arc::new(STEPS_PER_TURN.into())),
+        }
+    }
+
+    /// Whether every request that was admitted has its answer in the outbox.
+    pub fn are_all_answered(&self) -> bool {
+        self.queue.is_empty() && self.waiting_reads.is_empty() && self.log_tasks.is_empty()
+    }
+
+    pub fn begin_turn(&mut self) {
+        self.steps.0.store(STEPS_PER_TURN, Relaxed);
+    }
+
+    /// Whether the connection must send and let others run before it does any more work.
+    pub fn is_turn_over(&self) -> bool {
+        self.steps.are_used_up() || self.outbox.is_full()
+    }
+
+    /// Answers, starts, queues or refuses a request that has just arrived.
+    pub fn admit(&mut self, frame: &Frame, now: Instant) {
+        let id = frame.id;
+        let admitted = match Request::decode(frame) {
+            Ok(Request::Tenant { target, wait_ms, operation }) => {
+                let wait = Duration::from_millis(wait_ms.into());
+                self.admit_operation(id, target, wait, operation, now)
+            }
+            Ok(Request::Ping) => return self.outbox.push(id, Response::Pong),
+            Ok(Request::Token(token)) => (self.caller.present(&self.server.admission, &token))
+                .map(|()| self.outbox.push(id, Response::Pong)),
+            Err(why) => Err(Error::invalid(format!("the request is malformed: {why}"))),
+        };
+        self.refuse_on_error(id, admitted);
+    }
+
+    /// Goes on with reads that have woken up and with those in the queue, in alternation, until the
+    /// turn is over. If it is not over on return, then `context` is woken when there is more to do.
+    pub fn work(&mut self, context: &mut Context, now: Instant) -> std::io::Result<()> {
+        while let Poll::Ready(Some(finished)) = self.log_tasks.poll_join_next(context) {
+            let (id, response, _reservation) = finished?;
+            self.outbox.push(id, response);
+        }
+        while !self.is_turn_over() {
+            let has_resumed = self.resume_a_read(context, now);
+            let Some(next) = self.queue.pop(now) else {
+                if has_resumed { continue } else { break }
+            };
+            let (id, ran) = match next {
+                Next::Run((id, read, _)) => (id, self.run(id, read)),
+                Next::Expired((id, ..)) => {
+                    self.steps.spend_since(Instant::now());
+                    self.server.admission.expired_reads.inc();
+                    (id, Err(Error::overloaded("the read's deadline passed while it was queued")))
+                }
+            };
+            self.refuse_on_error(id, ran);
+        }
+        Ok(())
+    }
+
+    fn admit_operation(
+        &mut self,
+        id: u64,
+        target: Target,
+        wait: Duration,
+        operation: Operation,
+        now: Instant,
+    ) -> Result<(), Error> {
+        let wait = self.caller.check(&self.server.admission, &target.tenant, &operation, wait)?;
+        self.server.visits.note();
+        let Operation::Read { lsn, pages } = operation else {
+            return self.start_log_request(id, target, wait, operation);
+        };
+        // The outbox bounds the answers of small reads, but one large answer overshoots it by far.
+        let mut reserved = None;
+        if pages.len() * Pages::SLOT_BYTES > outbox::FULL_BYTES {
+            self.check_room(WaitKind::ActiveRead, &target.tenant)?;
+            reserved =
+                Some(self.reserve(WaitKind::ActiveRead, &target.tenant, active_bytes(&pages)));
+        }
+        let read = Read { target, lsn, pages, wait_until: now + wait, reserved };
+        if self.queue.is_empty() && !self.is_turn_over() {
+            return self.run(id, read);
+        }
+        self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
+        self.enqueue(id, read, now);
+        Ok(())
+    }
+
+    fn enqueue(&mut self, id: u64, read: Read, now: Instant) {
+        let tenant = read.target.tenant.clone();
+        // A queue's storage may be twice its length.
+        let bytes =
+            2 * size_of::<(u64, Read, Reservation)>() + size_of_val::<[PageNo]>(&read.pages);
+        let reservation = self.reserve(WaitKind::QueuedRead, &tenant, bytes);
+        let deadline = read.wait_until.max(now + SHORTEST_QUEUE_DEADLINE);
+        self.queue.push(tenant, now, deadline, (id, read, reservation));
+    }
+
+    fn run(&mut self, id: u64, read: Read) -> Result<(), Error> {
+        let began = Instant::now();
+        let started = self.start_read(id, read);
+        self.steps.spend_since(began);
+        started
+    }
+
+    /// Answers a read at once if it can. One that would have to wait and has no room for that is
+    /// refused before it has asked anything of the disk or the store.
+    fn start_read(&mut self, id: u64, read: Read) -> Result<(), Error> {
+        let Some(tenant) = read.tenant_if_ready(&self.server)? else {
+            return self.wait_until_ready(id, read);
+        };
+        if read.reserved.is_none()
+            && !self.has_room(WaitKind::ActiveRead, &read.target.tenant)
+            && !tenant.has_cached(read.lsn, &read.pages)
+        {
+            return Err(self.no_room(WaitKind::ActiveRead));
+        }
+        let name = read.target.tenant.clone();
+        let bytes = if read.reserved.is_some() { 0 } else { active_bytes(&read.pages) };
+        let mut answer = Box::pin(read.answer(tenant));
+        if let Some(pages) = answer.as_mut().now_or_never() {
+            return pages.map(|pages| self.outbox.push(id, Response::Pages(pages)));
+        }
+        let reservation = self.reserve(WaitKind::ActiveRead, &name, bytes);
+        let answer = self.steps.clone().limit(answer);
+        self.waiting_reads.push(Box::pin(async move {
+            let _reservation = reservation;
+            (id, Resumed::Answered(answer.await.map_or_else(refusal, Response::Pages)))
+        }));
+        Ok(())
+    }
+
+    fn wait_until_ready(&mut self, id: u64, read: Read) -> Result<(), Error> {
+        self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
+        let bytes = FUTURE_BYTES + size_of_val::<[PageNo]>(&read.pages);
+        let reservation = self.reserve(WaitKind::QueuedRead, &read.target.tenant, bytes);
+        let ready = self.steps.clone().limit(Box::pin(read.wait_until_ready(self.server.clone())));
+        self.waiting_reads.push(Box::pin(async move {
+            let _reservation = reservation;
+            (id, ready.await.map_or_else(|it| Resumed::Answered(refusal(it)), Resumed::Ready))
+        }));
+        Ok(())
+    }
+
+    /// False if no waiting read has finished its wait.
+    fn resume_a_read(&mut self, context: &mut Context, now: Instant) -> bool {
+        let Poll::Ready(Some((id, resumed))) = self.waiting_reads.poll_next_unpin(context) else {
+            return false;
+        };
+        match resumed {
+            Resumed::Answered(response) => self.outbox.push(id, response),
+            Resumed::Ready(read) => self.enqueue(id, read, now),
+        }
+        true
+    }
+
+    fn start_log_request(
+        &mut self,
+        id: u64,
+        target: Target,
+        wait: Duration,
+        operation: Operation,
+    ) -> Result<(), Error> {
+        let bytes = match &operation {
+            Operation::Append { entries, .. } => entries.len(),
+            _ => 0,
+        };
+        let inline_bytes =
+            if self.is_among_reads { INLINE_APPEND_BYTES_AMONG_READS } else { INLINE_APPEND_BYTES };
+        let tenant = target.tenant.clone();
+        let (server, highest_lsn) = (self.server.clone(), self.caller.highest_lsn(&operation));
+        let mut answer = Box::pin(answer_log_request(server, target, wait, highest_lsn, operation));
+        if bytes <= inline_bytes
+            && let Some(response) = answer.as_mut().now_or_never()
+        {
+            self.outbox.push(id, response);
+            return Ok(());
+        }
+        self.check_room(WaitKind::Log, &tenant)?;
+        let reservation = self.reserve(WaitKind::Log, &tenant, bytes + FUTURE_BYTES);
+        let task = async move { (id, answer.await, reservation) };
+        self.log_tasks.spawn_on(task, &self.server.threads.ingest);
+        Ok(())
+    }
+
+    fn has_room(&self, kind: WaitKind, tenant: &TenantName) -> bool {
+        self.server.admission.waiting.has_room(kind, || self.caller.held_bytes(kind, tenant))
+    }
+
+    fn check_room(&self, kind: WaitKind, tenant: &TenantName) -> Result<(), Error> {
+        if self.has_room(kind, tenant) { Ok(()) } else { Err(self.no_room(kind)) }
+    }
+
+    fn no_room(&self, kind: WaitKind) -> Error {
+        self.server.admission.refused[kind as usize].inc();
+        Error::overloaded(match kind {
+            WaitKind::QueuedRead => "too many of this tenant's reads are queued",
+            WaitKind::ActiveRead => {
+                "too many of this tenant's reads wait for the disk or the store"
+            }
+            WaitKind::Log => "too many of this tenant's appends, flushes and watches are waiting",
+        })
+    }
+
+    fn reserve(&mut self, kind: WaitKind, tenant: &TenantName, bytes: usize) -> Reservation {
+        self.server.admission.waiting.reserve(kind, self.caller.holdings(tenant), bytes)
+    }
+
+    fn refuse_on_error(&mut self, id: u64, result: Result<(), Error>) {
+        if let Err(error) = result {
+            self.outbox.push(id, refusal(error));
+        }
+    }
+}
+
+/// The memory that a read of these pages takes while it is in progress.
+fn active_bytes(pages: &[PageNo]) -> usize {
+    FUTURE_BYTES + pages.len() * (Pages::SLOT_BYTES + FUTURE_BYTES)
+}

@@ -1,0 +1,86 @@
+//! When a compaction that is due starts, which goes first, and how fast it runs.
+//!
+//! [`plan`](super::plan) decides what to compact. Everything here follows from one measure, the
+//! tenant's compaction [`Debt`], and from whether the server's disk or flushes are under pressure.
+//! All depths are multiples of [`DEPTH`]:
+//!
+//! | Deltas above the newest image | What happens |
+//! |---|---|
+//! | 6 | A job is due. It waits while readers need the disk, and then runs at a low duty cycle. |
+//! | 24 | The job no longer waits. Its duty cycle has been rising with the debt. |
+//! | 36 | The job runs without rest, and the tenant's appends begin to be delayed. |
+//! | 60 | The tenant's appends are held. |
+
+use std::time::Duration;
+
+use tidewell_layer::{Stratum, StratumKind};
+
+use super::plan::{DEPTH, MAX_DEPTH};
+
+/// A job is put off for at most this long.
+const LONGEST_DEFERRAL: Duration = Duration::from_secs(60);
+/// In the queue for memory, each unit of debt counts as much as having waited this long.
+const HEAD_START_PER_DEBT: Duration = Duration::from_secs(20);
+/// Under pressure, a job with no debt rests this many times as long as it works. Otherwise it rests
+/// as long as it works.
+const REST_UNDER_PRESSURE: f64 = 7.0;
+/// A step that waited for the store says nothing about the load that it caused.
+const LONGEST_REST: Duration = Duration::from_millis(200);
+
+/// How many deltas lie above a tenant's newest image. Small deltas count as a fraction of one,
+/// because a job merges hundreds of them in a moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
+pub struct Debt(pub f64);
+
+impl Debt {
+    pub const SLOWS_INGEST: Debt = Debt(6.0 * DEPTH as f64);
+    pub const STOPS_INGEST: Debt = Debt(10.0 * DEPTH as f64);
+
+    /// Of strata that are given newest first. Deltas count in full if on average they have an
+    /// eighth of `layer_bytes`.
+    pub fn of<'a>(downward: impl Iterator<Item = &'a Stratum>, layer_bytes: u64) -> Debt {
+        let deltas = downward.take_while(|stratum| stratum.kind() == StratumKind::Delta);
+        let deltas = deltas.take(Debt::STOPS_INGEST.0 as usize);
+        let (count, bytes) =
+            deltas.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.bytes()));
+        Debt(f64::from(count).min(8.0 * bytes as f64 / layer_bytes as f64))
+    }
+
+    pub fn max(self, other: Debt) -> Debt {
+        Debt(self.0.max(other.0))
+    }
+
+    /// How far a job with this debt goes ahead of one with none that began to wait at the same time.
+    /// So the job that would unblock a writer runs first, and no job waits for ever.
+    pub fn head_start(self) -> Duration {
+        HEAD_START_PER_DEBT.mul_f64(self.0)
+    }
+}
+
+/// Whether a job that would rather wait may do so, with `depth` deltas above the newest image.
+pub fn may_defer(depth: usize, waited: Duration) -> bool {
+    depth < MAX_DEPTH && waited < LONGEST_DEFERRAL
+}
+
+/// How long a job rests after a step that took `worked`. This paces compaction by the measured cost
+/// of its own steps, so it needs no assumed rate of the disk or the processor.
+pub fn rest_after(worked: Duration, debt: Debt, is_under_pressure: bool) -> Duration {
+    let slack = (1.0 - debt.0 / Debt::SLOWS_INGEST.0).max(0.0);
+    let ratio = if is_under_pressure { REST_UNDER_PRESSURE } else { 1.0 };
+    worked.mul_f64(slack * ratio).min(LONGEST_REST)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_speeds_up_with_its_debt_and_no_longer_rests_once_ingest_is_being_slowed() {
+        let rest_ms = |debt, is_under_pressure| {
+            rest_after(Duration::from_millis(12), Debt(debt), is_under_pressure).as_millis()
+        };
+        assert_eq!([0.0, 18.0, 36.0, 60.0].map(|debt| rest_ms(debt, true)), [84, 42, 0, 0]);
+        assert_eq!([0.0, 18.0, 36.0, 60.0].map(|debt| rest_ms(debt, false)), [12, 6, 0, 0]);
+        assert_eq!(rest_after(Duration::from_secs(60), Debt(0.0), false), LONGEST_REST);
+    }
+}

@@ -1,0 +1,202 @@
+//! Back-pressure on ingest: whether an append goes ahead, is delayed or is held, and why.
+//!
+//! Three things can fall behind the log: uploads, flushes and compaction. Each slows the tenants
+//! that cause it gradually before it stops them, and leaves the other tenants alone.
+//!
+//! Undurable log and memory for log are budgets that all tenants share. A tenant may hold up to its
+//! *allowance* of each, which is `free² / limit`. The allowance shrinks as the budget fills, so the
+//! largest holders are stopped first, and early: one bulk writer stops at 38% of the budget, and
+//! forty of them together at 85%. A tenant that holds a ten-thousandth of the budget writes until
+//! 99% is used. So modest tenants keep writing through an outage of the store.
+//!
+//! Compaction debt is a tenant's own, and only that tenant is slowed by it.
+
+use std::time::Duration;
+
+use tidewell_types::ThrottleCause;
+
+use crate::compact;
+use crate::compact::policy::Debt;
+use crate::state::attachment::Attachment;
+
+/// No append is delayed for longer than this. Past half of its allowance, a tenant is also paced so
+/// that it would take this long to use up the rest.
+const LONGEST_DELAY: Duration = Duration::from_millis(500);
+
+/// One tenant's part in a budget that all tenants share.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Share {
+    pub own_bytes: u64,
+    /// By all tenants, this one included.
+    pub used_bytes: u64,
+    pub limit_bytes: u64,
+}
+
+/// All that the decision depends on.
+#[derive(Clone, Copy, Debug)]
+pub struct WritePressure {
+    pub undurable: Share,
+    pub memory: Share,
+    pub debt: Debt,
+    /// The size of the layer that a flush makes.
+    pub layer_bytes: u64,
+}
+
+impl WritePressure {
+    pub fn on(attachment: &Attachment) -> WritePressure {
+        let context = &attachment.context;
+        let undurable = Share {
+            own_bytes: attachment.undurable.bytes(),
+            used_bytes: context.undurable.bytes(),
+            limit_bytes: context.config.max_undurable_bytes,
+        };
+        // Retained memory is given up as the log grows, so it holds no append back.
+        let (used_bytes, limit_bytes) =
+            (context.needed_log_memory_bytes(), context.config.log_memory_bytes);
+        // A tenant's part of the memory is taken to be its part of the undurable log.
+        let part = undurable.own_bytes as f64 / undurable.used_bytes.max(1) as f64;
+        let memory =
+            Share { own_bytes: (part * used_bytes as f64) as u64, used_bytes, limit_bytes };
+        let debt = compact::debt_against_ingest(attachment);
+        WritePressure { undurable, memory, debt, layer_bytes: context.config.layer_bytes }
+    }
+}
+
+/// What to do with an append. Later variants, and longer delays, are more severe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Decision {
+    Admit,
+    /// Admit it after this long.
+    Delay(Duration, ThrottleCause),
+    /// Ask again later.
+    Hold(ThrottleCause),
+}
+
+impl Decision {
+    pub fn cause(self) -> Option<ThrottleCause> {
+        match self {
+            Decision::Admit => None,
+            Decision::Delay(_, cause) | Decision::Hold(cause) => Some(cause),
+        }
+    }
+}
+
+/// Any room admits an append of any size, because its bytes are in memory already.
+pub fn decide(pressure: &WritePressure, append_bytes: u64) -> Decision {
+    let WritePressure { undurable, memory, debt, layer_bytes } = *pressure;
+    by_share(undurable, append_bytes, ThrottleCause::UndurableLog)
+        .max(by_share(memory, append_bytes, ThrottleCause::LogMemory))
+        .max(by_debt(debt, append_bytes as f64 / layer_bytes as f64))
+}
+
+/// How much of a shared budget one tenant may hold.
+fn allowance_bytes(used_bytes: u64, limit_bytes: u64) -> u64 {
+    let free_bytes = u128::from(limit_bytes.saturating_sub(used_bytes));
+    (free_bytes * free_bytes / u128::from(limit_bytes.max(1))) as u64
+}
+
+fn by_share(share: Share, append_bytes: u64, cause: ThrottleCause) -> Decision {
+    if share.used_bytes > share.limit_bytes {
+        return Decision::Hold(cause);
+    }
+    let allowance = allowance_bytes(share.used_bytes, share.limit_bytes) as f64;
+    let own = share.own_bytes as f64;
+    if own <= allowance / 2.0 {
+        Decision::Admit
+    } else if own < allowance {
+        delay(append_bytes as f64 / (allowance - own), cause)
+    } else {
+        Decision::Hold(cause)
+    }
+}
+
+/// From [`Debt::SLOWS_INGEST`] to [`Debt::STOPS_INGEST`] the rate that is allowed falls
+/// geometrically, from 32 layers a second to one layer in 32 seconds.
+fn by_debt(debt: Debt, append_layers: f64) -> Decision {
+    let (start, end) = (Debt::SLOWS_INGEST.0, Debt::STOPS_INGEST.0);
+    if debt.0 < start {
+        Decision::Admit
+    } else if debt.0 < end {
+        let layers_per_second = 32f64.powf(1.0 - 2.0 * (debt.0 - start) / (end - start));
+        let seconds = append_layers / layers_per_second;
+        delay(seconds / LONGEST_DELAY.as_secs_f64(), ThrottleCause::Compaction)
+    } else {
+        Decision::Hold(ThrottleCause::Compaction)
+    }
+}
+
+fn delay(share_of_longest: f64, cause: ThrottleCause) -> Decision {
+    Decision::Delay(LONGEST_DELAY.mul_f64(share_of_longest.min(1.0)), cause)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIMIT: u64 = 1_000_000_000;
+
+    fn pressure(own_bytes: u64, used_bytes: u64, debt: f64) -> WritePressure {
+        WritePressure {
+            undurable: Share { own_bytes, used_bytes, limit_bytes: LIMIT },
+            memory: Share { limit_bytes: LIMIT, ..Share::default() },
+            debt: Debt(debt),
+            layer_bytes: 64_000_000,
+        }
+    }
+
+    /// The store is down. Lets the writers take turns until all are held, and returns what they hold.
+    fn fill(writers: usize, used_bytes: &mut u64, append_bytes: u64) -> Vec<u64> {
+        let mut own = vec![0; writers];
+        loop {
+            let before = *used_bytes;
+            for own in &mut own {
+                if !matches!(decide(&pressure(*own, *used_bytes, 0.0), 1), Decision::Hold(_)) {
+                    *own += append_bytes;
+                    *used_bytes += append_bytes;
+                }
+            }
+            if *used_bytes == before {
+                return own;
+            }
+        }
+    }
+
+    #[test]
+    fn bulk_writers_are_held_early_and_leave_the_rest_of_the_budget_to_modest_tenants() {
+        for (bulk_writers, expected_percent) in [(1, 38), (4, 61), (40, 85)] {
+            let mut used_bytes = 0;
+            fill(bulk_writers, &mut used_bytes, 100_000);
+            assert_eq!((used_bytes + LIMIT / 200) * 100 / LIMIT, expected_percent);
+            fill(4000, &mut used_bytes, 1000);
+            assert!((LIMIT / 100 * 98..=LIMIT).contains(&used_bytes), "{used_bytes}");
+        }
+    }
+
+    #[test]
+    fn delays_grow_steadily_before_a_tenant_is_held_for_either_cause() {
+        let by_bytes = (0..=40).map(|step| pressure(step * LIMIT / 100, step * LIMIT / 100, 0.0));
+        let by_debt = (0..=64).map(|depth| pressure(0, 0, depth.into()));
+        let cases = [
+            (Vec::from_iter(by_bytes), ThrottleCause::UndurableLog),
+            (Vec::from_iter(by_debt), ThrottleCause::Compaction),
+        ];
+        for (pressures, cause) in cases {
+            let decisions = Vec::from_iter(pressures.iter().map(|it| decide(it, 1_000_000)));
+            assert!(decisions.is_sorted(), "{decisions:?}");
+            assert_eq!(decisions[decisions.len() / 2], Decision::Admit);
+            assert_eq!(decisions.last(), Some(&Decision::Hold(cause)));
+            let delays = Vec::from_iter(decisions.iter().filter_map(|decision| match decision {
+                Decision::Delay(delay, _) => Some(*delay),
+                _ => None,
+            }));
+            assert!(delays.len() > 8 && delays[0] < LONGEST_DELAY / 100, "{delays:?}");
+        }
+    }
+
+    #[test]
+    fn a_budget_that_is_overdrawn_holds_even_a_tenant_that_has_none_of_it() {
+        assert_eq!(decide(&pressure(0, LIMIT, 0.0), 1), Decision::Admit);
+        let held = Decision::Hold(ThrottleCause::UndurableLog);
+        assert_eq!(decide(&pressure(0, LIMIT + 1, 0.0), 1), held);
+    }
+}

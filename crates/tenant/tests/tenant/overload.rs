@@ -1,0 +1,199 @@
+//! Falling behind makes no work dearer, and back-pressure reaches only the tenants that cause it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_cache::{FileSystem, OpenFile};
+use tidewell_types::{ErrorCode, Lsn, ThrottleCause};
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep};
+
+use crate::checked::{Checked, WAIT};
+use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, settle, simulate};
+
+const PAGES: u64 = 20;
+const STEP: Duration = Duration::from_millis(100);
+
+/// Changes every page in each of `steps` steps, flushes twice a second, and reads every page at the
+/// position of `lag_steps` ago. The server has no disk, so this returns how many GETs that took.
+async fn gets_while_reading_behind(
+    server: &Server,
+    checked: &mut Checked,
+    tips: &mut Vec<Lsn>,
+    steps: usize,
+    lag_steps: usize,
+) -> usize {
+    server.bucket.take_log();
+    for _ in 0..steps {
+        checked.touch((0..PAGES).cycle().take(3 * PAGES as usize)).await;
+        // Images keep the chains short, so that nothing but the reads needs a layer.
+        checked.fill([tips.len() as u64 % PAGES]).await;
+        tips.push(checked.tip());
+        if tips.len().is_multiple_of(5) {
+            checked.flush().await;
+        }
+        checked.check_at(tips[tips.len().saturating_sub(1 + lag_steps)]).await;
+        sleep(STEP).await;
+    }
+    server.bucket.take_log().iter().filter(|request| is_layer_read(request)).count()
+}
+
+#[test]
+fn reads_that_stay_seconds_behind_the_tip_need_no_layer_and_their_memory_is_freed_afterwards() {
+    simulate(async {
+        let server = Server::new(Setup::manual().without_disk());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..PAGES).await;
+        let mut tips = Vec::new();
+        assert_eq!(gets_while_reading_behind(&server, &mut checked, &mut tips, 30, 1).await, 0);
+        // The reader stands still for four seconds, and then keeps that distance.
+        for lag_steps in 1..40 {
+            let gets = gets_while_reading_behind(&server, &mut checked, &mut tips, 1, lag_steps);
+            assert_eq!(gets.await, 0, "{lag_steps} steps behind");
+        }
+        assert_eq!(gets_while_reading_behind(&server, &mut checked, &mut tips, 150, 40).await, 0);
+        // A reader of history is not waited for, which also shows that the count can be above 0.
+        assert!(gets_while_reading_behind(&server, &mut checked, &mut tips, 5, 150).await > 0);
+        checked.flush().await;
+        settle().await;
+        assert_eq!(server.host.usage().log_memory_bytes, 0);
+    });
+}
+
+#[test]
+fn memtables_that_are_kept_for_late_reads_never_hold_ingest_back() {
+    simulate(async {
+        const LIMIT: u64 = 2 << 20;
+        let server = Server::new(Setup::manual().with(|config| config.log_memory_bytes = LIMIT));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..PAGES).await;
+        let late = checked.tip();
+        for _ in 0..30 {
+            let entries = checked.images(0..PAGES);
+            checked.try_append(entries, Duration::ZERO).await.unwrap();
+            checked.flush().await;
+            checked.check_at(late).await;
+            sleep(STEP).await;
+            assert!(server.host.usage().log_memory_bytes <= LIMIT / 2);
+        }
+    });
+}
+
+/// A disk on which everything takes an hour.
+#[derive(Debug)]
+struct Stalled(Arc<dyn FileSystem>);
+
+impl FileSystem for Stalled {
+    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+        runtime.spawn(async move {
+            sleep(HOUR).await;
+            work();
+        });
+    }
+
+    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+        self.0.list(directories)
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.0.open(path)
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.0.create(path)
+    }
+
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.0.open_to_write(path)
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.0.link(from, to)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.0.remove(path)
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        self.0.sync_directory(directory)
+    }
+}
+
+#[test]
+fn log_becomes_durable_while_the_disk_is_stalled_and_its_unwritten_layers_do_not_pile_up() {
+    simulate(async {
+        let setup = Setup {
+            buffer_bytes: 1 << 20,
+            wrap_files: |files| Arc::new(Stalled(files)),
+            ..Setup::manual()
+        };
+        let (mut server, began) = (Server::new(setup), Instant::now());
+        let mut checked = Checked::create(&server, "a").await;
+        for _ in 0..200 {
+            checked.fill(0..8).await;
+            checked.tenant.flush(Some(checked.end()), WAIT).await.unwrap();
+            sleep(STEP).await;
+            assert!(server.cache.staged_bytes() <= 1 << 20, "of 13 MB that were flushed");
+        }
+        checked.check_at(checked.tip()).await;
+        assert!(began.elapsed() < MINUTE && server.local_files().is_empty());
+        let tip = checked.tip();
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_at(tip).await;
+    });
+}
+
+#[test]
+fn through_an_outage_only_the_bulk_writers_are_held_and_their_status_says_why() {
+    simulate(async {
+        let setup = Setup::roomy().with(|config| config.max_undurable_bytes = 8 << 20);
+        let server = Server::new(Setup { disk_bytes: 64 << 20, ..setup });
+        let create = async |name: String| Checked::create(&server, &name).await;
+        let mut bulk = join_all((0..4).map(|number| create(format!("bulk{number}")))).await;
+        let mut modest = join_all((0..50).map(|number| create(format!("modest{number}")))).await;
+        server.bucket.set_down(true);
+
+        join_all(bulk.iter_mut().map(async |checked| {
+            loop {
+                let entries = checked.images(0..4);
+                if let Err(refusal) = checked.try_append(entries, SECOND).await {
+                    return assert_eq!(refusal.code, ErrorCode::Overloaded);
+                }
+            }
+        }))
+        .await;
+        for _ in 0..60 {
+            for checked in &mut modest {
+                let entries = checked.deltas(0..2);
+                checked.try_append(entries, Duration::ZERO).await.unwrap();
+                assert_eq!(checked.tenant.throttled_by(), None);
+            }
+            sleep(SECOND).await;
+        }
+        let throttled = server.host.usage().throttled;
+        let is_bulk = |name: &str| name.starts_with("bulk");
+        assert_eq!(throttled.len(), bulk.len());
+        assert!(
+            throttled
+                .iter()
+                .all(|it| is_bulk(it.0.as_str()) && it.1 == ThrottleCause::UndurableLog)
+        );
+
+        server.bucket.set_down(false);
+        for checked in bulk.iter_mut().chain(&mut modest) {
+            checked.fill(0..4).await;
+            checked.check_at(checked.tip()).await;
+        }
+        settle().await;
+        assert_eq!(server.host.usage().throttled, []);
+    });
+}
