@@ -19,8 +19,9 @@ Old reads go after new ones, and at most 128 pages of them are unanswered. Each 
 rises by one page every 25 ms. The count starts again every 25 ms, so old reads that wait at the server do not stop others.
 
 **A retry budget for each server** (`client/src/retry_budget.rs`). A retry of a read takes a token, and returns it if it
-succeeds. Ten successes earn a token, time adds 100 a second, and the bucket holds 100. A read without a token waits,
-in the same order as above, until its deadline. It needs no token for a new owner, nor after `not_yet_ingested`, since
+succeeds. Ten successes earn a token, time adds 100 a second, and the bucket holds 100. A read without a token waits until
+its deadline, with tenants in turn and each tenant's oldest read first, so that the server's page cache does not move
+on ahead of the backlog. It needs no token for a new owner, nor after `not_yet_ingested`, since
 it has then waited at the server. Writers and operators are outside the budget, because reads may be waiting for them.
 
 A tenant with 64 pages unanswered already moved to connections of its own kind, so a flood does not even share a window

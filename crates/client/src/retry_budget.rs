@@ -5,6 +5,9 @@
 //! at most a tenth of the successes plus that floor, while a backlog that the server can answer
 //! drains as fast as it does answer. A read that finds no token waits for one: the budget fails
 //! nothing. `journal/retry-budget.md` has the reasons.
+//!
+//! A tenant's oldest read gets the next token. A backlog of retries that went newest first would
+//! let the server's page cache move on, and its older part would have to be read from files.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -117,7 +120,7 @@ impl RetryBudget {
         let mut state = self.state.lock();
         let outcome = change(&mut state);
         while !state.waiting.is_empty() && state.bucket.take(Instant::now()) {
-            _ = state.waiting.pop().map(|(_, granted)| granted.send(()));
+            _ = state.waiting.pop_oldest().map(|(_, granted)| granted.send(()));
         }
         self.is_full.store(state.bucket.credit == TokenBucket::CAPACITY, Relaxed);
         outcome
@@ -166,6 +169,18 @@ mod tests {
         drop(timekeeper);
         others.await;
         assert_eq!(start.elapsed(), 20 * FLOOR_INTERVAL);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_of_retries_goes_oldest_first() {
+        let budget = RetryBudget::new();
+        drain(&budget);
+        let mut older = take(&budget, 0);
+        tokio::time::advance(Duration::from_millis(1)).await;
+        let mut newer = take(&budget, 0);
+        assert!((&mut newer).now_or_never().is_none() && (&mut older).now_or_never().is_none());
+        budget.record_success(true);
+        assert!(older.now_or_never().is_some() && newer.now_or_never().is_none());
     }
 
     #[tokio::test(start_paused = true)]
