@@ -106,7 +106,10 @@ async fn flush(
     end: Lsn,
 ) -> Result<(), Error> {
     let (ActiveMemtable { layer, undurable }, context) = (stretch, &attachment.context);
-    let _ = timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)).await;
+    // The cuts that are left need bytes from the disk, where they would queue behind the readers.
+    if !context.disk_pressure.is_high() {
+        let _ = timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)).await;
+    }
     let Written { stratum, waiting, .. } = write(&attachment, &layer, end).await;
     attachment.view.rcu(|view| view.with_flushed(&stratum));
     layer.charge_to(&context.retained_memory);
