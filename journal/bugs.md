@@ -298,3 +298,10 @@ crate, and count work instead of timing it.
 | A record of 13 bytes can cause a cut of 8 KB, and nothing bounded the memory that the cuts of one append took. | Cuts add at most a quarter of the memory for log to a layer. | `the_cuts_of_one_append_take_at_most…` |
 | One cold read decoded 40 tables of 131,072 runs in a row on a reader's thread. They compress so well that their stored size had passed for small. | A table is judged by its size before compression, and a tenant decodes a few at a time. | `a_burst_of_one_tenants_tables…` (`cache`) |
 | A JSON append of 96 MiB was decoded on a thread that also serves every tenant's HTTP requests, flushes and downloads. A listing of layers was encoded there too. | Above 256 KiB, that work runs on a thread for blocking calls. | `only_work_on_much_json_leaves_the_thread` (`server`) |
+
+## From the simulation's overload runs
+
+| Bug | Now | Test |
+|---|---|---|
+| After a pause of over 2 s, the retry budget released the backlog newest first. The read watermark followed the newer reads, the page cache moved on, and the older reads of hot pages needed about five disk reads each. | Retries get their tokens oldest first. | `a_backlog_of_retries_goes_oldest_first` (`client`) |
+| A flush waited up to 1 s for cuts of long chains, whose disk reads were queued behind those of readers. | A flush does not wait for cuts while the disk is busy. | The rule *Isolation* of the simulation, first at seed 80,399 |

@@ -284,3 +284,55 @@ With nothing planted, all three checks passed. The simulation caught all 19 plan
 the layer after 307 s, again at seed 7,918. The tests of the five crates caught 16. They missed the stale route and the former leader's attaches, and hung on the deletion before the commit.
 One 60 s run of the history check caught 11. It missed both forms of the attach that outlives its leader, both bugs of reused files, the image from a later page, the retention by one clock,
 the missing layer and the sweep.
+
+## Overload
+
+The other runs stop their load before they demand recovery, and their disks and links serve any number of requests at
+once. So they could not see [a metastable failure](serving-without-collapse.md). One seed in 200 is now an overload run,
+which [the guide to the tests](../docs/testing.md) describes. The seed's number selects it, so the other seeds draw what
+they drew before. One costs about 1.2 s of a core, which is about three and a half ordinary seeds.
+
+**The disk** serves one queue in order of arrival, and charges for each operation and each byte. The run measures how
+busy its load keeps the disk, and then scales the disk's speed to reach 50 to 70%. A fixed speed would drift out of that
+range whenever the cache or compaction changed. **The link** carries transfers in turns of 16 KB. **The budgets** are
+scaled down with the load, including those for waiting requests, which a real server never sets below 16 MB. One thing
+does not scale: the library sends a backlog in appends of 4 MiB, which is more than the whole budget for undurable log
+here. So the bulk writer waits for each of its appends.
+
+**The time to recover** is what a server that wastes no work would need, plus 5 s. A fixed time would be unfair to a
+large surge at 70% and too lenient for a short pause at 50%.
+
+The 500 overload seeds below 100,000 pass, 100 for each disturbance. They checked 9.8 million pages.
+
+| Branch | Times | In seeds |
+|---|--:|--:|
+| a read waited in its connection's queue | 55,401 | 100 |
+| the budget for active reads refused one | 78,141 | 127 |
+| the budget for queued reads refused one | 1,279 | 16 |
+| undurable log slowed an append | 1,335 | 100 |
+| an append was held back | 158 | 100 |
+| the read watermark held the page cache back | 320,546 | 500 |
+| a compaction was seen waiting in the scheduler's queue | 976 | 239 |
+| a read failed during a disturbance or the time to recover | 22,502 | 87 |
+
+No read expired in a connection's queue, since the processor takes no time here. Neither memory for log nor compaction
+debt ever slowed an append.
+
+They found [two bugs](bugs.md#from-the-simulations-overload-runs). With retries that went newest first, 2 of 60 pauses
+had not recovered in time, and 10,245 reads failed. With the oldest first, all 60 recovered and 6,619 reads failed.
+
+The check itself was wrong once. It blamed the baseline for reads that were sent in its last moments and were then caught
+by the pause. Such a read is now excused if it was sent within 100 ms of the disturbance. Operations that end after the
+baseline no longer count towards it either, which made the bounds on latency stricter.
+
+| Planted bug | Overload seeds that fail | First seed | Rule |
+|---|--:|--:|---|
+| The page cache ignores the read watermark | 6 of 50 | 999 | *Metastability* |
+| A flush waits for the disk | 19 of 50 | 399 | *Isolation* |
+| Back-pressure is shared by all tenants | 10 of 50 | 599 | *Isolation* |
+| The budgets for waiting requests admit everything | 6 of 200 | 13,399 | *Budgets* |
+| The client has no retry budget | **0 of 200** | | |
+
+The last two are not kept in `crates/sim/planted`, because `scripts/plant-bugs` tries only 10,000 seeds. A refusal costs
+a simulated server nothing, which is probably why needless retries do no harm here. Shared back-pressure was at first
+caught in only 1 seed of 50, so the bulk writer now writes 800 KB a second in place of 500.

@@ -86,6 +86,7 @@ impl Cluster {
         let environment = Environment {
             keys,
             boot: BOOT,
+            waiting_bytes: config.waiting_bytes(),
             threads: Threads::only(Handle::current()),
             network,
             files: cluster.disk.clone(),

@@ -79,7 +79,7 @@ impl Config {
     }
 
     /// The size of each budget for requests that wait.
-    pub(crate) fn waiting_bytes(&self) -> u64 {
+    pub fn waiting_bytes(&self) -> u64 {
         (self.memory_bytes() / 16).clamp(16 * MB, 128 * MB)
     }
 

@@ -86,6 +86,8 @@ pub struct Environment {
     pub store: Store,
     /// The limits for its tenants, which depend on the threads.
     pub tenants: tidewell_tenant::Config,
+    /// The size of each budget for requests that wait.
+    pub waiting_bytes: u64,
     /// How many descriptors it may have.
     pub open_files: u64,
     /// Tells how much memory it takes.
@@ -142,6 +144,7 @@ fn this_machine(
         files: LocalFiles::under(&layers).map_err(|why| StartError::Directory(layers, why))?,
         store: Store::open(&config.store, options)?,
         tenants: config.tenants(threads.background.metrics().num_workers(), boot),
+        waiting_bytes: config.waiting_bytes(),
         threads,
         open_files,
         resident_bytes,
@@ -227,7 +230,7 @@ fn assemble(config: Config, environment: &Environment) -> Result<Arc<Server>, St
     host.keep_publishing_heat();
     host.register_metrics(&mut metrics);
     let keys = environment.keys.clone();
-    let admission = Admission::new(keys, config.arriving_bytes(), config.waiting_bytes());
+    let admission = Admission::new(keys, config.arriving_bytes(), environment.waiting_bytes);
     register_refusals(&admission, &mut metrics);
     metrics.register_collector(Box::new(Gauges(
         host.clone(),

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::num::NonZero;
-use std::ops::Range;
 use std::process::{Command, ExitCode};
 use std::time::{Duration, Instant};
 
@@ -23,7 +22,7 @@ struct Totals {
 }
 
 pub fn run(
-    seeds: Range<u64>,
+    seeds: impl Iterator<Item = u64> + Send,
     limit: Duration,
     jobs: NonZero<usize>,
     most_failures: usize,

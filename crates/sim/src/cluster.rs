@@ -18,6 +18,7 @@ use crate::dice::{self, chance, one_of, scale};
 use crate::disk::{Disk, Health};
 use crate::machines::Machines;
 use crate::network::{self, network_of};
+use crate::overload::Limits;
 use crate::plan::{Build, Plan};
 use crate::tally::{count, fail, trace};
 use crate::world::{self, Host, Life};
@@ -91,6 +92,11 @@ impl Cluster {
         let (life, shutdown) = (self.machines.start(host), CancellationToken::new());
         self.node(host).shutdown = shutdown.clone();
         match host {
+            Host::Server(id) if let Some(limits) = self.plan.limits => {
+                let (config, disk) =
+                    (default_config(id, &self.plan), self.nodes[&host].disk.clone());
+                self.machines.spawn(host, limited_server(life, config, limits, disk, shutdown));
+            }
             Host::Server(id) => {
                 let Node { disk, clock_skew, .. } = &self.nodes[&host];
                 let config = server_config(id, &self.plan);
@@ -119,10 +125,16 @@ fn settings<T: Args + FromArgMatches>(line: &str) -> T {
     T::from_arg_matches(&matches).expect("they have just been parsed")
 }
 
-/// Each run of a server has other budgets, as if somebody kept changing them.
-fn server_config(id: u8, plan: &Plan) -> tidewell_server::Config {
+fn default_config(id: u8, plan: &Plan) -> tidewell_server::Config {
     let address = SocketAddr::from((Host::Server(id).ip(), 0));
     let controllers = controller_urls(plan).join(",");
+    settings(&format!(
+        "--id {id} --dir /cache --store s3://simulated --controller {controllers} --listen {address} --http-listen {address}"
+    ))
+}
+
+/// Each run of a server has other budgets, as if somebody kept changing them.
+fn server_config(id: u8, plan: &Plan) -> tidewell_server::Config {
     tidewell_server::Config {
         memory_mb: one_of(if plan.is_herd() { &[64, 1000] } else { &[1, 4, 64, 1000] }),
         disk_mb: match plan.tenants[0].build {
@@ -131,9 +143,7 @@ fn server_config(id: u8, plan: &Plan) -> tidewell_server::Config {
         },
         max_undurable_seconds: one_of(&[1, 3, 8, 20]),
         download_parts: one_of(&[1, 3, 12]),
-        ..settings(&format!(
-            "--id {id} --dir /cache --store s3://simulated --controller {controllers} --listen {address} --http-listen {address}"
-        ))
+        ..default_config(id, plan)
     }
 }
 
@@ -179,6 +189,7 @@ async fn server(
         files: disk.mount(&life, u64::from(config.disk_mb) * 1_000_000),
         store: Store::new(store::bucket_of(&life), options),
         tenants,
+        waiting_bytes: config.waiting_bytes(),
         open_files: one_of(&[128, 1024]),
         resident_bytes: || Some(scale(1 << 24)),
     };
@@ -192,6 +203,42 @@ async fn server(
         ended => fail("Recovery", format!("a server ended by itself: {ended:?}")),
     }
     life.end();
+}
+
+/// The server of an overload run, which has the default settings apart from its `limits`.
+async fn limited_server(
+    life: Life,
+    config: tidewell_server::Config,
+    limits: Limits,
+    disk: Disk,
+    shutdown: CancellationToken,
+) {
+    let Limits { memory_mb, max_undurable_bytes, waiting_bytes, link_mb_s } = limits;
+    let (config, boot) =
+        (tidewell_server::Config { memory_mb, link_mb_s, ..config }, dice::number(..));
+    let options = StoreOptions {
+        wall_clock: Arc::new(|| world::wall_seconds(0)),
+        link_bytes_per_second: u64::from(link_mb_s) * 1_000_000,
+        ..StoreOptions::new(boot)
+    };
+    let environment = Environment {
+        boot,
+        keys: ServerKeys::default(),
+        threads: Threads::only(Handle::current()),
+        network: network_of(&life),
+        files: disk.mount(&life, u64::from(config.disk_mb) * 1_000_000),
+        store: Store::new(store::bucket_of(&life), options),
+        tenants: tidewell_tenant::Config {
+            max_undurable_bytes,
+            compaction_delay: Duration::ZERO,
+            ..config.tenants(1, boot)
+        },
+        waiting_bytes,
+        open_files: 4096,
+        resident_bytes: || None,
+    };
+    let ended = tidewell_server::serve(config, environment, |_| {}, shutdown).await;
+    fail("Recovery", format!("a server ended by itself: {ended:?}"));
 }
 
 async fn controller(life: Life, shutdown: CancellationToken) {

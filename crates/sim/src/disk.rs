@@ -3,6 +3,8 @@
 //! A power cut may undo any recent change of a name whose directory has not been synced, in any
 //! combination. It tears every file that was not synced, and on a disk that lies, recent ones that were.
 
+mod device;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
@@ -14,6 +16,7 @@ use rustix::io::Errno;
 use tidewell_cache::{FileSystem, OpenFile};
 use tokio::runtime::Handle;
 
+pub use self::device::Device;
 use crate::dice;
 use crate::tally::{count, demand, fail, witness};
 use crate::world::{self, Life};
@@ -67,6 +70,8 @@ struct State {
     health: Health,
     /// What its server may fill, for as long as it has never refused to give anything back.
     budget_bytes: Option<u64>,
+    /// Without one, any number of calls are served at once, each after a random delay.
+    device: Option<Device>,
 }
 
 impl Disk {
@@ -77,6 +82,11 @@ impl Disk {
             life: life.clone(),
             sector_bytes: dice::one_of(&[512, BLOCK_BYTES]),
         })
+    }
+
+    /// Gives it a finite speed.
+    pub fn attach(&self, device: Device) {
+        self.0.lock().device = Some(device);
     }
 
     pub fn set_health(&self, health: Health) {
@@ -254,6 +264,9 @@ impl Mount {
 
 impl FileSystem for Mount {
     fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+        if let Some(device) = self.disk.0.lock().device.clone() {
+            return drop(runtime.spawn(device.serve(self.life.host, work)));
+        }
         let longest = 3 + self.disk.0.lock().health.extra_delay;
         let turn = world::wait(self.life.host, dice::scale(longest));
         runtime.spawn(async {
@@ -339,7 +352,8 @@ impl Opened {
 impl OpenFile for Opened {
     fn read(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
         self.check_alignment(buffer, offset);
-        self.mount.call(false, |_| {
+        self.mount.call(false, |state| {
+            state.device.iter().for_each(|device| device.charge(buffer.len()));
             let file = self.node.lock();
             io::Read::read(&mut file.bytes.get(offset as usize..).unwrap_or_default(), buffer)
         })
@@ -348,6 +362,7 @@ impl OpenFile for Opened {
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.check_alignment(bytes, offset);
         self.mount.call(true, |state| {
+            state.device.iter().for_each(|device| device.charge(bytes.len()));
             if state.health.is_full {
                 count("fault: disk: a write found it full");
                 return Err(Errno::NOSPC.into());

@@ -6,7 +6,7 @@ use tidewell_types::Generation;
 use tracing::field::Field;
 use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::Layer;
-use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::filter::Targets;
 use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 
@@ -15,7 +15,7 @@ use crate::world::{self, Host};
 use crate::{etcd, model};
 
 /// Part of a message, and what it shows.
-const BRANCHES: [(&str, &str); 11] = [
+const BRANCHES: [(&str, &str); 13] = [
     ("fenced by a higher generation", "reached: an owner found itself fenced"),
     ("giving up the attachment", "reached: an only copy was lost, and its attachment given up"),
     ("failing over", "reached: a failover"),
@@ -30,10 +30,13 @@ const BRANCHES: [(&str, &str); 11] = [
     ("could not remove a local copy", "reached: a local copy could not be removed"),
     ("the store seems to be down", "reached: a server took the store for down"),
     ("a compaction failed", "reached: a compaction failed"),
+    ("queueing a read", "reached: a read waited in its connection's queue"),
+    ("keeping a memtable for late reads", "reached: the read watermark held the page cache back"),
 ];
 
 pub fn listen() {
-    tracing_subscriber::registry().with(Listener.with_filter(LevelFilter::INFO)).init();
+    let filter = Targets::new().with_default(Level::INFO).with_target("overload", Level::TRACE);
+    tracing_subscriber::registry().with(Listener.with_filter(filter)).init();
 }
 
 struct Listener;

@@ -10,6 +10,7 @@
 //! | `network`, `disk`, `store`, `etcd` | what stands in for each, with its faults |
 //! | `plan`, `cluster`, `faults` | what a seed's cluster is like, its processes, and what befalls them |
 //! | `clients`, `model`, `logs`, `recovery` | the load, and what judges it |
+//! | `overload` | the runs in which a server of finite speed must recover while its load continues |
 //! | `run`, `batch` | one seed, and many |
 
 mod batch;
@@ -23,6 +24,7 @@ mod logs;
 mod machines;
 mod model;
 mod network;
+mod overload;
 mod plan;
 mod recovery;
 mod run;
@@ -64,6 +66,9 @@ enum Command {
         /// Starts no seed after this many have failed
         #[arg(long, default_value_t = 1)]
         failures: usize,
+        /// Runs only those of the seeds that are overload runs
+        #[arg(long)]
+        overload: bool,
     },
 }
 
@@ -75,8 +80,9 @@ fn range(text: &str) -> anyhow::Result<Range<u64>> {
 fn main() -> anyhow::Result<ExitCode> {
     match Command::parse() {
         Command::Seed { seed, trace } => run::run(seed, trace),
-        Command::Seeds { seeds, seconds, jobs, failures } => {
+        Command::Seeds { seeds, seconds, jobs, failures, overload } => {
             let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+            let seeds = seeds.filter(|&seed| !overload || overload::is_overload_seed(seed));
             batch::run(seeds, seconds.map_or(Duration::MAX, Duration::from_secs), jobs, failures)
         }
     }

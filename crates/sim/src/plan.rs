@@ -6,6 +6,7 @@ use tidewell_types::{Lsn, PageNo, Retention, TenantName, TenantSettings};
 
 use crate::dice::{chance, index, number, one_of, scale};
 use crate::network::Quality;
+use crate::overload::Limits;
 use crate::store::Weather;
 use crate::world::Host;
 
@@ -25,6 +26,8 @@ pub struct Plan {
     pub stride: u64,
     pub network: Quality,
     pub climate: Weather,
+    /// The server's budgets in an overload run. Otherwise each start of a server draws its own.
+    pub limits: Option<Limits>,
 }
 
 #[derive(Clone, Debug)]
@@ -100,6 +103,7 @@ impl Plan {
                 garbling: often(&[0.01, 0.05]),
                 is_full: false,
             },
+            limits: None,
         }
     }
 

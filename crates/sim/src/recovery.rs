@@ -57,7 +57,7 @@ pub fn demand_recovery(cluster: &mut Cluster) {
     });
 }
 
-fn run_until(cluster: &mut Cluster, what: &str, is_done: impl Fn() -> bool) {
+pub fn run_until(cluster: &mut Cluster, what: &str, is_done: impl Fn() -> bool) {
     trace!("waiting for {what}");
     let deadline = world::now() + LIMIT;
     while !is_done() {

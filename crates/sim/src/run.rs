@@ -6,7 +6,7 @@ use crate::cluster::Cluster;
 use crate::faults::Nemesis;
 use crate::plan::Plan;
 use crate::tally::{self, fail, trace};
-use crate::{clients, dice, logs, recovery, world};
+use crate::{clients, dice, logs, overload, recovery, world};
 
 /// A task that never waits stops the simulated clock, so only this can end its run.
 const MOST_CPU_SECONDS: u64 = 300;
@@ -25,11 +25,15 @@ pub fn run(seed: u64, is_traced: bool) -> ! {
         tally::start_tracing();
     }
 
-    let mut cluster = Cluster::new(Plan::draw());
-    trace!("{:?}", cluster.plan);
-    clients::start(&mut cluster);
-    Nemesis::torment(&mut cluster);
-    recovery::demand_recovery(&mut cluster);
+    if overload::is_overload_seed(seed) {
+        overload::run(seed);
+    } else {
+        let mut cluster = Cluster::new(Plan::draw());
+        trace!("{:?}", cluster.plan);
+        clients::start(&mut cluster);
+        Nemesis::torment(&mut cluster);
+        recovery::demand_recovery(&mut cluster);
+    }
 
     tally::add("done: seconds simulated", world::now() / 1000);
     println!("{}", serde_json::to_string(&tally::outcome()).expect("it is plain JSON"));

@@ -39,6 +39,23 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
     }
 }
 
+/// These are five seeds, one for each disturbance.
+#[test]
+fn an_overloaded_server_recovers_while_its_load_continues() {
+    let counts = simulate("seeds 0..1000 --overload");
+    for rare in [
+        "a read waited in its connection's queue",
+        "the budget for active reads refused one",
+        "the read watermark held the page cache back",
+        "undurable log slowed an append",
+        "an append was held back",
+        "a compaction waited in the scheduler's queue",
+    ] {
+        assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
+    }
+    assert_eq!(simulate("seed 199"), simulate("seed 199"));
+}
+
 /// The fingerprint covers the time and size of every write to a socket, every object stored, every
 /// file named, every page answered, and every count.
 #[test]

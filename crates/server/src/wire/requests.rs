@@ -190,6 +190,7 @@ impl Requests {
             return self.run(id, read);
         }
         self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
+        tracing::trace!(target: "overload", "queueing a read");
         self.enqueue(id, read, now);
         Ok(())
     }

@@ -48,7 +48,8 @@ fn any_change() -> Change {
     }
 }
 
-fn noise() -> Change {
+/// An image that does not compress.
+pub fn noise() -> Change {
     Change::Image { data: data(PAGE_BYTES, PAGE_BYTES) }
 }
 

@@ -18,7 +18,9 @@ use tidewell_net::Network;
 use tidewell_types::{ErrorCode, TenantName};
 use tokio::time::sleep;
 
-pub use self::operator::{judge_state, move_tenant};
+pub use self::author::noise;
+pub use self::observer::{fetch_metrics, observe};
+pub use self::operator::{create_tenant, judge_state, move_tenant};
 use crate::cluster::{Cluster, controller_urls};
 use crate::dice;
 use crate::model::{self, Id};

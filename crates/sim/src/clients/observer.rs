@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::{User, rest};
 use crate::tally::add;
 
-const COUNTERS: [(&str, &str); 16] = [
+const COUNTERS: [(&str, &str); 21] = [
     ("tidewell_compactions_total", "done: compactions"),
     ("tidewell_inline_images_total", "reached: a long chain was cut"),
     ("tidewell_disk_reads_total", "done: reads of a disk"),
@@ -31,6 +31,17 @@ const COUNTERS: [(&str, &str); 16] = [
     ("tidewell_diskless_flushes_total", "reached: a flush was left off a busy disk"),
     ("tidewell_diskless_images_total", "reached: images were left off a busy disk"),
     ("tidewell_store_hedges_total", "reached: a slow fetch was hedged"),
+    ("tidewell_appends_throttled_by_compaction_total", "reached: compaction debt slowed an append"),
+    (
+        "tidewell_refused_active_read_requests_total",
+        "reached: the budget for active reads refused one",
+    ),
+    (
+        "tidewell_refused_queued_read_requests_total",
+        "reached: the budget for queued reads refused one",
+    ),
+    ("tidewell_expired_reads_total", "reached: a read expired in its connection's queue"),
+    ("tidewell_skipped_write_bytes_total", "done: flushed bytes that never reached the disk"),
 ];
 
 pub async fn observe(User { client, network, .. }: User) {
@@ -38,7 +49,7 @@ pub async fn observe(User { client, network, .. }: User) {
     let mut seen = HashMap::new();
     while rest(100).await {
         for server in client.servers().await.unwrap_or_default() {
-            let text = metrics(&http, &server.url).await.unwrap_or_default();
+            let text = fetch_metrics(&http, &server.url).await.unwrap_or_default();
             for (name, value) in text.lines().filter_map(|line| line.split_once(' ')) {
                 let Some((_, what)) = COUNTERS.iter().find(|it| it.0 == name) else { continue };
                 let value: u64 = value.parse().expect("a counter is a number");
@@ -50,7 +61,7 @@ pub async fn observe(User { client, network, .. }: User) {
     }
 }
 
-async fn metrics(http: &Http, server: &str) -> Option<String> {
+pub async fn fetch_metrics(http: &Http, server: &str) -> Option<String> {
     let request = http.get(format!("{server}/metrics")).timeout(Duration::from_secs(1));
     http.send(request).await.ok()?.text().await.ok()
 }

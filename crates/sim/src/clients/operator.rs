@@ -22,7 +22,7 @@ const HASTE: Duration = Duration::from_secs(1);
 pub async fn create_and_delete(User { client, .. }: User, plan: Arc<TenantPlan>) {
     let (name, mut settings) = (&plan.name, plan.settings);
     loop {
-        create(&client, name, settings).await;
+        create_tenant(&client, name, settings).await;
         if !plan.is_mortal {
             return;
         }
@@ -48,7 +48,7 @@ async fn pause(duration: u64, is_over: impl Fn() -> bool) -> bool {
     false
 }
 
-async fn create(client: &Client, name: &TenantName, mut settings: TenantSettings) {
+pub async fn create_tenant(client: &Client, name: &TenantName, mut settings: TenantSettings) {
     loop {
         let lowest = model::name(name, |it| it.lowest_alive());
         model::name(name, |it| it.requests.sending_creation(settings));

@@ -14,6 +14,7 @@ use tidewell_remote::{
 use tokio::time::Instant;
 
 use super::contents::{Contents, verify};
+use super::link::{self, Direction};
 use super::{Kind, happens, injected, request, weather_of, with};
 use crate::dice;
 use crate::tally::{count, demand};
@@ -68,7 +69,9 @@ impl Client {
         let pieces = body.chunks(body.len() / dice::index(1..4) + 1);
         let pieces: Vec<_> = pieces.map(|piece| Ok(body.slice_ref(piece))).chain(end).collect();
         stream::iter(pieces).then(move |piece| async move {
-            match weather.transfer_time(piece.as_ref().map_or(0, Bytes::len)) {
+            let bytes = piece.as_ref().map_or(0, Bytes::len);
+            link::carry(host, Direction::FromStore, bytes).await;
+            match weather.transfer_time(bytes) {
                 0 => {}
                 time => world::wait(host, time).await,
             }

@@ -4,6 +4,7 @@
 
 mod client;
 mod contents;
+mod link;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -13,6 +14,8 @@ use tidewell_remote::Failure;
 
 pub use self::client::bucket_of;
 use self::contents::Contents;
+use self::link::Direction;
+pub use self::link::limit_link;
 use crate::tally::{count, trace};
 use crate::world::{self, Host, Life};
 use crate::{dice, network};
@@ -116,6 +119,7 @@ async fn request<T: Send + 'static>(
     bytes: usize,
     effect: Effect<T>,
 ) -> Result<T, Failure> {
+    link::carry(from.host, Direction::ToStore, bytes).await;
     let weather = weather_of(from.host);
     let mut delay = dice::scale(weather.longest_delay) + weather.transfer_time(bytes);
     if from.is_over()

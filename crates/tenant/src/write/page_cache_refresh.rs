@@ -57,7 +57,10 @@ pub async fn refresh_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         match oldest_end {
             None => woken.await,
             Some(end) if is_due(&attachment, end) => Box::pin(retire(&attachment)).await,
-            Some(_) => drop(Box::pin(timeout(WINDOW / 2, woken)).await),
+            Some(_) => {
+                tracing::trace!(target: "overload", "keeping a memtable for late reads");
+                drop(Box::pin(timeout(WINDOW / 2, woken)).await);
+            }
         }
     }
 }
