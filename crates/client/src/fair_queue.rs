@@ -7,6 +7,9 @@ use std::collections::BTreeMap;
 
 use tokio::time::Instant;
 
+/// A prime, so that it seldom falls in step with the turns of the tenants.
+pub(crate) const TURNS_PER_OLDEST: u64 = 7;
+
 /// Tells one tenant from the others of the same client.
 pub(crate) type TenantId = u64;
 
@@ -36,11 +39,12 @@ pub(crate) struct FairQueue<T> {
     /// The turn is that of the first tenant from this one on.
     turn: TenantId,
     len: usize,
+    backlog_turns: u64,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        FairQueue { tenants: BTreeMap::new(), turn: 0, len: 0 }
+        FairQueue { tenants: BTreeMap::new(), turn: 0, len: 0, backlog_turns: 0 }
     }
 }
 
@@ -73,9 +77,18 @@ impl<T> FairQueue<T> {
         self.pop_by(|reads| reads.keys().next_back())
     }
 
-    /// Takes the oldest read of the tenant whose turn it is.
-    pub fn pop_oldest(&mut self) -> Option<(QueueKey, T)> {
-        self.pop_by(|reads| reads.keys().next())
+    /// As [`FairQueue::pop`], but now and then takes that tenant's oldest read. A server holds its
+    /// cache at the oldest position that it sees being read. If a backlog went strictly newest first,
+    /// the cache would move on, and the rest would need files. If it went oldest first, a backlog
+    /// that cannot be drained would spend all its work on reads that are about to expire.
+    pub fn pop_from_backlog(&mut self) -> Option<(QueueKey, T)> {
+        let popped = if self.backlog_turns.is_multiple_of(TURNS_PER_OLDEST) {
+            self.pop_by(|reads| reads.keys().next())
+        } else {
+            self.pop()
+        };
+        self.backlog_turns += u64::from(popped.is_some());
+        popped
     }
 
     fn pop_by(

@@ -5,9 +5,6 @@
 //! at most a tenth of the successes plus that floor, while a backlog that the server can answer
 //! drains as fast as it does answer. A read that finds no token waits for one: the budget fails
 //! nothing. `journal/retry-budget.md` has the reasons.
-//!
-//! A tenant's oldest read gets the next token. A backlog of retries that went newest first would
-//! let the server's page cache move on, and its older part would have to be read from files.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -120,7 +117,7 @@ impl RetryBudget {
         let mut state = self.state.lock();
         let outcome = change(&mut state);
         while !state.waiting.is_empty() && state.bucket.take(Instant::now()) {
-            _ = state.waiting.pop_oldest().map(|(_, granted)| granted.send(()));
+            _ = state.waiting.pop_from_backlog().map(|(_, granted)| granted.send(()));
         }
         self.is_full.store(state.bucket.credit == TokenBucket::CAPACITY, Relaxed);
         outcome
@@ -172,7 +169,7 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_backlog_of_retries_goes_oldest_first() {
+    async fn a_backlog_of_retries_begins_with_its_oldest_read() {
         let budget = RetryBudget::new();
         drain(&budget);
         let mut older = take(&budget, 0);

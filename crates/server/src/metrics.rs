@@ -67,6 +67,7 @@ impl Collector for Gauges {
             ("attached_tenants", "Tenants being served.", usage.attached_tenants),
             ("undurable_bytes", "Log acknowledged and not yet durable.", usage.undurable_bytes),
             ("log_memory_bytes", "Memory that holds log.", usage.log_memory_bytes),
+            ("retained_log_bytes", "The part of that for late reads.", usage.retained_log_bytes),
             ("cache_memory_bytes", "Memory that caches layers.", usage.cache_memory_bytes),
             ("block_index_bytes", "The part of that for block indexes.", usage.block_index_bytes),
             ("unwritten_bytes", "Flushed layers that wait for the disk.", usage.unwritten_bytes),

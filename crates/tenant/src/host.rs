@@ -79,6 +79,8 @@ pub struct Usage {
     pub undurable_bytes: u64,
     /// Memory that holds log.
     pub log_memory_bytes: u64,
+    /// The part of that which is kept only for late reads and for compaction.
+    pub retained_log_bytes: u64,
     /// Memory that caches layers.
     pub cache_memory_bytes: u64,
     /// The part of that which holds block indexes.
@@ -379,6 +381,7 @@ impl Host {
             ingested_bytes: metrics.ingested_bytes.get(),
             undurable_bytes: self.context.undurable.bytes(),
             log_memory_bytes: self.context.log_memory_bytes(),
+            retained_log_bytes: self.context.retained_memory.bytes(),
             cache_memory_bytes: self.context.cache.cache_bytes(),
             block_index_bytes: self.context.cache.index_bytes(),
             unwritten_bytes: self.context.cache.unwritten_bytes(),

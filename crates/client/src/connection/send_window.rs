@@ -12,10 +12,7 @@
 //!   them. They too might be waiting for log or for the store, so the count starts again now and
 //!   then. Each `overloaded` on the connection halves this limit, and time raises it again (AIMD).
 //!
-//! New reads go before old ones, except that one old read may always be in flight. Old reads go
-//! newest first too, so that a backlog which cannot be drained wastes little work on reads that are
-//! about to expire. But now and then the oldest is sent. A server holds its cache at the oldest
-//! position that it sees being read, and would otherwise move on and need files for the rest.
+//! New reads go before old ones, except that one old read may always be in flight.
 
 use std::time::Duration;
 
@@ -32,8 +29,6 @@ pub(super) const MOST_PAGES_COUNTED: u64 = WINDOW_PAGES / 4;
 /// waited longer in the client is old, and one that has waited longer at the server is waiting for
 /// something other than its turn.
 const PROMPT_ANSWER: Duration = Duration::from_millis(25);
-/// A prime, so that it seldom falls in step with the turns of the tenants.
-const TURNS_PER_OLDEST: u64 = 13;
 
 /// What the window must be told when a request is answered.
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,8 +50,6 @@ pub(super) struct SendWindow<T> {
     /// Reads that wait, each with its pages. One moves to the backlog when it turns out to be old.
     new: FairQueue<(T, u64)>,
     backlog: FairQueue<(T, u64)>,
-    /// How many reads have been sent from the backlog.
-    backlog_turns: u64,
     /// The unanswered pages of the backlog that were sent since `backlog_count_start`.
     backlog_pages: u64,
     /// When that count began, and `sent_pages` at that time.
@@ -73,7 +66,6 @@ impl<T> SendWindow<T> {
             probe: None,
             new: FairQueue::default(),
             backlog: FairQueue::default(),
-            backlog_turns: 0,
             backlog_pages: 0,
             backlog_count_start: None,
             last_overload: None,
@@ -137,10 +129,7 @@ impl<T> SendWindow<T> {
         if self.backlog_pages >= self.backlog_limit(now) {
             return None;
         }
-        let is_oldests_turn = self.backlog_turns % TURNS_PER_OLDEST == TURNS_PER_OLDEST - 1;
-        let (_, (read, pages)) =
-            if is_oldests_turn { self.backlog.pop_oldest() } else { self.backlog.pop() }?;
-        self.backlog_turns += 1;
+        let (_, (read, pages)) = self.backlog.pop_from_backlog()?;
         self.backlog_count_start.get_or_insert((now, self.sent_pages));
         self.backlog_pages += pages;
         Some((read, Receipt { backlog_pages: pages, ..self.send(pages) }))
@@ -194,6 +183,7 @@ fn is_old(since: Instant, now: Instant) -> bool {
 mod tests {
     use super::*;
     use crate::fair_queue::Origin;
+    use crate::fair_queue::TURNS_PER_OLDEST;
 
     /// Reads of one page, which are named by their serial numbers.
     fn enqueue(window: &mut SendWindow<u64>, began: Instant, serials: std::ops::Range<u64>) {
@@ -233,8 +223,7 @@ mod tests {
         enqueue(&mut window, now, 2000..2002);
         let sent: Vec<_> = send_all(&mut window, now).into_iter().map(|it| it.0).collect();
         let oldest = Vec::from_iter(old.iter().map(|it| it.0).filter(|&read| read < 500));
-        assert_eq!(oldest.len() as u64, BACKLOG_PAGES / TURNS_PER_OLDEST);
-        assert!(oldest.contains(&0));
+        assert_eq!(oldest, Vec::from_iter(0..BACKLOG_PAGES.div_ceil(TURNS_PER_OLDEST)));
         assert_eq!(sent, [2001, 2000, 999 - BACKLOG_PAGES + oldest.len() as u64]);
     }
 

@@ -19,7 +19,7 @@ use tidewell_net::{Listener, Stream};
 use tidewell_protocol::wire::{CONNECTION_ID, Frame, GREETING};
 use tidewell_types::Error;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::io::poll_read_buf;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -196,21 +196,25 @@ impl Connection {
     /// Waits until the socket has taken enough of the answers, and until the thread's other
     /// connections and its reads of the disk have had a turn.
     async fn give_way(&mut self) -> io::Result<()> {
-        let Requests { server, caller, outbox, .. } = &mut self.requests;
-        while outbox.is_full() {
-            let unsent = outbox.bytes();
-            let waiting = &server.admission.waiting;
-            let _unsent =
-                waiting.reserve(WaitKind::ActiveRead, &caller.holdings_for_answers(), unsent);
-            let some_sent = poll_fn(|context| {
-                let _ = outbox.poll_send(&mut self.stream, context)?;
-                if outbox.bytes() < unsent {
-                    Poll::Ready(io::Result::Ok(()))
-                } else {
-                    Poll::Pending
+        let (requests, mut stalled_since) = (&mut self.requests, Instant::now());
+        while requests.outbox.is_full() {
+            let (unsent, holder) =
+                (requests.outbox.bytes(), requests.caller.holdings_for_answers());
+            let waiting = &requests.server.admission.waiting;
+            let _unsent = waiting.reserve(WaitKind::ActiveRead, &holder, unsent);
+            let deadline = stalled_since + STALL_LIMIT;
+            let changed = poll_fn(|context| {
+                requests.finish_begun_reads(context, Instant::now());
+                let ready = requests.outbox.bytes();
+                let _ = requests.outbox.poll_send(&mut self.stream, context)?;
+                if requests.outbox.bytes() < ready {
+                    stalled_since = Instant::now();
+                } else if ready == unsent {
+                    return Poll::Pending;
                 }
+                Poll::Ready(io::Result::Ok(()))
             });
-            timeout(STALL_LIMIT, some_sent).await??;
+            timeout_at(deadline, changed).await??;
         }
         tokio::task::yield_now().await;
         self.requests.begin_turn();

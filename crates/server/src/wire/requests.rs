@@ -9,7 +9,7 @@
 //!
 //! Waiting reads are futures that the connection polls itself, and not tasks of the runtime. So a
 //! connection does a bounded amount of work in each *turn*, however many of its reads wake up at
-//! once, and it builds no more pages than its socket takes. Every wait is charged to a
+//! once, and it begins no reads while its socket is full. Every wait is charged to a
 //! [budget](crate::admission::budget) before it begins.
 
 use std::future::poll_fn;
@@ -163,6 +163,13 @@ impl Requests {
             self.refuse_on_error(id, ran);
         }
         Ok(())
+    }
+
+    /// Goes on with reads that have begun, although the outbox is full. Their memory is reserved
+    /// already, and they may hold files and locks that other connections are waiting for.
+    pub fn finish_begun_reads(&mut self, context: &mut Context, now: Instant) {
+        self.begin_turn();
+        while self.resume_a_read(context, now) {}
     }
 
     fn admit_operation(
