@@ -22,7 +22,7 @@ use tidewell_layer::{Finished, Layer, LayerId, checksum};
 use tidewell_memory::{Charge, Meter};
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -59,6 +59,26 @@ pub(crate) struct Stage {
     pub skipped_bytes: Counter,
     /// The finished layers that are still being written to the disk.
     pub writes: Mutex<HashMap<LayerId, Writes>>,
+}
+
+impl Stage {
+    fn is_far_behind(&self) -> bool {
+        self.unwritten.bytes() > self.buffer_bytes
+    }
+
+    /// Waits for the turn of a write. Gives up if the disk has stalled with too many writes waiting,
+    /// unless the extent's upload still holds it.
+    async fn write_turn(&self, pinned: &Arc<Pinned>) -> Option<SemaphorePermit<'_>> {
+        let mut turn = pin!(self.write_turns.acquire());
+        loop {
+            if let Ok(turn) = timeout(STALLED_WRITE, &mut turn).await {
+                return turn.ok();
+            }
+            if self.stalled.bytes() > 0 && self.is_far_behind() && Arc::strong_count(pinned) == 1 {
+                return None;
+            }
+        }
+    }
 }
 
 /// A flushed extent, which stays pinned until its upload and its write have both let go of it.
@@ -160,7 +180,8 @@ impl Staging {
         let dropped = self.drop_writes.clone();
         self.writes.push(self.stage.background.spawn(async move {
             let _unwritten = unwritten;
-            let Some(_turn) = dropped.run_until_cancelled(stage.write_turns.acquire()).await else {
+            let turn = dropped.run_until_cancelled(stage.write_turn(&pinned)).await;
+            let Some(_turn) = turn.flatten() else {
                 stage.skipped_bytes.inc_by(bytes);
                 return;
             };
@@ -212,8 +233,7 @@ impl Staged {
     /// pile up, their memory slows ingest to the speed of the disk. But they are dropped rather than
     /// compete with readers, or wait for a disk that has stalled.
     pub fn release(self, is_disk_busy: bool) {
-        let Stage { unwritten, stalled, buffer_bytes, .. } = &*self.stage;
-        if unwritten.bytes() > *buffer_bytes && (is_disk_busy || stalled.bytes() > 0) {
+        if self.stage.is_far_behind() && (is_disk_busy || self.stage.stalled.bytes() > 0) {
             self.drop_writes.cancel();
         }
     }

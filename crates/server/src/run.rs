@@ -192,7 +192,7 @@ pub async fn serve(
     };
     background.spawn(middleware.serve(http, CancellationToken::new()));
     background.spawn(keys.clone().keep_renewing());
-    background.spawn(watch_memory(
+    threads.memory.spawn(watch_memory(
         server.host.clone(),
         server.config.memory_bytes(),
         *resident_bytes,
@@ -226,7 +226,14 @@ fn assemble(config: Config, environment: &Environment) -> Result<Arc<Server>, St
     store.register_metrics(&mut metrics);
     cache.register_metrics(&mut metrics);
     let redo = Arc::new(SyntheticRedo);
-    let host = Host::start(tenants.clone(), store.clone(), cache, redo, background.clone());
+    let host = Host::start(
+        tenants.clone(),
+        store.clone(),
+        cache,
+        redo,
+        background.clone(),
+        &threads.memory,
+    );
     host.keep_publishing_heat();
     host.register_metrics(&mut metrics);
     let keys = environment.keys.clone();

@@ -129,13 +129,15 @@ pub struct Host {
 }
 
 impl Host {
-    /// Starts a host with no tenants. Everything but reads and appends will run on `background`.
+    /// Starts a host with no tenants. Everything but reads and appends will run on `background`,
+    /// except the division of memory, which runs on `urgent` so that no backlog can delay it.
     pub fn start(
         config: Config,
         store: Store,
         cache: Arc<LayerCache>,
         redo: Arc<dyn Redo>,
         background: Handle,
+        urgent: &Handle,
     ) -> Arc<Host> {
         let host = Arc::new(Host {
             withheld_bytes: AtomicU64::new(0),
@@ -147,7 +149,7 @@ impl Host {
             stopped: CancellationToken::new(),
         });
         let (context, stopped) = (host.context.clone(), host.stopped.clone());
-        background.spawn(stopped.clone().run_until_cancelled_owned(host.clone().balance_memory()));
+        urgent.spawn(stopped.clone().run_until_cancelled_owned(host.clone().balance_memory()));
         background.spawn(async move { context.deleter.run(stopped).await });
         host
     }

@@ -7,7 +7,7 @@
 //! - A tenant's reads are served oldest first while its queue is short. Once its oldest read has
 //!   waited for [`STANDING`], they are served newest first (adaptive LIFO, from Maurer's "Fail at
 //!   Scale"), so that a backlog does not make every later read late as well.
-//! - A read whose deadline has passed is handed back to be refused, at no cost to the others.
+//! - A read whose deadline has passed is handed back to be refused, in its tenant's turn.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
@@ -74,8 +74,6 @@ impl<T> ReadQueue<T> {
         let next = entry.get_mut().pop(now);
         if entry.get().reads.is_empty() {
             entry.remove();
-        } else if matches!(next, Some(Next::Expired(_))) {
-            self.order.push_front(entry.key().clone());
         } else {
             self.order.push_back(entry.key().clone());
         }
@@ -131,12 +129,12 @@ mod tests {
     }
 
     #[test]
-    fn expired_reads_are_handed_back_and_do_not_use_up_their_tenants_turn() {
+    fn expired_reads_are_handed_back_in_their_own_tenants_turns() {
         let (mut queue, began) = (ReadQueue::default(), Instant::now());
         push(&mut queue, "a", began, 0..2);
         push(&mut queue, "b", began + SECOND, 10..11);
         push(&mut queue, "a", began + SECOND, 2..3);
-        let expected = [Next::Expired(0), Next::Expired(1), Next::Run(2), Next::Run(10)];
+        let expected = [Next::Expired(0), Next::Run(10), Next::Expired(1), Next::Run(2)];
         assert_eq!(drain(&mut queue, began + SECOND), expected);
     }
 

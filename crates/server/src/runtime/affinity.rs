@@ -36,6 +36,7 @@ pub struct AffinityPlan {
     pub readers: Vec<ThreadAffinity>,
     pub ingest: Vec<ThreadAffinity>,
     pub background: Vec<ThreadAffinity>,
+    pub memory: ThreadAffinity,
     /// For a thread that makes blocking calls.
     pub disk: ThreadAffinity,
     pub background_cores: BackgroundCpuSet,
@@ -107,6 +108,7 @@ impl AffinityPlan {
             readers: own.chunks(1).map(|own| affinity(own, NICENESS, READER_TURN)).collect(),
             ingest: vec![affinity(rest, 0, Duration::ZERO); for_log],
             background: vec![affinity(cores, NICENESS, Duration::ZERO); usable.div_ceil(2).max(2)],
+            memory: affinity(rest, 0, Duration::ZERO),
             disk: affinity(cores, NICENESS, READER_TURN),
         }
     }

@@ -10,7 +10,7 @@ use tidewell_tenant::Host;
 
 /// The rest is for what grows between two looks.
 const AIM_PERCENT: u64 = 97;
-const PERIOD: Duration = Duration::from_millis(100);
+const PERIOD: Duration = Duration::from_millis(25);
 
 /// Runs for ever.
 pub async fn watch_memory(host: Arc<Host>, budget_bytes: u64, resident_bytes: fn() -> Option<u64>) {

@@ -1,4 +1,4 @@
-//! The server's three kinds of threads, which keep a read from ever queueing behind other work.
+//! The server's kinds of threads, which keep a read from ever queueing behind other work.
 
 use std::io;
 use std::ops::Range;
@@ -34,6 +34,8 @@ pub struct Threads {
     pub ingest: Handle,
     /// Flushes, compaction, the store and HTTP.
     pub background: Handle,
+    /// One thread that makes the cache give way, which matters most when the others are behind.
+    pub memory: Handle,
 }
 
 /// A thread that answers reads.
@@ -57,16 +59,18 @@ pub struct Running {
     _readers: DropGuard,
     ingest: Runtime,
     background: Runtime,
+    memory: Runtime,
 }
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let AffinityPlan { readers, ingest, background, disk, background_cores } =
+        let AffinityPlan { readers, ingest, background, memory, disk, background_cores } =
             AffinityPlan::here(shares_cores)?;
         let background_cores = Arc::new(background_cores);
         let stop = CancellationToken::new();
         let running = Running {
             _readers: stop.clone().drop_guard(),
+            memory: pool("memory", vec![memory], disk.clone(), None)?,
             ingest: pool("ingest", ingest, disk.clone(), None)?,
             background: pool(
                 "background",
@@ -81,6 +85,7 @@ impl Threads {
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
             background_cores,
+            memory: running.memory.handle().clone(),
             ingest: running.ingest.handle().clone(),
             background: running.background.handle().clone(),
         };
@@ -93,6 +98,7 @@ impl Threads {
         Threads {
             readers,
             background_cores: Arc::default(),
+            memory: runtime.clone(),
             ingest: runtime.clone(),
             background: runtime,
         }
@@ -135,6 +141,7 @@ impl Running {
     /// A request that the store never answers must not keep the process alive.
     pub fn stop(self) {
         self.ingest.shutdown_background();
+        self.memory.shutdown_background();
         self.background.shutdown_timeout(Duration::from_secs(1));
     }
 }

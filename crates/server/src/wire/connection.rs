@@ -75,8 +75,8 @@ struct Moved(AbortOnDropHandle<io::Result<Option<Moved>>>);
 enum Turn {
     /// The connection has used up its turn, and may have more to do.
     UsedUp,
-    /// Input has arrived, a large frame has begun or ended, or the client has closed its side.
-    Received,
+    /// The client has shown a sign of life, or a large frame has begun or ended.
+    Progressed,
     /// This read, and the connection with it, belongs on another thread.
     MoveWith(Frame, ReadThread),
     Malformed(Error),
@@ -119,8 +119,8 @@ impl Connection {
             match turn? {
                 Turn::UsedUp => self.give_way().await?,
                 // A fast sender never lets the socket run dry, and a frame can be 64 MiB.
-                Turn::Received if self.inbox.is_midway() => self.give_way().await?,
-                Turn::Received => {}
+                Turn::Progressed if self.inbox.is_midway() => self.give_way().await?,
+                Turn::Progressed => {}
                 Turn::MoveWith(read, thread) => return self.move_to(thread, read).map(Some),
                 Turn::Malformed(error) => return self.refuse(error).await.map(|()| None),
                 Turn::Finished => return Ok(None),
@@ -148,16 +148,20 @@ impl Connection {
         }
         self.requests.work(context, now)?;
         let is_used_up = self.requests.is_turn_over();
+        let unsent = self.requests.outbox.bytes();
         let is_all_sent = self.requests.outbox.poll_send(&mut self.stream, context)?.is_ready();
         let has_received = !self.requests.outbox.is_full() && self.receive(context)?;
         if is_used_up {
             return Poll::Ready(Ok(Turn::UsedUp));
         }
         if has_received || was_midway != self.inbox.is_midway() {
-            return Poll::Ready(Ok(Turn::Received));
+            return Poll::Ready(Ok(Turn::Progressed));
         }
         if self.has_client_closed && is_all_sent && self.requests.are_all_answered() {
             return Poll::Ready(Ok(Turn::Finished));
+        }
+        if self.has_client_closed && self.requests.outbox.bytes() < unsent {
+            return Poll::Ready(Ok(Turn::Progressed));
         }
         self.requests.begin_turn();
         Poll::Pending

@@ -35,7 +35,7 @@ use crate::wire::handler::{Read, answer_log_request, refusal};
 use crate::wire::outbox::{self, Outbox};
 
 /// A turn ends after this many steps, or when the outbox is full. Running, resuming or refusing a
-/// read takes one step, and one more for each [`STEP_TIME`] that it lasts.
+/// request takes one step, and one more for each [`STEP_TIME`] that it lasts.
 const STEPS_PER_TURN: u32 = 48;
 const STEP_TIME: Duration = Duration::from_micros(10);
 /// A read may queue for the processor this long, even if it asked not to wait for log.
@@ -126,6 +126,13 @@ impl Requests {
 
     /// Answers, starts, queues or refuses a request that has just arrived.
     pub fn admit(&mut self, frame: &Frame, now: Instant) {
+        let began = (!frame.is_read()).then(Instant::now);
+        self.admit_frame(frame, now);
+        // A read counts when it is run. Queueing it must leave the turn to the reads ahead of it.
+        began.inspect(|&began| self.steps.spend_since(began));
+    }
+
+    fn admit_frame(&mut self, frame: &Frame, now: Instant) {
         let id = frame.id;
         let admitted = match Request::decode(frame) {
             Ok(Request::Tenant { target, wait_ms, operation }) => {

@@ -60,8 +60,8 @@ impl Config {
             max_undurable_bytes: 3_900_000_000,
             max_undurable_age: Duration::from_secs(60),
             layer_bytes: 64 << 20,
-            // Each fills one extent at a time.
-            concurrent_flushes: (2 * threads).min((percent(4) / EXTENT_BYTES) as usize).max(1),
+            // Each fills one extent at a time. More than the threads would only all finish later.
+            concurrent_flushes: threads.min((percent(4) / EXTENT_BYTES) as usize).max(1),
             upload_memory_bytes: percent(4),
             compaction_memory_bytes: percent(6),
             compaction_delay: Duration::from_secs(5),

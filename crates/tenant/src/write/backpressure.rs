@@ -53,10 +53,12 @@ impl WritePressure {
         // Retained memory is given up as the log grows, so it holds no append back.
         let (used_bytes, limit_bytes) =
             (context.needed_log_memory_bytes(), context.config.log_memory_bytes);
-        // A tenant's part of the memory is taken to be its part of the undurable log.
+        // A tenant's part of the memory is taken to be its part of the undurable log. Layers that
+        // wait for the disk may be durable already, and are then nobody's.
+        let undurable_memory = used_bytes.saturating_sub(context.cache.unwritten_bytes());
         let part = undurable.own_bytes as f64 / undurable.used_bytes.max(1) as f64;
         let memory =
-            Share { own_bytes: (part * used_bytes as f64) as u64, used_bytes, limit_bytes };
+            Share { own_bytes: (part * undurable_memory as f64) as u64, used_bytes, limit_bytes };
         let debt = compact::debt_against_ingest(attachment);
         WritePressure { undurable, memory, debt, layer_bytes: context.config.layer_bytes }
     }

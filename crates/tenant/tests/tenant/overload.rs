@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_cache::{FileSystem, OpenFile};
-use tidewell_types::{ErrorCode, Lsn, ThrottleCause};
+use tidewell_types::{ErrorCode, Lsn, TenantSettings, ThrottleCause};
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
@@ -150,6 +150,51 @@ fn log_becomes_durable_while_the_disk_is_stalled_and_its_unwritten_layers_do_not
         checked.reattach(&server).await;
         checked.check_at(tip).await;
     });
+}
+
+#[test]
+fn writes_that_queued_before_the_disk_was_known_to_have_stalled_are_dropped_too() {
+    simulate(async {
+        let setup = Setup {
+            buffer_bytes: 1 << 20,
+            wrap_files: |files| Arc::new(Stalled(files)),
+            ..Setup::manual()
+        };
+        let server = Server::new(setup);
+        let mut checked = Checked::create(&server, "a").await;
+        checked
+            .tenant
+            .configure(TenantSettings { layer_bytes: Some(64 << 10), ..TenantSettings::default() })
+            .await
+            .unwrap();
+        checked.fill(0..800).await;
+        checked.tenant.flush(Some(checked.end()), WAIT).await.unwrap();
+        assert!(server.cache.unwritten_bytes() > 2 << 20);
+        settle().await;
+        assert!(server.cache.staged_bytes() <= 1 << 20);
+        checked.check_at(checked.tip()).await;
+    });
+}
+
+#[test]
+fn an_eviction_or_a_detach_during_a_layers_write_leaves_no_file() {
+    for detaches in [false, true] {
+        simulate(async {
+            let setup = Setup { wrap_files: |files| Arc::new(Stalled(files)), ..Setup::manual() };
+            let server = Server::new(setup);
+            let mut checked = Checked::create(&server, "a").await;
+            checked.fill(0..8).await;
+            let tenant = &checked.tenant;
+            tenant.flush(Some(checked.end()), WAIT).await.unwrap();
+            assert!(server.cache.unwritten_bytes() > 0);
+            if detaches {
+                server.host.detach(&tenant.namespace().tenant, tenant.generation()).await;
+            } else {
+                tenant.evict().await;
+            }
+            assert_eq!((server.cache.unwritten_bytes(), server.local_files().len()), (0, 0));
+        });
+    }
 }
 
 #[test]

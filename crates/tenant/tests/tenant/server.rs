@@ -233,8 +233,14 @@ impl Server {
         };
         let cache = LayerCache::open(&cache, store.clone(), Handle::current()).unwrap();
         let (config, redo) = (setup.config.clone(), Arc::new(CountingRedo::default()));
-        let host =
-            Host::start(config, store.clone(), cache.clone(), redo.clone(), Handle::current());
+        let host = Host::start(
+            config,
+            store.clone(),
+            cache.clone(),
+            redo.clone(),
+            Handle::current(),
+            &Handle::current(),
+        );
         host.pause_compaction(!setup.compacts);
         Server { redo, host, cache, bucket, store, clock_skew, setup, directory }
     }
