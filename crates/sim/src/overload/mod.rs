@@ -60,8 +60,8 @@ pub fn run(seed: u64) {
     cluster.run_for(RECOVERY_SLACK + (scenario.backlog() / idle_share) as u64);
     let (after, utilization_after) = measure(&mut cluster, &device);
     trace!("the disk was {utilization:.2} busy before, and {utilization_after:.2} afterwards");
-    // The last reads of the period get time to end. One that has not ended counts with its age.
-    cluster.run_for(1000);
+    // Every read of the period gets its whole deadline, so one that hangs is seen to fail.
+    cluster.run_for(scenario.read_deadline + 1000);
 
     demand_isolation(scenario.disturbance, &before, &(disturbed.start..after.start));
     demand_recovery(&before, &after);

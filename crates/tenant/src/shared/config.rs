@@ -92,6 +92,12 @@ impl Config {
         (self.log_memory_bytes / 4).max(LEAST_CUT_BYTES)
     }
 
+    /// The cache never gives way below this. With less, block indexes no longer fit, every read loads
+    /// its own, and that takes more memory than it saved.
+    pub(crate) fn least_cache_bytes(&self) -> u64 {
+        self.shared_memory_bytes.saturating_sub(self.log_memory_bytes) / 2
+    }
+
     /// A quarter of the age that is allowed is left for the upload and the commit.
     pub(crate) fn flush_period(&self) -> Duration {
         self.max_undurable_age / 4 * 3

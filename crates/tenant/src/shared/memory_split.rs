@@ -13,6 +13,8 @@ const MEMORY_OF_NEED: Duration = Duration::from_secs(20);
 const READY_SHARE: u64 = 128;
 /// Free chunks may pass the whole by this share before any is given back to the system.
 const LEEWAY_SHARE: u64 = 128;
+/// The cache shrinks by at most this much before memory goes back to the system.
+const LARGEST_STEP_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 pub struct MemorySplit {
@@ -26,12 +28,14 @@ impl MemorySplit {
         let Context { config, cache, .. } = context;
         let (whole, log) = (config.shared_memory_bytes, context.log_memory_bytes());
         let limit = self.cache_limit(config, log, withheld_bytes, elapsed);
-        cache.set_cache_limit(limit);
+        // Eviction takes a while, and frees nothing for the system until the chunks are given back.
+        let step = limit.max(cache.cache_taken_bytes().saturating_sub(LARGEST_STEP_BYTES));
+        cache.set_cache_limit(step);
         let free = whole.saturating_sub(withheld_bytes + log + cache.cache_taken_bytes());
         let ready = if log == 0 { 0 } else { whole / READY_SHARE };
         let most = free + whole / LEEWAY_SHARE;
         cache.chunks().keep_spare(ready, most);
-        cache.chunks().spare_bytes() <= most
+        step == limit && cache.chunks().spare_bytes() <= most
     }
 
     fn cache_limit(&mut self, config: &Config, log: u64, withheld: u64, elapsed: Duration) -> u64 {
@@ -39,9 +43,7 @@ impl MemorySplit {
         self.need_bytes = self.need_bytes.saturating_sub(forgotten as u64).max(log + withheld);
         let whole = config.shared_memory_bytes;
         let left = whole.saturating_sub(whole / READY_SHARE + self.need_bytes);
-        // With less, tables no longer fit, every read loads its own, and that takes more than it saved.
-        let least = whole.saturating_sub(config.log_memory_bytes) / 2;
-        left.max(least).min(config.cache_memory_bytes)
+        left.max(config.least_cache_bytes()).min(config.cache_memory_bytes)
     }
 }
 
