@@ -353,14 +353,6 @@ impl Host {
         }
     }
 
-    /// Holds appends while the process is close to its budget. That applies only as long as the cache
-    /// has memory to give up, so a budget that is too small for the process does not stop ingest.
-    pub fn set_memory_short(&self, is_short: bool) {
-        let Context { config, cache, memory_is_short, .. } = &*self.context;
-        let can_give_way = cache.cache_taken_bytes() > config.least_cache_bytes();
-        memory_is_short.store(is_short && can_give_way, Ordering::Relaxed);
-    }
-
     /// Whether the log takes memory faster than flushes free it.
     pub fn flushes_are_behind(&self) -> bool {
         self.context.flushes_are_behind()

@@ -1,18 +1,15 @@
 //! Holds the process to its memory budget by what it really takes.
 //!
 //! The budget is divided with a guess at what buffers and the allocator add. When that guess turns
-//! out too low, the cache gives way, since it alone can do without. That takes time, so close to
-//! the budget appends also wait until it has.
+//! out too low, the cache gives way, since it alone can do without.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_tenant::Host;
 
-/// The rest is for a burst, until the cache has given way to it.
-const AIM_PERCENT: u64 = 95;
-/// Above this, appends wait.
-const HOLD_PERCENT: u64 = 97;
+/// The rest is for what grows between two looks.
+const AIM_PERCENT: u64 = 97;
 const PERIOD: Duration = Duration::from_millis(25);
 
 /// Runs for ever.
@@ -20,7 +17,6 @@ pub async fn watch_memory(host: Arc<Host>, budget_bytes: u64, resident_bytes: fn
     loop {
         if let Some(resident) = resident_bytes() {
             host.fit_process(resident, budget_bytes / 100 * AIM_PERCENT);
-            host.set_memory_short(resident > budget_bytes / 100 * HOLD_PERCENT);
         }
         tokio::time::sleep(PERIOD).await;
     }

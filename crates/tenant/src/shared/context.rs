@@ -38,8 +38,6 @@ pub struct Context {
     pub retained_memory: Meter,
     /// Log that has been acknowledged and is not durable.
     pub undurable: Meter,
-    /// Whether the process is close to its budget, and the cache has yet to make room.
-    pub memory_is_short: AtomicBool,
     /// Tells the host that a tenant has opened a layer, or that the process takes too much.
     pub memory_wanted: Notify,
 
@@ -75,7 +73,6 @@ impl Context {
             layer_memory: Meter::default(),
             retained_memory: Meter::default(),
             undurable: Meter::default(),
-            memory_is_short: AtomicBool::new(false),
             memory_wanted: Notify::new(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             upload_memory: Pool::new(config.upload_memory_bytes),

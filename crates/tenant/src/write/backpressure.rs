@@ -11,7 +11,6 @@
 //!
 //! Compaction debt is a tenant's own, and only that tenant is slowed by it.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_types::ThrottleCause;
@@ -38,8 +37,6 @@ pub struct Share {
 pub struct WritePressure {
     pub undurable: Share,
     pub memory: Share,
-    /// Whether the whole process is waiting for the cache to give memory up.
-    pub is_memory_short: bool,
     pub debt: Debt,
     /// The size of the layer that a flush makes.
     pub layer_bytes: u64,
@@ -63,14 +60,7 @@ impl WritePressure {
         let memory =
             Share { own_bytes: (part * undurable_memory as f64) as u64, used_bytes, limit_bytes };
         let debt = compact::debt_against_ingest(attachment);
-        let is_memory_short = context.memory_is_short.load(Relaxed);
-        WritePressure {
-            undurable,
-            memory,
-            is_memory_short,
-            debt,
-            layer_bytes: context.config.layer_bytes,
-        }
+        WritePressure { undurable, memory, debt, layer_bytes: context.config.layer_bytes }
     }
 }
 
@@ -95,10 +85,7 @@ impl Decision {
 
 /// Any room admits an append of any size, because its bytes are in memory already.
 pub fn decide(pressure: &WritePressure, append_bytes: u64) -> Decision {
-    let WritePressure { undurable, memory, is_memory_short, debt, layer_bytes } = *pressure;
-    if is_memory_short {
-        return Decision::Hold(ThrottleCause::LogMemory);
-    }
+    let WritePressure { undurable, memory, debt, layer_bytes } = *pressure;
     by_share(undurable, append_bytes, ThrottleCause::UndurableLog)
         .max(by_share(memory, append_bytes, ThrottleCause::LogMemory))
         .max(by_debt(debt, append_bytes as f64 / layer_bytes as f64))
@@ -154,7 +141,6 @@ mod tests {
         WritePressure {
             undurable: Share { own_bytes, used_bytes, limit_bytes: LIMIT },
             memory: Share { limit_bytes: LIMIT, ..Share::default() },
-            is_memory_short: false,
             debt: Debt(debt),
             layer_bytes: 64_000_000,
         }
