@@ -132,6 +132,7 @@ mod tests {
     use tokio::task::unconstrained;
 
     use super::*;
+    use crate::fair_queue::TURNS_PER_OLDEST;
 
     type Waiter<'a> = Pin<Box<dyn Future<Output = ()> + 'a>>;
 
@@ -169,15 +170,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_backlog_of_retries_begins_with_its_oldest_read() {
+    async fn a_backlog_of_retries_serves_its_oldest_read_within_a_few_turns() {
         let budget = RetryBudget::new();
         drain(&budget);
         let mut older = take(&budget, 0);
         tokio::time::advance(Duration::from_millis(1)).await;
-        let mut newer = take(&budget, 0);
-        assert!((&mut newer).now_or_never().is_none() && (&mut older).now_or_never().is_none());
-        budget.record_success(true);
-        assert!(older.now_or_never().is_some() && newer.now_or_never().is_none());
+        let mut newer = Vec::from_iter((0..100).map(|_| take(&budget, 0)));
+        assert!(newer.iter_mut().chain([&mut older]).all(|read| read.now_or_never().is_none()));
+        (0..TURNS_PER_OLDEST).for_each(|_| budget.record_success(true));
+        let granted = newer.iter_mut().filter_map(|read| read.now_or_never()).count() as u64;
+        assert!(older.now_or_never().is_some() && granted == TURNS_PER_OLDEST - 1);
     }
 
     #[tokio::test(start_paused = true)]

@@ -223,7 +223,7 @@ mod tests {
         enqueue(&mut window, now, 2000..2002);
         let sent: Vec<_> = send_all(&mut window, now).into_iter().map(|it| it.0).collect();
         let oldest = Vec::from_iter(old.iter().map(|it| it.0).filter(|&read| read < 500));
-        assert_eq!(oldest, Vec::from_iter(0..BACKLOG_PAGES.div_ceil(TURNS_PER_OLDEST)));
+        assert_eq!(oldest, Vec::from_iter(0..BACKLOG_PAGES / TURNS_PER_OLDEST));
         assert_eq!(sent, [2001, 2000, 999 - BACKLOG_PAGES + oldest.len() as u64]);
     }
 

@@ -17,10 +17,12 @@ use parking_lot::Mutex;
 use rustix::process::getpriority_process;
 use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
 
-/// Of all threads but those for ingest, since every read of a tenant whose log is late must wait.
-const NICENESS: i32 = 3;
+/// Ingest comes first, since every read of a tenant whose log is late must wait.
+const READER_NICENESS: i32 = 3;
+/// Any lower a priority, and flushes that borrow a busy core get too little of it.
+const BACKGROUND_NICENESS: i32 = 6;
 /// A thread that asks for shorter turns than another takes the core from it as soon as it wakes.
-const READER_TURN: Duration = Duration::from_micros(100);
+const SHORT_TURN: Duration = Duration::from_micros(100);
 
 /// How one thread is to be scheduled.
 #[derive(Clone, Debug)]
@@ -105,11 +107,14 @@ impl AffinityPlan {
                 all: cores.to_vec(),
                 threads: Mutex::default(),
             },
-            readers: own.chunks(1).map(|own| affinity(own, NICENESS, READER_TURN)).collect(),
-            ingest: vec![affinity(rest, 0, Duration::ZERO); for_log],
-            background: vec![affinity(cores, NICENESS, Duration::ZERO); usable.div_ceil(2).max(2)],
+            readers: own.chunks(1).map(|own| affinity(own, READER_NICENESS, SHORT_TURN)).collect(),
+            ingest: vec![affinity(rest, 0, SHORT_TURN); for_log],
+            background: vec![
+                affinity(cores, BACKGROUND_NICENESS, Duration::ZERO);
+                usable.div_ceil(2).max(2)
+            ],
             memory: affinity(rest, 0, Duration::ZERO),
-            disk: affinity(cores, NICENESS, READER_TURN),
+            disk: affinity(cores, READER_NICENESS, SHORT_TURN),
         }
     }
 }

@@ -101,6 +101,7 @@ impl Context {
     /// must come before back-pressure does, or a busy tenant would be slowed with cores to be had.
     pub fn flushes_are_behind(&self) -> bool {
         self.layer_memory.bytes() > self.config.open_memory_target() / 4 * 5
+            || self.log_memory_bytes() > self.config.log_memory_bytes
     }
 
     /// Lets other tasks have the thread, and readers the core. Work that computes calls this every few

@@ -50,9 +50,12 @@ impl WritePressure {
             used_bytes: context.undurable.bytes(),
             limit_bytes: context.config.max_undurable_bytes,
         };
-        // Retained memory is given up as the log grows, so it holds no append back.
-        let (used_bytes, limit_bytes) =
-            (context.needed_log_memory_bytes(), context.config.log_memory_bytes);
+        // Retained memory is given up as the log grows, so it holds appends back only if that has
+        // fallen behind. Snapshots may add the memory that is set aside for compaction.
+        let limit_bytes = context.config.log_memory_bytes;
+        let all_bytes = context.log_memory_bytes();
+        let is_overdrawn = all_bytes > limit_bytes + context.config.compaction_memory_bytes;
+        let used_bytes = if is_overdrawn { all_bytes } else { context.needed_log_memory_bytes() };
         // A tenant's part of the memory is taken to be its part of the undurable log. Layers that
         // wait for the disk may be durable already, and are then nobody's.
         let undurable_memory = used_bytes.saturating_sub(context.cache.unwritten_bytes());
