@@ -197,7 +197,6 @@ pub async fn serve(
         server.config.memory_bytes(),
         *resident_bytes,
     ));
-    background.spawn(server.threads.clone().keep_lending_cores(server.host.clone()));
     on_ready(&identity.url);
 
     let http = network.http(&HttpOptions::default()).map_err(StartError::Http)?;

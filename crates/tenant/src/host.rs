@@ -353,11 +353,6 @@ impl Host {
         }
     }
 
-    /// Whether the log takes memory faster than flushes free it.
-    pub fn flushes_are_behind(&self) -> bool {
-        self.context.flushes_are_behind()
-    }
-
     /// Stops or resumes starting compactions that nobody asked for.
     pub fn pause_compaction(&self, paused: bool) {
         self.context.compaction_paused.send_replace(paused);

@@ -5,17 +5,15 @@
 //! to the background work that flushes and compacts it. However many reads arrive, they cannot take
 //! those cores, so an overload of reads cannot make the log pile up.
 //!
-//! Background work borrows the read threads' cores while those are nearly idle, or while flushes are
-//! behind. It does not borrow them otherwise, because a busy read thread cannot count on getting its
-//! core back before the kernel's next tick.
+//! Background work also runs on the read threads' cores, at a lower weight, so the kernel lends it
+//! whatever they leave idle. Nothing is moved while the server runs.
 
 use std::io;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rustix::process::getpriority_process;
-use rustix::thread::{CpuSet, Pid, gettid, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// Ingest comes first, since every read of a tenant whose log is late must wait.
 const READER_NICENESS: i32 = 3;
@@ -41,43 +39,6 @@ pub struct AffinityPlan {
     pub memory: ThreadAffinity,
     /// For a thread that makes blocking calls.
     pub disk: ThreadAffinity,
-    pub background_cores: BackgroundCpuSet,
-}
-
-/// The cores that background threads may use at the moment.
-#[derive(Default)]
-pub struct BackgroundCpuSet {
-    own: Vec<usize>,
-    all: Vec<usize>,
-    /// The threads, and whether they are confined to their own cores.
-    threads: Mutex<(Vec<Pid>, bool)>,
-}
-
-impl BackgroundCpuSet {
-    /// Makes the calling thread follow this set until it calls [`BackgroundCpuSet::leave`].
-    pub fn join(&self) {
-        let (threads, is_confined) = &mut *self.threads.lock();
-        threads.push(gettid());
-        set_cores(None, if *is_confined { &self.own } else { &self.all });
-    }
-
-    pub fn leave(&self) {
-        self.threads.lock().0.retain(|&thread| thread != gettid());
-    }
-
-    pub fn set_confined(&self, confined: bool) {
-        let (threads, is_confined) = &mut *self.threads.lock();
-        if std::mem::replace(is_confined, confined) != confined {
-            let cores = if confined { &self.own } else { &self.all };
-            threads.iter().for_each(|&thread| set_cores(Some(thread), cores));
-        }
-    }
-}
-
-fn set_cores(thread: Option<Pid>, cores: &[usize]) {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|&core| set.set(core));
-    let _ = sched_setaffinity(thread, &set);
 }
 
 impl AffinityPlan {
@@ -102,11 +63,6 @@ impl AffinityPlan {
         let readers = if is_tied { usable - for_log } else { (3 * usable).div_ceil(4) };
         let (own, rest) = cores.split_at(readers.min(cores.len()));
         AffinityPlan {
-            background_cores: BackgroundCpuSet {
-                own: if is_tied { rest } else { cores }.to_vec(),
-                all: cores.to_vec(),
-                threads: Mutex::default(),
-            },
             readers: own.chunks(1).map(|own| affinity(own, READER_NICENESS, SHORT_TURN)).collect(),
             ingest: vec![affinity(rest, 0, SHORT_TURN); for_log],
             background: vec![
@@ -123,7 +79,9 @@ impl ThreadAffinity {
     /// Puts the calling thread here, as far as the system allows. Turns have a length since Linux 6.12.
     #[expect(unsafe_code, reason = "no library wraps this call")]
     pub fn apply(&self) {
-        set_cores(None, &self.cores);
+        let mut cores = CpuSet::new();
+        self.cores.iter().for_each(|&core| cores.set(core));
+        let _ = sched_setaffinity(None, &cores);
         let attributes = libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_OTHER as u32,
@@ -143,28 +101,6 @@ impl ThreadAffinity {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_thread_follows_the_background_set_from_joining_until_leaving() {
-        let allowed = || {
-            let set = sched_getaffinity(None).unwrap();
-            Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)))
-        };
-        let follow = move || {
-            let (all, own) = (allowed(), allowed()[..1].to_vec());
-            let cores = BackgroundCpuSet { own, all, threads: Mutex::default() };
-            cores.set_confined(true);
-            assert_eq!(allowed(), cores.all);
-            cores.join();
-            assert_eq!(allowed(), cores.own);
-            cores.set_confined(false);
-            assert_eq!(allowed(), cores.all);
-            cores.leave();
-            cores.set_confined(true);
-            assert_eq!(allowed(), cores.all);
-        };
-        std::thread::spawn(follow).join().unwrap();
-    }
 
     #[test]
     fn readers_and_the_log_have_cores_of_their_own_only_where_the_server_has() {

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// The time constant of the moving averages.
-pub const AVERAGE_OVER: Duration = Duration::from_millis(100);
+const AVERAGE_OVER: Duration = Duration::from_millis(100);
 /// A thread is busy if its connections' turns take this share of its time. Waking up and polling
 /// for events come on top of that.
 const BUSY: f32 = 0.5;
@@ -53,11 +53,6 @@ pub struct ThreadLoad(Mutex<(BusyShare, Instant)>);
 impl ThreadLoad {
     pub fn new(now: Instant) -> ThreadLoad {
         ThreadLoad(Mutex::new((BusyShare::idle(now), now)))
-    }
-
-    /// The share of its time that the thread has worked lately.
-    pub fn busy_share(&self, now: Instant) -> f32 {
-        self.0.lock().0.at(now)
     }
 
     /// Counts one `turn` of a connection on this thread. If the connection should move, this returns

@@ -9,19 +9,16 @@ use std::time::Duration;
 
 use tidewell_cache::serve_disk_reads;
 use tidewell_memory::Meter;
-use tidewell_tenant::Host;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::runtime::affinity::{AffinityPlan, BackgroundCpuSet, ThreadAffinity};
-use crate::runtime::balancer::{AVERAGE_OVER, BusyShare, ThreadLoad};
+use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
+use crate::runtime::balancer::{BusyShare, ThreadLoad};
 
 /// With fewer connections than this on every thread, they are the pools of a few clients. A pool
 /// spreads its own load, and moving its connections would only keep more threads awake.
 const MANY_CONNECTIONS: u64 = 16;
-/// Background work borrows the cores of read threads that on average are less busy than this.
-const NEARLY_IDLE: f32 = 0.05;
 
 /// Where to run things.
 #[derive(Clone)]
@@ -29,10 +26,9 @@ pub struct Threads {
     /// Each is one thread with its own sockets and its own queue to the disk, so a read is served
     /// from start to finish without waking another.
     readers: Vec<ReadThread>,
-    background_cores: Arc<BackgroundCpuSet>,
     /// Connections that have not asked for a page, and large appends.
     pub ingest: Handle,
-    /// Flushes, compaction, the store and HTTP.
+    /// Flushes, compaction, the store and HTTP, at a lower priority.
     pub background: Handle,
     /// One thread that makes the cache give way, which matters most when the others are behind.
     pub memory: Handle,
@@ -64,27 +60,20 @@ pub struct Running {
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let AffinityPlan { readers, ingest, background, memory, disk, background_cores } =
+        let AffinityPlan { readers, ingest, background, memory, disk } =
             AffinityPlan::here(shares_cores)?;
-        let background_cores = Arc::new(background_cores);
         let stop = CancellationToken::new();
         let running = Running {
             _readers: stop.clone().drop_guard(),
-            memory: pool("memory", vec![memory], disk.clone(), None)?,
-            ingest: pool("ingest", ingest, disk.clone(), None)?,
-            background: pool(
-                "background",
-                background,
-                disk.clone(),
-                Some(background_cores.clone()),
-            )?,
+            memory: pool("memory", vec![memory], disk.clone())?,
+            ingest: pool("ingest", ingest, disk.clone())?,
+            background: pool("background", background, disk.clone())?,
         };
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
         let readers = readers.map(|own| reader(own, disk.clone(), &stop).map(ReadThread::on));
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
-            background_cores,
             memory: running.memory.handle().clone(),
             ingest: running.ingest.handle().clone(),
             background: running.background.handle().clone(),
@@ -95,24 +84,7 @@ impl Threads {
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
         let readers = vec![ReadThread::on(runtime.clone())];
-        Threads {
-            readers,
-            background_cores: Arc::default(),
-            memory: runtime.clone(),
-            ingest: runtime.clone(),
-            background: runtime,
-        }
-    }
-
-    /// Lends the read threads' cores to background work, and takes them back. Runs for ever.
-    pub(crate) async fn keep_lending_cores(self, host: Arc<Host>) {
-        loop {
-            tokio::time::sleep(AVERAGE_OVER).await;
-            let now = Instant::now();
-            let busy: f32 = self.readers.iter().map(|thread| thread.load.busy_share(now)).sum();
-            let are_idle = busy < NEARLY_IDLE * self.readers.len() as f32;
-            self.background_cores.set_confined(!are_idle && !host.flushes_are_behind());
-        }
+        Threads { readers, memory: runtime.clone(), ingest: runtime.clone(), background: runtime }
     }
 
     /// The read thread with the fewest connections.
@@ -173,19 +145,11 @@ fn reader(
 
 /// The runtime starts its workers first. Later threads make blocking calls, and get the affinity `disk`: a
 /// flush waits for each of its thousands of small writes, and they take next to no time on a core.
-fn pool(
-    name: &str,
-    workers: Vec<ThreadAffinity>,
-    disk: ThreadAffinity,
-    cores: Option<Arc<BackgroundCpuSet>>,
-) -> io::Result<Runtime> {
+fn pool(name: &str, workers: Vec<ThreadAffinity>, disk: ThreadAffinity) -> io::Result<Runtime> {
     let (mut builder, started) = (Builder::new_multi_thread(), AtomicUsize::new(0));
     builder.worker_threads(workers.len()).thread_name(name);
-    let left = cores.clone();
-    builder.on_thread_stop(move || left.iter().for_each(|cores| cores.leave()));
     builder.on_thread_start(move || {
         workers.get(started.fetch_add(1, Relaxed)).unwrap_or(&disk).apply();
-        cores.iter().for_each(|cores| cores.join());
     });
     // Its tasks compute for hundreds of microseconds at a time, so it must look at sockets often.
     builder.event_interval(7).max_blocking_threads(24).enable_all().build()

@@ -98,7 +98,7 @@ impl Context {
     }
 
     /// Whether flushes in progress have used up a quarter of the room that is kept for them. This
-    /// must come before back-pressure does, or a busy tenant would be slowed with cores to be had.
+    /// must come before back-pressure does, or a busy tenant would be slowed for compaction's sake.
     pub fn flushes_are_behind(&self) -> bool {
         self.layer_memory.bytes() > self.config.open_memory_target() / 4 * 5
             || self.log_memory_bytes() > self.config.log_memory_bytes
