@@ -16,6 +16,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A busy disk is spared the files that nobody will read](files-nobody-reads.md)
 - [The background keeps off the readers' cores](readers-and-the-background.md)
 - [More reads than a server can answer](overload.md)
+- [A serving path that does not collapse](serving-without-collapse.md), which replaces much of the five pages above
 - [The client's side of overload: a send window and a retry budget](retry-budget.md)
 
 ## History

@@ -12,7 +12,7 @@ read first. That window was at least 4 wide for each of thousands of tenants in 
 **A send window for each connection** (`client/src/connection/send_window.rs`). At most 256 pages may be in flight that
 the server has not yet taken off the connection. Any answer shows that the server has taken all earlier requests, and a
 full window sends a ping to get one. Other reads wait in the client, with tenants in turn and each tenant's newest read
-first. A read that is admitted at once costs a few comparisons under a lock that it already took.
+first. One turn in seven goes to the oldest, which keeps the server's read watermark from moving on. A read that is admitted at once costs a few comparisons under a lock that it already took.
 
 **A tighter limit on old reads.** A read is old once it began 25 ms ago, whether it has been queued or is being retried.
 Old reads go after new ones, and at most 128 pages of them are unanswered. Each `overloaded` halves that limit, and it
@@ -62,9 +62,10 @@ A read that is answered at once costs about 0.1 µs more than before: 1.55 µs a
   at once. But a server that serves the newest arrival first takes old reads for new ones, and puts about 1% of the
   new reads behind them until the backlog is gone. Only a read's age on the wire could cure that.
 
-## Not measured
+## With a real server
 
-`stall.toml` and `surge.toml` themselves have not been run with this client. A small imitation of the first ran on a
+[The server's page](serving-without-collapse.md#results) has runs of `stall.toml` and `surge.toml` with this client. The
+client's part in them was not measured alone. Against the old server, a small imitation of the first ran on a
 machine that was far too busy for its figures to count. At 30,000 reads a second neither client failed a read. At 60,000
 the server's two shared cores were saturated, and both did: the old one 111,558 with 2.2 million retries, and the new
 one 23,853 with 85,257.
