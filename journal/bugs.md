@@ -305,3 +305,9 @@ crate, and count work instead of timing it.
 |---|---|---|
 | After a pause of over 2 s, the retry budget released the backlog newest first. The read watermark followed the newer reads, the page cache moved on, and the older reads of hot pages needed about five disk reads each. | Retries get their tokens oldest first. | `a_backlog_of_retries_goes_oldest_first` (`client`) |
 | A flush waited up to 1 s for cuts of long chains, whose disk reads were queued behind those of readers. | A flush does not wait for cuts while the disk is busy. | The rule *Isolation* of the simulation, first at seed 80,399 |
+
+## From the history check after the serving path was redesigned
+
+| Bug | Now | Test |
+|---|---|---|
+| The controller's records were wiped while a server was cut off for 8 s. A request to fill that server was refused for good as `invalid`, 50 ms before it registered, because the controller took 6 s of silence to mean that there was no such server. | A fill of a server that has not registered is always refused as `unavailable`, which is retried. A drain, a removal, a move or a creation that names such a server is still `invalid` after 6 s, so that a mistyped number fails at once. | `a_fill_waits_for_a_server_however_late_it_registers` (`controller`) |

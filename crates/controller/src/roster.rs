@@ -225,12 +225,17 @@ impl Roster {
     /// Fails unless a user may name this server.
     pub(crate) fn check_known(&self, id: ServerId) -> Result<(), Error> {
         match self.duty(id) {
-            Some(_) => Ok(()),
+            None if self.is_complete => Err(Error::invalid(format!("there is no server {id}"))),
             // An old record may say that it was removed, although it has been started again since.
-            None if !self.is_complete => {
-                Err(Error::unavailable(format!("server {id} has not registered yet")))
-            }
-            None => Err(Error::invalid(format!("there is no server {id}"))),
+            _ => self.check_registered(id),
+        }
+    }
+
+    /// Fails with a retryable error until this server has registered.
+    pub(crate) fn check_registered(&self, id: ServerId) -> Result<(), Error> {
+        match self.duty(id) {
+            Some(_) => Ok(()),
+            None => Err(Error::unavailable(format!("server {id} has not registered yet"))),
         }
     }
 

@@ -49,8 +49,11 @@ impl Placement {
     }
 
     /// Wants a server to have its share now, and the tenants that are pinned to it.
+    ///
+    /// An operator fills a server that is arriving or returning. However long the controller has led,
+    /// it cannot tell that such a server will never register, so the refusal is always retryable.
     pub(crate) fn fill(&mut self, id: ServerId, now: Instant) -> Result<(), Error> {
-        self.roster.check_known(id)?;
+        self.roster.check_registered(id)?;
         self.roster.set_duty(id, Duty::Filling);
         self.roster.forget_misses(id, now);
         Ok(())

@@ -84,13 +84,27 @@ fn nobody_is_told_that_a_tenant_does_not_exist_before_the_bucket_is_listed() {
 fn nor_is_anybody_told_that_a_server_does_not_exist() {
     let mut world = World::new(1);
     world.restore(Records::default());
-    let refusal =
-        |world: &mut World| world.placement.fill(ServerId(0), world.now).unwrap_err().code;
+    let refusal = |world: &mut World| world.placement.drain(ServerId(0)).unwrap_err().code;
     assert_eq!(refusal(&mut world), ErrorCode::Unavailable);
     world.take_census(&Bucket::default());
     assert_eq!(refusal(&mut world), ErrorCode::Unavailable);
     world.placement.end_registration();
     assert_eq!(refusal(&mut world), ErrorCode::Invalid);
+}
+
+#[test]
+fn a_fill_waits_for_a_server_however_late_it_registers() {
+    let mut world = World::new(1);
+    world.restore(Records::default());
+    let fill =
+        |world: &mut World| world.placement.fill(ServerId(0), world.now).map_err(|why| why.code);
+    assert_eq!(fill(&mut world), Err(ErrorCode::Unavailable));
+    world.take_census(&Bucket::default());
+    assert_eq!(fill(&mut world), Err(ErrorCode::Unavailable));
+    world.placement.end_registration();
+    assert_eq!(fill(&mut world), Err(ErrorCode::Unavailable));
+    world.register(0, 100).unwrap();
+    assert_eq!(fill(&mut world), Ok(()));
 }
 
 #[test]
