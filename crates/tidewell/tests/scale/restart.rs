@@ -34,8 +34,7 @@ impl Fleet {
             tenant
         };
         let tenants = for_all(0..files.div_ceil(FILES_A_TENANT), create).await;
-        eventually("the layers were written", async || rig.metric("unwritten_bytes").await == 0)
-            .await;
+        rig.finish_writes().await;
         let fleet = Fleet { tenants, files: rig.files() };
         assert!(fleet.files.len() as u64 >= files, "{} files", fleet.files.len());
         fleet
@@ -94,7 +93,9 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
     let (saved, lost, resent) = (Pattern::sparse(1), Pattern::sparse(2), Pattern::sparse(3));
     let writers = [rig.create("uploading", None).await, rig.create("committing", None).await];
     for_all(&writers, async |writer| saved.save(writer, 0..10).await).await;
+    rig.finish_writes().await;
     let needed = rig.files();
+    assert_eq!(needed.len(), files + 2);
     let mut holds = Vec::new();
     for (writer, key) in writers.iter().zip(["objects/uploading/", "indexes/committing"]) {
         let hold = rig.store.hold(Hold::before(Method::Put, key).first(1)).await.unwrap();
@@ -104,6 +105,7 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
             held = rig.store.wait_until_held(hold, 1) => holds.push(held.map(|_| hold).unwrap()),
         }
     }
+    rig.finish_writes().await;
     rig.cluster.kill(SERVER).await;
     assert_eq!(rig.files().len(), needed.len() + 2);
     plant_temporary_files(&needed);

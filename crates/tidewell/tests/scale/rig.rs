@@ -73,6 +73,12 @@ impl Rig {
         text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
     }
 
+    /// Waits for the writes to the disk, which run beside a flush's upload and may end after it.
+    pub async fn finish_writes(&self) {
+        let are_written = async || self.metric("unwritten_bytes").await == 0;
+        eventually("the layers were written", are_written).await;
+    }
+
     pub async fn create(&self, name: &str, layer_bytes: Option<u64>) -> Tenant {
         let settings = TenantSettings { layer_bytes, ..TenantSettings::default() };
         let create = CreateTenant { server: None, settings };
