@@ -36,6 +36,7 @@ async fn a_damaged_local_file_changes_no_answer() {
             let name = format!("shop-{number}-{while_running}");
             let mut shop = rig.create(&name, 0).await;
             shop.save_layered().await;
+            rig.finish_writes(Node::Server(0)).await;
             // Afterwards nothing of it is in memory.
             rig.restart(Node::Server(0)).await;
             if !while_running {
@@ -64,8 +65,10 @@ async fn a_local_file_with_another_layers_bytes_changes_no_answer() {
     let (mut shop, mut bank) = (rig.create("shop", 0).await, rig.create("bank", 0).await);
     shop.save_layered().await;
     bank.save_layered().await;
+    rig.finish_writes(Node::Server(0)).await;
     rig.cluster.kill(Node::Server(0)).await;
     let files = files_under(&rig.cluster.dir_of(Node::Server(0)).join("layers"));
+    assert!(files.len() >= 2);
     let contents: Vec<_> = files.iter().map(|file| fs::read(file).unwrap()).collect();
     for (at, file) in files.iter().enumerate() {
         let mut other = contents[(at + 1) % files.len()].clone();

@@ -53,6 +53,15 @@ impl Rig {
         connect(&self.cluster)
     }
 
+    /// Waits for a server's writes to its disk, which may end after a flush has been answered.
+    pub async fn finish_writes(&self, node: Node) {
+        let are_written = async || {
+            let metrics = self.cluster.get(node, "/metrics").await.unwrap();
+            metrics.lines().any(|line| line == "tidewell_unwritten_bytes 0")
+        };
+        eventually("the layers were written", are_written).await;
+    }
+
     pub fn store(&self) -> Control {
         Control::new(&self.cluster.url_of(Node::Emulator)).unwrap()
     }

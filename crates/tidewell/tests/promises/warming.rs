@@ -16,6 +16,7 @@ async fn busy_shop(rig: &Rig) -> Subject {
     let mut shop = rig.create("shop", 0).await;
     shop.save(3).await;
     shop.save(3).await;
+    rig.finish_writes(FIRST).await;
     for _ in 0..1000 {
         shop.tenant.read(shop.tip.lsn, &shop.author.pages()[..1]).await.unwrap();
     }

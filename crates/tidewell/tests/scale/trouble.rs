@@ -74,6 +74,7 @@ async fn log_becomes_durable_on_a_disk_that_refuses_writes_and_is_cached_again_o
     }
     let tenant = rig.create("shop", None).await;
     Pattern::DENSE.save(&tenant, 0..100).await;
+    rig.finish_writes().await;
     assert!(Pattern::DENSE.check(&tenant, 0..100).await);
     assert!(rig.metric("failed_disk_writes_total").await > 0);
 
