@@ -98,7 +98,11 @@ seeds passed, of which 153 had such entries.
   about 20 then had no run above 47 ms. No test guards the limit yet.
 - One run of a long chain whose base was in the store delayed an HTTP read by 182 ms, all of it CPU time. Four more runs
   of that shape took 25 to 55 ms, and we have not found the cause.
-- The search has not been run on a quiet machine.
+- **The search fails on a quiet machine of 8 cores** (`dcd28da`, eight minutes, 72 shapes in 83 runs). Twelve runs were
+  over 50 ms. In four, an HTTP read took 57 to 64 ms, three times during the attacker's reads from the store. In nine,
+  the bystander's append took 52 to 144 ms. No binary read was over the limit. One shape stayed over it in all three of
+  its runs, with 55 ms at best: 64 MiB of shifts of one page, in one entry. Nearly all of each delay was processor time
+  of one server thread, and we have not profiled it.
 - It sends one large append to a new tenant. It does not build a long history, so a tenant with hundreds of thousands
   of layers is untried. It also does not try TLS, or many requests at once.
 - An append of the smallest records takes several times its size in memory while it is inserted. The log's budget

@@ -54,6 +54,9 @@ Each row is one batch of `scripts/stampede`, with 40 copies at once on 12 cores.
 | Without fixes 1 and 2 | New | 186 of 200 | 10 refused with `overloaded`, and 4 with more than one request |
 | Fixes 1 and 2 | New | **500 of 500** | |
 
+The redesign of the serving path later removed the load shedder, and fix 2 with it. At `dcd28da` the test passed 500 of
+500 again, with 40 copies at once on 8 cores.
+
 ## What is left
 
 A guard does not hold an extent against the disk cache's own replacement, nor when the disk has no room for the
