@@ -99,7 +99,9 @@ bound. Memory has to be taken from the cache *before* the log uses it, which is 
 
 ## Results
 
-[docs/performance.md](../docs/performance.md#overload-and-recovery) has the runs of the final code. The runs below were
+[docs/performance.md](../docs/performance.md#overload-and-recovery) has the runs of the final code. Taking turns with
+`ccf4777`, it failed 109,000 to 176,000 reads in `stall.toml` against 1.1 to 2.2 million, and it recovered where the old
+code did not. It was no faster in `peak.toml`, and three older workloads each missed one run of three. The runs below were
 made on the way, at different commits and once each. No answer was wrong in any of them.
 
 | Machine | Load | Reads failed | Recovery | Memory, MB (8,000) |

@@ -318,7 +318,9 @@ The 500 overload seeds below 100,000 pass, 100 for each disturbance. They checke
 No read expired in a connection's queue, since the processor takes no time here. Neither memory for log nor compaction
 debt ever slowed an append.
 
-They found [two bugs](bugs.md#from-the-simulations-overload-runs). With retries that went newest first, 2 of 60 pauses
+After the redesign, 100,800 fresh seeds of all kinds passed at `dcd28da`, and as many at `e7aabf3`.
+
+The overload runs found [two bugs](bugs.md#from-the-simulations-overload-runs). With retries that went newest first, 2 of 60 pauses
 had not recovered in time, and 10,245 reads failed. With the oldest first, all 60 recovered and 6,619 reads failed.
 
 The check itself was wrong once. It blamed the baseline for reads that were sent in its last moments and were then caught
