@@ -152,3 +152,12 @@ failover, after a fill.
 
 It also read `a_name_that_a_new_controller…`, which for a while had asked only the controller for the other tenant's route.
 That assertion stays, and a new handle must now be routed, served and appended to during the outage as well.
+
+## After the serving path was redesigned
+
+An independent run of 1,800 s on both layouts passed at `dcd28da`, with seed 1822044445. It checked 23.5 million pages
+through 3,481 faults. The lone cluster's metrics showed back-pressure from memory and from undurable log, dropped
+writes to the disk, and memtables that were kept for late reads. They never showed a flush that skipped the disk,
+back-pressure from compaction, or a read that expired in its queue. No quota of the check demands any of these yet.
+
+The short run in the test suite failed once at that commit, on [a refused fill](bugs.md), which `e7aabf3` fixed.
