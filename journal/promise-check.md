@@ -161,3 +161,4 @@ writes to the disk, and memtables that were kept for late reads. They never show
 back-pressure from compaction, or a read that expired in its queue. No quota of the check demands any of these yet.
 
 The short run in the test suite failed once at that commit, on [a refused fill](bugs.md), which `e7aabf3` fixed.
+The same check then passed another 1,800 s on both layouts at `e7aabf3`, with seed 2414419465.
