@@ -59,6 +59,8 @@ pub struct Read {
     /// From when it was due until it ended.
     pub wait_us: u32,
     pub retries: u32,
+    /// Its share of the frames that answered its batch.
+    pub wire_bytes: u16,
     pub outcome: Outcome,
     /// Whether the reply said that it waited on the store.
     pub remote: bool,
@@ -171,6 +173,8 @@ pub struct Totals {
     pub store_bytes: u64,
     /// How many objects those bytes are in.
     pub store_objects: u64,
+    /// Requests to the device that holds the servers' files.
+    pub disk_reads: u64,
     pub disk_read_bytes: u64,
     pub disk_write_bytes: u64,
     pub cpu_s: f64,

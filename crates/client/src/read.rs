@@ -55,6 +55,8 @@ pub struct Batch {
     pub pages: Vec<PageRead>,
     /// How many times its requests were sent again, in all.
     pub retries: u32,
+    /// The size of the frames that carried the pages.
+    pub wire_bytes: usize,
 }
 
 /// A read that was refused for good, or that ran out of time.
@@ -137,7 +139,7 @@ impl Tenant {
         let parts: Vec<_> =
             pages.chunks(MAX_READ_PAGES).map(|part| self.read_part(at, part, deadline)).collect();
         let mut parts = futures::stream::iter(parts).buffered(PARTS_IN_FLIGHT);
-        let mut whole = Batch { pages: Vec::with_capacity(pages.len()), retries: 0 };
+        let mut whole = Batch { pages: Vec::with_capacity(pages.len()), ..Batch::default() };
         while let Some(part) = parts.next().await {
             let part = part.map_err(|failed| ReadError {
                 retries: whole.retries + failed.retries,
@@ -145,6 +147,7 @@ impl Tenant {
             })?;
             whole.pages.extend(part.pages);
             whole.retries += part.retries;
+            whole.wire_bytes += part.wire_bytes;
         }
         Ok(whole)
     }
@@ -188,6 +191,10 @@ impl Tenant {
         let (answer, retries): (Result<Pages, _>, _) = attempts.await;
         let answer = answer.map_err(|error| ReadError { error, retries })?;
         let page = |(bytes, waited_on_store)| PageRead { bytes, waited_on_store, retries };
-        Ok(Batch { pages: answer.iter().map(page).collect(), retries })
+        Ok(Batch {
+            pages: answer.iter().map(page).collect(),
+            retries,
+            wire_bytes: answer.frame_bytes(),
+        })
     }
 }

@@ -179,6 +179,11 @@ impl Pages {
         Ok(Pages { generation, slots })
     }
 
+    /// The size of the whole frame that carries this answer.
+    pub fn frame_bytes(&self) -> usize {
+        size_of::<u32>() + HEADER_BYTES + size_of::<Generation>() + self.slots.len()
+    }
+
     /// Whether every later owner will answer the same, even if this one has been replaced.
     pub fn is_durable(&self) -> bool {
         self.slots.first().is_none_or(|flags| flags & Self::NOT_DURABLE == 0)

@@ -36,7 +36,9 @@ pub(super) async fn ask(run: &Run, handle: &Tenant, question: Question<'_>) -> (
     let mut reads: Vec<_> = pages.iter().map(|page| Read { page: page.0 as u32, ..read }).collect();
     match result {
         Ok(batch) => {
-            for (read, page) in reads.iter_mut().zip(batch.pages) {
+            for (place, (read, page)) in reads.iter_mut().zip(batch.pages).enumerate() {
+                // These shares add up to the whole exactly.
+                read.wire_bytes = ((batch.wire_bytes + place) / pages.len()) as u16;
                 read.outcome = if must_refuse { Outcome::Wrong } else { Outcome::Answered };
                 (read.fingerprint, read.remote) = (fingerprint(&page.bytes), page.waited_on_store);
             }

@@ -8,7 +8,7 @@ use super::run::{Run, blocking};
 use super::servers::node;
 use super::stage::OwnCluster;
 use crate::Error;
-use crate::observe::{Survey, Usage, unlinked_files};
+use crate::observe::{Survey, Usage, device_reads, unlinked_files};
 use crate::record::{Sample, Totals};
 
 pub(super) struct Sampler<'a> {
@@ -60,6 +60,9 @@ impl<'a> Sampler<'a> {
 
 async fn follow_totals(run: &Run, own: &OwnCluster, times: &[f64]) -> Result<Vec<Sample>, Error> {
     let mut samples = Vec::new();
+    // A server's own directory is gone for a moment when it is wiped.
+    let mut data_dir = own.servers.cluster.dir_of(node(0));
+    data_dir.pop();
     for &at_s in times {
         run.sleep_until(at_s).await;
         let Usage { cpu_s, read_bytes, write_bytes } = own.servers.usage();
@@ -74,6 +77,7 @@ async fn follow_totals(run: &Run, own: &OwnCluster, times: &[f64]) -> Result<Vec
             store_put_bytes: requests.put_bytes,
             store_bytes: stats.bytes,
             store_objects: stats.objects,
+            disk_reads: device_reads(&data_dir).unwrap_or(0),
             disk_read_bytes: read_bytes,
             disk_write_bytes: write_bytes,
             cpu_s,

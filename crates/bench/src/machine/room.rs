@@ -8,11 +8,13 @@ use std::path::{Path, PathBuf};
 use crate::Error;
 use crate::observe::proc_field;
 use crate::plan::Plan;
-use crate::workload::MB;
+use crate::workload::{Content, MB};
 
 const SHARED_MEMORY: &str = "/dev/shm";
 /// How many copies of its log a store may come to hold, in deltas and in images.
 const COPIES: f64 = 2.5;
+/// The fraction by which compression shrinks a log of rows, at the least.
+const SAVING_OF_ROWS: f64 = 0.25;
 /// What the tool keeps of a read and of a query until they are checked, generously.
 const RECORD_BYTES: f64 = 120.0;
 const SLACK_MB: f64 = 100.0;
@@ -60,7 +62,12 @@ impl Needs {
         for tenant in 0..plan.tenants.len() {
             let mb = plan.tip(tenant, plan.end_s()).0 as f64 / MB;
             log += mb;
-            stored += mb * COPIES * (1.0 - 0.8 * plan.data_of(tenant).compress);
+            let group = plan.data_of(tenant);
+            let saving = match group.content {
+                Content::Noise => 0.8 * group.compress,
+                Content::Rows => SAVING_OF_ROWS,
+            };
+            stored += mb * COPIES * (1.0 - saving);
         }
         let reads = workload.phases.iter().map(|p| p.seconds * p.reads.values().sum::<f64>());
         let servers = cluster.servers as f64;

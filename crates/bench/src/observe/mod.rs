@@ -1,10 +1,12 @@
 //! Sees the servers and the store from outside, taking no server's word for anything.
 
+mod device;
 mod files;
 mod indexes;
 mod page_cache;
 mod process;
 
+pub use device::device_reads;
 pub use files::{Survey, flip_a_byte, layer_copies, local_layers};
 pub use indexes::Indexes;
 pub use process::{ResidentPeak, Usage, field as proc_field, unlinked_files};

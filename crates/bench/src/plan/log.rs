@@ -11,7 +11,8 @@ use tidewell_types::{Lsn, PAGE_BYTES};
 
 use super::deck::{Deck, Kind, RECORD_OVERHEAD_BYTES};
 use super::random::{Seed, Zipf};
-use crate::workload::{Group, MB, WriteKeys};
+use super::rows::Rows;
+use crate::workload::{Content, Group, MB, WriteKeys};
 
 const IMAGE_BYTES: u64 = RECORD_OVERHEAD_BYTES + PAGE_BYTES as u64;
 
@@ -20,11 +21,21 @@ const IMAGE_BYTES: u64 = RECORD_OVERHEAD_BYTES + PAGE_BYTES as u64;
 pub struct Shape {
     pages: u32,
     deck: Deck,
-    compress: f64,
+    filler: Filler,
     scans: bool,
     write_ranks: Zipf,
     write_order: Vec<u32>,
     read_order: Vec<u32>,
+}
+
+/// Where the bytes of images and payloads come from.
+#[derive(Debug)]
+enum Filler {
+    /// Random bytes around one run of zeros, which is this fraction of the whole.
+    Noise {
+        zeros: f64,
+    },
+    Rows(Rows),
 }
 
 impl Shape {
@@ -32,7 +43,10 @@ impl Shape {
         Arc::new(Shape {
             pages: group.pages,
             deck: Deck::new(group, seed.named("deck")),
-            compress: group.compress,
+            filler: match group.content {
+                Content::Noise => Filler::Noise { zeros: group.compress },
+                Content::Rows => Filler::Rows(Rows::new(seed.named("rows"))),
+            },
             scans: group.write_keys == WriteKeys::Scan,
             write_ranks: Zipf::new(group.pages, group.write_skew),
             write_order: seed.named("write order").permutation(group.pages),
@@ -175,12 +189,17 @@ impl Log {
     #[inline]
     pub fn payload(&self, Record { kind, mut rng, .. }: Record, out: &mut Vec<u8>) -> u16 {
         let bytes = self.shape.deck.payload_bytes(kind);
-        let zeros = (bytes as f64 * self.shape.compress + 0.5) as usize;
-        let start = out.len();
-        out.resize(start + bytes, 0);
-        let (before, rest) = out[start..].split_at_mut(rng.usize(..=bytes - zeros));
-        rng.fill(before);
-        rng.fill(&mut rest[zeros..]);
+        match &self.shape.filler {
+            Filler::Rows(rows) => rows.append(bytes, &mut rng, out),
+            Filler::Noise { zeros } => {
+                let zeros = (bytes as f64 * zeros + 0.5) as usize;
+                let start = out.len();
+                out.resize(start + bytes, 0);
+                let (before, rest) = out[start..].split_at_mut(rng.usize(..=bytes - zeros));
+                rng.fill(before);
+                rng.fill(&mut rest[zeros..]);
+            }
+        }
         rng.usize(..=PAGE_BYTES - bytes) as u16
     }
 }

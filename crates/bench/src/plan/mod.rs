@@ -7,6 +7,7 @@ pub mod arrivals;
 mod deck;
 mod log;
 mod random;
+mod rows;
 mod schedule;
 #[cfg(test)]
 mod tests;

@@ -131,7 +131,7 @@ impl<'a> Ingest<'a> {
         &self,
         scope: &Scope,
         samples: &[(f64, Vec<Undurable>)],
-    ) -> [(&'static str, f64); 5] {
+    ) -> [(&'static str, f64); 6] {
         let groups = || (0..self.cells.len()).filter(|&group| scope.has_group(group));
         let mut sum = Cell::new();
         groups().flat_map(|g| &self.cells[g][scope.phases.clone()]).for_each(|c| sum.merge(c));
@@ -142,6 +142,7 @@ impl<'a> Ingest<'a> {
         }
         [
             ("ingest_mb", sum.acknowledged_bytes as f64 / MB),
+            ("log_records", sum.lags.len() as f64),
             ("ingest_lag_p99_ms", sum.lag_p99_ms()),
             ("ingest_lag_max_ms", sum.lag_max_ms()),
             ("undurable_peak_mb", peak.bytes as f64 / MB),

@@ -2,9 +2,12 @@
 
 use std::ops::Range;
 
+use tidewell_protocol::wire::MAX_READ_PAGES;
+
 use super::figures::Scope;
 use crate::plan::Plan;
 use crate::record::{Outcome, Query, Read, Sheet, micros};
+use crate::workload::MB;
 
 /// The fewest reads that a tenant needs to count in `worst_tenant_p99_ms`.
 const READS_OF_A_BUSY_TENANT: usize = 500;
@@ -44,6 +47,8 @@ pub struct Tally {
     pub failed: usize,
     pub wrong: usize,
     pub retries: u64,
+    pub requests: u64,
+    pub answer_bytes: u64,
     pub waits: Waits,
     pub remote: Waits,
     pub queries: Waits,
@@ -69,8 +74,15 @@ impl Tally {
     fn add(&mut self, plan: &Plan, query: &Query, reads: &[Read]) -> &[u32] {
         let timeout_us = micros(plan.workload.cluster.timeout_ms / 1000.0);
         let first = self.waits.0.len();
+        let batch = plan.workload.groups[query.group as usize].batch as usize;
+        // A step that has no wait was never made.
+        for step in reads.chunks(batch).filter(|step| step[0].wait_us > 0) {
+            self.requests +=
+                step.len().div_ceil(MAX_READ_PAGES) as u64 + u64::from(step[0].retries);
+        }
         for read in reads {
             self.due += 1;
+            self.answer_bytes += u64::from(read.wire_bytes);
             self.retries += u64::from(read.retries);
             match read.outcome {
                 Outcome::Wrong => self.wrong += 1,
@@ -94,7 +106,6 @@ impl Tally {
         if added.contains(&NEVER) {
             self.queries.0.push(NEVER);
         } else if !added.is_empty() {
-            let batch = plan.workload.groups[query.group as usize].batch as usize;
             let steps = reads.chunks(batch).flat_map(|step| step.iter().map(|r| r.wait_us).max());
             self.queries.0.push(steps.fold(0, u32::saturating_add));
         }
@@ -156,6 +167,8 @@ pub fn figures(
     ];
     if scope.group.is_none() {
         figures.push(("gen_lag_p99_ms", tally.late.ms(990)));
+        figures.push(("read_requests", tally.requests as f64));
+        figures.push(("answer_mb", tally.answer_bytes as f64 / MB));
     }
     figures
 }

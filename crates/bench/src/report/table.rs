@@ -15,8 +15,9 @@ const READ_COLUMNS: [&str; 10] = [
     "remote_frac",
     "remote_p99_ms",
 ];
-const LOG_COLUMNS: [&str; 5] = [
+const LOG_COLUMNS: [&str; 6] = [
     "ingest_mb",
+    "log_records",
     "ingest_lag_p99_ms",
     "ingest_lag_max_ms",
     "undurable_peak_mb",
@@ -24,9 +25,18 @@ const LOG_COLUMNS: [&str; 5] = [
 ];
 const EFFORT_COLUMNS: [&str; 4] =
     ["read_layers_mean", "read_layers_p99", "read_records_mean", "read_records_p99"];
+const WIRE_COLUMNS: [&str; 2] = ["read_requests", "answer_mb"];
 const OUTAGE_COLUMNS: [&str; 2] = ["unanswered_max_s", "unanswered_tenants"];
-const MACHINE_COLUMNS: [&str; 6] =
-    ["cpu_cores", "mem_peak_mb", "disk_peak_mb", "disk_read_mb", "disk_write_mb", "gen_lag_p99_ms"];
+const MACHINE_COLUMNS: [&str; 8] = [
+    "cpu_cores",
+    "mem_peak_mb",
+    "rss_peak_mb",
+    "disk_peak_mb",
+    "disk_reads",
+    "disk_read_mb",
+    "disk_write_mb",
+    "gen_lag_p99_ms",
+];
 const STORE_COLUMNS: [&str; 7] = [
     "store_gets",
     "store_puts",
@@ -49,6 +59,7 @@ pub fn render(plan: &Plan, report: &Report) -> String {
     let mut tables = Vec::new();
     for columns in [
         &READ_COLUMNS[..],
+        &WIRE_COLUMNS,
         &OUTAGE_COLUMNS,
         &EFFORT_COLUMNS,
         &LOG_COLUMNS,

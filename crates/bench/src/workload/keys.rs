@@ -106,6 +106,7 @@ pub struct Group {
     pub retain_mb: f64,
     pub warm: bool,
     pub compress: f64,
+    pub content: Content,
     pub mix: Mix,
     pub record_bytes: u16,
     pub write_keys: WriteKeys,
@@ -126,7 +127,7 @@ pub struct Group {
 
 impl Group {
     /// The keys that a group with `tenants_of` may not have.
-    pub(super) const DATA_KEYS: [&str; 13] = [
+    pub(super) const DATA_KEYS: [&str; 14] = [
         "tenants",
         "pages",
         "server",
@@ -136,6 +137,7 @@ impl Group {
         "retain_mb",
         "warm",
         "compress",
+        "content",
         "mix",
         "record_bytes",
         "write_keys",
@@ -161,6 +163,7 @@ impl Default for Group {
             retain_mb: 0.0,
             warm: true,
             compress: 0.5,
+            content: Content::Noise,
             mix: Mix { image: 2.0, patch: 60.0, add: 28.0, shift: 10.0 },
             record_bytes: 100,
             write_keys: WriteKeys::Random,
@@ -187,6 +190,13 @@ pub struct Mix {
     pub patch: f64,
     pub add: f64,
     pub shift: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Content {
+    Noise,
+    Rows,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

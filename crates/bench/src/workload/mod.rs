@@ -9,7 +9,8 @@ mod tests;
 mod validate;
 
 pub use keys::{
-    Action, Cluster, Event, Group, Mix, Phase, Position, ReadKeys, Store, Workload, WriteKeys,
+    Action, Cluster, Content, Event, Group, Mix, Phase, Position, ReadKeys, Store, Workload,
+    WriteKeys,
 };
 
 use crate::Error;

@@ -91,6 +91,22 @@ fn options_and_missed_thresholds_show_in_the_report() {
 }
 
 #[test]
+fn rows_are_checked_and_their_traffic_is_counted() {
+    let workload = "
+        cluster = { cores = 1, disk_mb = 200, memory_mb = 400, timeout_ms = 60000 }
+        group = [{ name = 'a', tenants = 5, content = 'rows', mix = { patch = 1 }, batch = 4 }]
+        phase = [{ name = 'p', seconds = 1, reads = { a = 1000 }, ingest = { a = 1 } }]";
+    let finished = Bench::new(workload).run();
+    assert_eq!(finished.failures(), [""; 0]);
+    let figure = |key: &str| finished.figure(&format!("phase.p.{key}"));
+    let bytes = |key: &str| (figure(key) * 1e6).round();
+    assert_eq!(figure("read_requests"), (figure("reads_due") + figure("retries")) / 4.0);
+    assert_eq!(bytes("answer_mb"), figure("reads_ok") / 4.0 * (21.0 + 4.0 * 8193.0));
+    assert_eq!(bytes("ingest_mb"), figure("log_records") * 124.0);
+    assert!(finished.report.get("phase.p.disk_reads").is_some());
+}
+
+#[test]
 fn there_is_at_most_one_connection_for_each_tenant() {
     let mut bench = Bench::new(&format!("{SMALL}{ONE_SECOND}"));
     bench.command.args(["--connections", "100"]);

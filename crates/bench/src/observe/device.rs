@@ -1,0 +1,19 @@
+//! The block device that holds a directory.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+/// The kernel's directory about the device that holds `dir`. A file system in memory has no such
+/// device, and neither has one that is layered on others.
+fn sysfs_dir(dir: &Path) -> Option<PathBuf> {
+    let device = fs::metadata(dir).ok()?.dev();
+    let (major, minor) = (rustix::fs::major(device), rustix::fs::minor(device));
+    fs::canonicalize(format!("/sys/dev/block/{major}:{minor}")).ok()
+}
+
+/// How many read requests the device that holds `dir` has completed, for any process.
+pub fn device_reads(dir: &Path) -> Option<u64> {
+    let counters = fs::read_to_string(sysfs_dir(dir)?.join("stat")).ok()?;
+    counters.split_whitespace().next()?.parse().ok()
+}
