@@ -311,3 +311,9 @@ crate, and count work instead of timing it.
 | Bug | Now | Test |
 |---|---|---|
 | The controller's records were wiped while a server was cut off for 8 s. A request to fill that server was refused for good as `invalid`, 50 ms before it registered, because the controller took 6 s of silence to mean that there was no such server. | A fill of a server that has not registered is always refused as `unavailable`, which is retried. A drain, a removal, a move or a creation that names such a server is still `invalid` after 6 s, so that a mistyped number fails at once. | `a_fill_waits_for_a_server_however_late_it_registers` (`controller`) |
+
+## In the benchmark tool
+
+| Bug | Now | Test |
+|---|---|---|
+| Setup took a failed scrape of a server's metrics to mean that the server had written all its layers to its disk, so the phases could start beside those writes. | Setup scrapes again, and fails after five minutes. | `a_failed_scrape_does_not_end_the_wait_for_disk_writes` (`bench`) |

@@ -70,7 +70,7 @@ async fn prepare(stage: &Arc<Stage>) -> Result<Prepared, Error> {
     let jobs = tenants.clone().map(|tenant| fill_in_time(stage.clone(), tenant));
     let writers = run_all(TENANTS_AT_ONCE, jobs).await?;
 
-    wait_for_disk_writes(stage).await;
+    wait_for_disk_writes(stage).await?;
 
     let (warm, cold): (Vec<_>, Vec<_>) = tenants.partition(|&tenant| plan.data_of(tenant).warm);
     progress.stage("setup: evicting", cold.len());
@@ -87,15 +87,26 @@ async fn prepare(stage: &Arc<Stage>) -> Result<Prepared, Error> {
 }
 
 /// A server writes flushed layers to its disk after they are durable, and setup ends only then.
-async fn wait_for_disk_writes(stage: &Stage) {
-    let Some(own) = &stage.own else { return };
+async fn wait_for_disk_writes(stage: &Stage) -> Result<(), Error> {
+    let Some(own) = &stage.own else { return Ok(()) };
+    for server in 0..stage.run.plan.workload.cluster.servers {
+        let written = poll_until_written(|| own.servers.cluster.get(node(server), "/metrics"));
+        tokio::time::timeout(PATIENCE, written).await.map_err(|_| {
+            Error::Setup(format!("server {server} never reported that its layers are on its disk"))
+        })?;
+    }
+    Ok(())
+}
+
+/// Scrapes a server's metrics until they show no unwritten bytes. A failed scrape shows nothing.
+async fn poll_until_written<E, Scrape>(mut scrape: impl FnMut() -> Scrape)
+where
+    Scrape: Future<Output = Result<String, E>>,
+{
     let is_unwritten =
         |line: &str| line.strip_prefix("tidewell_unwritten_bytes ").is_some_and(|it| it != "0");
-    for server in 0..stage.run.plan.workload.cluster.servers {
-        let scrape = || own.servers.cluster.get(node(server), "/metrics");
-        while scrape().await.is_ok_and(|metrics| metrics.lines().any(is_unwritten)) {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
+    while !scrape().await.is_ok_and(|metrics| !metrics.lines().any(is_unwritten)) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 
@@ -170,5 +181,18 @@ async fn warm_up(stage: Arc<Stage>, tenant: usize, first: u32) -> Result<Sheet, 
     match sheet.count(Outcome::Failed) {
         0 => Ok(sheet),
         _ => Err(Error::Setup(format!("page {first} of {} could not be read", planned.name))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_failed_scrape_does_not_end_the_wait_for_disk_writes() {
+        let unwritten = |bytes: u64| Ok(format!("tidewell_unwritten_bytes {bytes}\n"));
+        let mut scrapes = [Err("refused"), unwritten(7), unwritten(0)].into_iter();
+        poll_until_written(|| std::future::ready(scrapes.next().unwrap())).await;
+        assert_eq!(scrapes.len(), 0);
     }
 }
