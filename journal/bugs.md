@@ -45,7 +45,7 @@ that fixed each. Bugs that were planted to try a test are not here.
 | A former leader's order to create could replace the tombstone of a later deletion. | `a_creation_does_not_replace_a_tombstone_that_its_sender_never_saw` |
 | Just after a restore, a redirect named the incarnation of an old record, and the owner answered `no_such_tenant` for a living tenant. A deletion of the living tenant got `conflict`, and a move to a server that had yet to register got `invalid`. | `an_unconfirmed_record_leads_to_no_final_refusal`, `a_restored_controller_deletes_the_tenant_that_has_the_name_now` |
 | The Rust client took `no_such_tenant` after any retry for a deletion that had succeeded. If a restart had dropped a creation, no tombstone was written, and the creation could land afterwards. The client now does so only if it has seen the tenant. | `a_delete_that_never_saw_the_tenant_does_not_succeed_on_a_retry` |
-| The Rust client stored a route and whether it was confirmed in two steps. Between them, another thread could take an unconfirmed route for a confirmed one, and bind a handle to a deleted tenant. One lock now covers both. | None. It was found by reading, and no test can stop a thread between the two steps. |
+| The Rust client stored a route and whether it was confirmed in two steps. Between them, another thread could take an unconfirmed route for a confirmed one, and bind a handle to a deleted tenant. One lock now covers both. | `an_unconfirmed_route_is_never_seen_with_the_confirmation…` (`client`), whose waker runs between the two steps |
 
 ## Work that stopped for good
 
@@ -310,6 +310,9 @@ crate, and count work instead of timing it.
 
 | Bug | Now | Test |
 |---|---|---|
+| The controller's records were wiped while a server was cut off for 8 s. A request to fill that server was refused for good as `invalid`, 50 ms before it registered, because the controller took 6 s of silence to mean that there was no such server. | A fill of a server that has not registered is always refused as `unavailable`, which is retried. | `a_fill_waits_for_a_server_however_late_it_registers` (`controller`) |
+| The same happened to a drain, a removal, a move or a creation that named such a server. A drain whose only possible successor was cut off got a final `conflict`. | All are `unavailable`, with a message that says why. The 6 s and their flag `--registration-ms` are gone, since no length of silence proves that a server does not exist. The command line gives up on a mistyped number after 5 s. | `a_server_that_has_not_registered_causes_no_final_refusal…` (`controller`) |
+| The Rust client's calls to a server were `invalid` at once if the controller did not list that server. | They are retried until their deadline. | `a_call_to_a_server_waits_until_the_controller_lists…` (`client`) |
 | The controller's records were wiped while a server was cut off for 8 s. A request to fill that server was refused for good as `invalid`, 50 ms before it registered, because the controller took 6 s of silence to mean that there was no such server. | A fill of a server that has not registered is always refused as `unavailable`, which is retried. A drain, a removal, a move or a creation that names such a server is still `invalid` after 6 s, so that a mistyped number fails at once. | `a_fill_waits_for_a_server_however_late_it_registers` (`controller`) |
 
 ## In the benchmark tool

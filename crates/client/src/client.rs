@@ -197,8 +197,9 @@ impl Client {
         let Context { router, backoff, .. } = &self.context;
         let attempt = || async {
             let server = self.servers().await?.into_iter().find(|server| server.server == id);
-            let server =
-                server.ok_or_else(|| Error::invalid(format!("there is no server {id}")))?;
+            // A controller that has lost its records lists a server only once it registers again.
+            let why = || format!("there is no server {id} among those that have registered");
+            let server = server.ok_or_else(|| Error::unavailable(why()))?;
             router.http.follow(&call, &server.url).await
         };
         backoff.retry(&format!("server {id}"), self.context.deadline_of(&call), attempt).await

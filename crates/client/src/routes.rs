@@ -377,9 +377,7 @@ impl Router {
                     Located::Undecided { undecided } => (undecided, None, false),
                 };
                 if let Some(tenant) = tenants.remove(&name) {
-                    let mut flag = tenant.is_confirmed.lock();
-                    route.into_iter().for_each(|route| self.learn(&tenant, route, is_confirmed));
-                    *flag = is_confirmed;
+                    self.store_answer(&tenant, route, is_confirmed);
                 }
             }
         }
@@ -389,6 +387,13 @@ impl Router {
             *flag = true;
         }
         Ok(())
+    }
+
+    /// Stores a route together with its confirmation, so that no thread sees one without the other.
+    fn store_answer(&self, tenant: &Whereabouts, route: Option<Route>, is_confirmed: bool) {
+        let mut flag = tenant.is_confirmed.lock();
+        route.into_iter().for_each(|route| self.learn(tenant, route, is_confirmed));
+        *flag = is_confirmed;
     }
 }
 
@@ -401,5 +406,62 @@ fn lookup_path(owners: impl Iterator<Item = Arc<Owner>>) -> String {
     match servers.is_empty() {
         true => "/v1/routes".into(),
         false => format!("/v1/routes?unreachable={}", servers.join(",")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Wake, Waker};
+
+    use tidewell_types::{Incarnation, ServerId};
+
+    use super::*;
+    use crate::options::ClientOptions;
+
+    /// A waker that records whether another thread could take the route for a confirmed one.
+    ///
+    /// Storing a route calls the wakers of the requests that wait for one, before its confirmation
+    /// is stored. So the waker runs at exactly the moment at which the two could disagree.
+    struct Observer {
+        tenant: Arc<Whereabouts>,
+        saw_confirmed_route: Mutex<Option<bool>>,
+    }
+
+    impl Wake for Observer {
+        fn wake(self: Arc<Self>) {
+            // A thread that finds the lock taken waits, and so sees nothing of this moment.
+            let is_locked = self.tenant.is_confirmed.is_locked();
+            let is_seen = !is_locked && matches!(self.tenant.last_answer(), (Some(_), true));
+            *self.saw_confirmed_route.lock() = Some(is_seen);
+        }
+    }
+
+    #[tokio::test]
+    async fn an_unconfirmed_route_is_never_seen_with_the_confirmation_of_an_earlier_answer() {
+        let options = ClientOptions::default();
+        let http = Http::new(&options.network, options.credentials.clone()).unwrap();
+        let router = Router::new("http://127.0.0.1:1".parse().unwrap(), http, Pools::new(&options));
+        let tenant = router.whereabouts(&"t".parse().unwrap());
+        // The controller confirms that the tenant has been deleted.
+        router.store_answer(&tenant, None, true);
+
+        let observer = Observer { tenant: tenant.clone(), saw_confirmed_route: Mutex::default() };
+        let observer = Arc::new(observer);
+        let (waker, mut waiting) = (Waker::from(observer.clone()), pin!(tenant.moved.notified()));
+        assert!(waiting.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+
+        // Its records are then restored from a backup that still has the tenant.
+        let stale = Route {
+            tenant: tenant.name.clone(),
+            incarnation: Incarnation(1),
+            generation: Generation(1),
+            server: ServerId(0),
+            address: "127.0.0.1:1".into(),
+            url: "http://127.0.0.1:1".into(),
+        };
+        router.store_answer(&tenant, Some(stale), false);
+        assert_eq!(*observer.saw_confirmed_route.lock(), Some(false));
+        assert!(matches!(tenant.last_answer(), (Some(_), false)));
     }
 }

@@ -8,21 +8,19 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::config::Timing;
 use crate::ledger::Ledger;
-use crate::placement::Placement;
 use crate::roster::{Roster, Run};
 use crate::servers::Servers;
 
 const RETRY: Duration = Duration::from_millis(50);
 
 /// Tries one server after another until it works. Servers are given `timing.silence` to claim their
-/// tenants, and `timing.registration` before any is said not to exist.
+/// tenants.
 pub(crate) async fn take_census(
     ledger: &Ledger,
     servers: &Servers,
     timing: Timing,
 ) -> Result<(), Error> {
     let claims_end = Instant::now() + timing.silence;
-    let registration_ends = Instant::now() + timing.registration;
     for attempt in 0.. {
         let lister = ledger.with(|placement| {
             let well: Vec<_> = placement.roster().helpers(Instant::now()).collect();
@@ -36,20 +34,13 @@ pub(crate) async fn take_census(
                 tracing::warn!(names = unknown, "the bucket has indexes that the records lack");
                 sleep_until(claims_end).await;
             }
-            let accepted = ledger.with(|placement| {
-                placement.accept_census(&census, lister.server);
-                if Instant::now() >= registration_ends {
-                    placement.end_registration();
-                }
-            });
-            accepted.await?;
+            ledger.with(|placement| placement.accept_census(&census, lister.server)).await?;
             ledger.wake_everybody();
             break;
         }
         sleep(RETRY).await;
     }
-    sleep_until(registration_ends).await;
-    ledger.with(Placement::end_registration).await
+    Ok(())
 }
 
 /// A large bucket takes long to list, so it is the lister's health that ends the wait, or its

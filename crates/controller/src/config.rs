@@ -48,10 +48,6 @@ pub struct Timing {
     #[arg(long = "failover-ms", value_name = "MS")]
     #[arg(default_value = "4500", value_parser = milliseconds)]
     pub failover: Duration,
-    /// How long a new leader waits for servers that its records lack, before it calls one unknown
-    #[arg(long = "registration-ms", value_name = "MS")]
-    #[arg(default_value = "6000", value_parser = milliseconds)]
-    pub registration: Duration,
     /// How long a request is held while its tenant is between owners
     #[arg(long = "hold-ms", value_name = "MS")]
     #[arg(default_value = "5000", value_parser = milliseconds)]

@@ -41,9 +41,6 @@ impl Lifecycle {
         request: &CreateTenant,
     ) -> Result<TenantState, Error> {
         let deadline = Instant::now() + self.timing.operation;
-        if let Some(server) = request.server {
-            self.know_server(server).await?;
-        }
         loop {
             let wanted = self.ledger.wait_for(name, deadline, |placement| {
                 let is_wanted = placement.create(name, request, Instant::now())?;
@@ -98,7 +95,6 @@ impl Lifecycle {
         request: &Migrate,
     ) -> Result<TenantState, Error> {
         self.know(name).await?;
-        self.know_server(request.server).await?;
         self.mover.prepare(name, request).await?;
         let deadline = Instant::now() + self.timing.operation;
         let state = loop {

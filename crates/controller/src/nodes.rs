@@ -37,19 +37,6 @@ impl Lifecycle {
         self.until(id, |placement| placement.remove_if_drained(id, Instant::now())).await
     }
 
-    /// Holds a request that names a server until it can be said whether there is such a server.
-    pub(crate) async fn know_server(&self, id: ServerId) -> Result<(), Error> {
-        let deadline = Instant::now() + self.timing.operation;
-        loop {
-            match self.ledger.with(|placement| placement.roster().check_known(id)).await? {
-                Err(why) if why.code.is_retryable() && Instant::now() < deadline => {
-                    sleep(POLL).await
-                }
-                known => return known,
-            }
-        }
-    }
-
     async fn until(
         &self,
         id: ServerId,

@@ -95,7 +95,7 @@ impl Placement {
         request: &CreateTenant,
         now: Instant,
     ) -> Result<bool, Error> {
-        request.server.map(|server| self.roster.check_known(server)).transpose()?;
+        request.server.map(|server| self.roster.check_registered(server)).transpose()?;
         if self.wanted(name).is_ok() {
             return Ok(true);
         }

@@ -25,8 +25,6 @@ pub(crate) struct Roster {
     servers: BTreeMap<ServerId, Server>,
     unsaved: BTreeSet<ServerId>,
     burdens: BTreeMap<ServerId, Burden>,
-    /// False while servers that lost records would not name may have yet to register.
-    pub(crate) is_complete: bool,
 }
 
 struct Server {
@@ -55,7 +53,7 @@ pub(crate) struct Run {
 impl Roster {
     pub(crate) fn new(saved: Vec<(ServerId, ServerRecord)>, timing: Timing, now: Instant) -> Self {
         let (servers, unsaved, burdens) = Default::default();
-        let mut roster = Roster { timing, servers, unsaved, burdens, is_complete: false };
+        let mut roster = Roster { timing, servers, unsaved, burdens };
         saved.into_iter().for_each(|(id, record)| roster.enter(id, record, None, now));
         roster
     }
@@ -215,27 +213,24 @@ impl Roster {
 
     /// Fails unless a user may put a tenant on this server.
     pub(crate) fn check_open(&self, id: ServerId) -> Result<(), Error> {
-        self.check_known(id)?;
+        self.check_registered(id)?;
         if self.duty(id) == Some(Duty::Draining) {
             return Err(Error::conflict(format!("server {id} is drained, until it is filled")));
         }
         Ok(())
     }
 
-    /// Fails unless a user may name this server.
-    pub(crate) fn check_known(&self, id: ServerId) -> Result<(), Error> {
-        match self.duty(id) {
-            None if self.is_complete => Err(Error::invalid(format!("there is no server {id}"))),
-            // An old record may say that it was removed, although it has been started again since.
-            _ => self.check_registered(id),
-        }
-    }
-
-    /// Fails with a retryable error until this server has registered.
+    /// Fails until this server has registered.
+    ///
+    /// The error is always retryable. A controller cannot tell that its records are old or lost, so
+    /// it cannot tell a mistyped number from a server that is cut off, however long it has led.
     pub(crate) fn check_registered(&self, id: ServerId) -> Result<(), Error> {
         match self.duty(id) {
             Some(_) => Ok(()),
-            None => Err(Error::unavailable(format!("server {id} has not registered yet"))),
+            None => Err(Error::unavailable(format!(
+                "there is no server {id} among those that have registered; \
+                 the number is wrong, or that server is starting or cut off"
+            ))),
         }
     }
 

@@ -10,7 +10,8 @@ use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use tidewell_client::{Client, ClientOptions};
 use tidewell_protocol::http::{
-    CreateTenant, ErrorBody, RaiseHorizon, Route, TargetQuery, TenantState,
+    CreateTenant, Duty, ErrorBody, Health, RaiseHorizon, Route, ServerInfo, ServerStatus,
+    TargetQuery, TenantState,
 };
 use tidewell_types::{Digest, Error, ErrorCode, Generation, Incarnation, Lsn, ServerId};
 
@@ -57,6 +58,28 @@ async fn a_call_keeps_its_body_through_redirects_and_retries() {
     let create = CreateTenant { server: Some(ServerId(7)), ..Default::default() };
     let refused = client.create_tenant(&name("t"), &create).await.unwrap_err();
     assert_eq!((refused, attempts.load(SeqCst)), (Error::invalid("no server 7"), 3));
+}
+
+#[tokio::test]
+async fn a_call_to_a_server_waits_until_the_controller_lists_that_server() {
+    let status = get(Json(ServerStatus::default()));
+    let (url, _serving) = serve_http(Router::new().route("/v1/status", status)).await;
+    let listed = ServerInfo {
+        server: ServerId(7),
+        address: String::new(),
+        url,
+        alive: true,
+        health: Health::Well,
+        duty: Duty::Serving,
+        tenants: 0,
+        weight: 0,
+        status: ServerStatus::default(),
+    };
+    let listings = Arc::new(AtomicUsize::new(0));
+    let list =
+        async move || Json(Vec::from_iter((listings.fetch_add(1, SeqCst) >= 2).then_some(listed)));
+    let controller = Controller::start(Router::new().route("/v1/servers", get(list))).await;
+    controller.client(ClientOptions::default()).server_status(ServerId(7)).await.unwrap();
 }
 
 #[tokio::test]

@@ -20,15 +20,12 @@ impl Placement {
     }
 
     fn empty(&mut self, id: ServerId, may_be_last: bool) -> Result<(), Error> {
-        self.roster.check_known(id)?;
+        self.roster.check_registered(id)?;
         let open = [Duty::Serving, Duty::Filling].map(|duty| self.roster.with_duty(duty)).concat();
         if !may_be_last && open.iter().all(|&other| other == id) {
+            // This is retryable, because lost records may lack a server that is cut off.
             let why = format!("no server could take the tenants of server {id}");
-            // The records may lack servers that have yet to register.
-            return Err(match self.roster.is_complete {
-                true => Error::conflict(why),
-                false => Error::unavailable(why),
-            });
+            return Err(Error::unavailable(why));
         }
         self.roster.set_duty(id, Duty::Draining);
         Ok(())
@@ -49,9 +46,6 @@ impl Placement {
     }
 
     /// Wants a server to have its share now, and the tenants that are pinned to it.
-    ///
-    /// An operator fills a server that is arriving or returning. However long the controller has led,
-    /// it cannot tell that such a server will never register, so the refusal is always retryable.
     pub(crate) fn fill(&mut self, id: ServerId, now: Instant) -> Result<(), Error> {
         self.roster.check_registered(id)?;
         self.roster.set_duty(id, Duty::Filling);

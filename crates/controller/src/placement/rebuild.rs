@@ -91,9 +91,4 @@ impl Placement {
         }
         self.has_census = true;
     }
-
-    /// Notes that every server that is running has had the time to register.
-    pub(crate) fn end_registration(&mut self) {
-        self.roster.is_complete = true;
-    }
 }

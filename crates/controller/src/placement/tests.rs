@@ -17,7 +17,6 @@ const HOUR: Duration = Duration::from_secs(3600);
 const TIMING: Timing = Timing {
     silence: SILENCE,
     failover: Duration::from_millis(4500),
-    registration: Duration::from_secs(6),
     hold: HOUR,
     handover: HOUR,
     operation: HOUR,
@@ -39,7 +38,6 @@ impl World {
         let mut world = World { placement, now, boots: vec![0; servers as usize] };
         (0..servers).for_each(|server| _ = world.register(server, 100).unwrap());
         world.placement.accept_census(&Census::default(), ServerId(0));
-        world.placement.end_registration();
         world
     }
 

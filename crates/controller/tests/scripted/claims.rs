@@ -105,7 +105,7 @@ async fn an_old_record_of_a_create_does_not_pass_its_tenant_off_as_a_later_one()
 
 #[tokio::test]
 async fn an_unconfirmed_record_leads_to_no_final_refusal() {
-    let timing = Timing { hold: BRIEF, operation: BRIEF, registration: TIMELESS.hold, ..TIMELESS };
+    let timing = Timing { hold: BRIEF, operation: BRIEF, ..TIMELESS };
     let rig = Rig::new(timing).await;
     let mut server = rig.add_server(0).await;
     claim(&rig, &server).await;

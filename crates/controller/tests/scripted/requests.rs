@@ -68,16 +68,11 @@ async fn bad_input_gets_a_json_error_and_changes_nothing() {
         ("PUT", "/v1/tenants/%ff", Value::Null, 400),
         ("GET", "/v1/tenants/a%2Fb/pages/0", Value::Null, 400),
         ("PUT", "/v1/tenants/b", json!({"servr": 0}), 400),
-        ("PUT", "/v1/tenants/b", json!({"server": 9}), 400),
         ("POST", "/v1/tenants/a/migrate", Value::Null, 400),
-        ("POST", "/v1/tenants/a/migrate", json!({"server": 9}), 400),
         ("GET", "/v1/tenants/a/pages/0?generation=x", Value::Null, 400),
         ("POST", "/v1/routes", json!(["Upper"]), 400),
         ("POST", REGISTER_PATH, bad_url, 400),
-        ("POST", "/v1/servers/9/drain", Value::Null, 400),
         ("POST", "/v1/servers/x/fill", Value::Null, 400),
-        ("DELETE", "/v1/servers/9", Value::Null, 400),
-        ("POST", "/v1/servers/0/drain", Value::Null, 409),
         ("PATCH", "/v1/tenants/a", Value::Null, 400),
         ("GET", "/v2", Value::Null, 400),
         ("POST", "/v1/tenants/b/migrate", json!({"server": 0}), 404),
@@ -89,4 +84,31 @@ async fn bad_input_gets_a_json_error_and_changes_nothing() {
         assert_eq!((reply.status, &reply.body["retryable"]), (status, &json!(false)), "{path}");
     }
     assert_eq!(rig.metric("commits_total").await, commits);
+}
+
+/// The controller cannot tell a mistyped number from a server that is cut off and that lost records
+/// no longer name. For the same reason it cannot be sure that server 0 is the last one.
+#[tokio::test]
+async fn a_server_that_has_not_registered_causes_no_final_refusal_and_no_change() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    let commits = rig.metric("commits_total").await;
+    for (method, path, body, reason) in [
+        ("PUT", "/v1/tenants/b", json!({"server": 9}), "there is no server 9"),
+        ("POST", "/v1/tenants/a/migrate", json!({"server": 9}), "there is no server 9"),
+        ("POST", "/v1/servers/9/drain", Value::Null, "there is no server 9"),
+        ("POST", "/v1/servers/9/fill", Value::Null, "there is no server 9"),
+        ("DELETE", "/v1/servers/9", Value::Null, "there is no server 9"),
+        ("POST", "/v1/servers/0/drain", Value::Null, "no server could take"),
+        ("DELETE", "/v1/servers/0", Value::Null, "no server could take"),
+    ] {
+        let reply = rig.ask(method, path, body).await;
+        assert_eq!((reply.status, &reply.body["retryable"]), (503, &json!(true)), "{path}");
+        assert!(reply.body["message"].as_str().unwrap().contains(reason), "{}", reply.body);
+    }
+    assert_eq!(rig.metric("commits_total").await, commits);
+
+    let _late = rig.add_server(9).await;
+    assert_eq!(rig.ask("POST", "/v1/servers/9/drain", Value::Null).await.status, 200);
 }

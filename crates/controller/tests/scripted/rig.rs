@@ -26,7 +26,6 @@ const HOUR: Duration = Duration::from_secs(3600);
 pub const TIMELESS: Timing = Timing {
     silence: HOUR,
     failover: HOUR,
-    registration: Duration::ZERO,
     hold: HOUR,
     handover: HOUR,
     operation: HOUR,

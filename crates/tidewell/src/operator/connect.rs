@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidewell_client::{Client, ClientOptions};
+use tidewell_protocol::http::ServerInfo;
 use tidewell_types::ErrorCode;
 
 use crate::advice::NoCluster;
@@ -47,6 +48,23 @@ impl Connect {
             // A tenant's token cannot list servers, but that refusal is an answer too.
             Err(error) if error.code != ErrorCode::Unauthorized => Err(error.into()),
             _ => Ok(client),
+        }
+    }
+
+    /// The client for work that the controller accepts only if its list of servers `is_suitable`.
+    ///
+    /// The controller's refusal is retryable, since a server may be cut off. But the likelier cause
+    /// is a mistake, so such work is retried only for as long as a question is.
+    pub async fn for_work_on(
+        &self,
+        client: &Client,
+        is_suitable: impl FnOnce(&[ServerInfo]) -> bool,
+    ) -> Client {
+        match client.servers().await {
+            Ok(servers) if !is_suitable(&servers) => {
+                client.with_deadline(self.timeout.unwrap_or(FOR_A_QUESTION).min(LONGEST))
+            }
+            _ => client.clone(),
         }
     }
 

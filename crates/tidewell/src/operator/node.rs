@@ -60,17 +60,31 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
             let servers = client.servers().await?;
             return connect.format.print(&servers, describe(&servers));
         }
-        Action::Drain { server } => emptying(&client, server, client.drain(server)).await?,
+        Action::Drain { server } => {
+            let client = connect.for_work_on(&client, |all| can_be_emptied(all, server)).await;
+            emptying(&client, server, client.drain(server)).await?
+        }
         Action::Fill { server } => filling(&client, server, client.fill(server)).await?,
         Action::Remove { server, confirm } => {
             let consequence = format!("Server {server} will lose its tenants, and be forgotten.");
             confirm.ask(&consequence, "yes")?;
+            let client = connect.for_work_on(&client, |all| can_be_emptied(all, server)).await;
             emptying(&client, server, client.remove_server(server)).await?;
             let answer = json!({"server": server, "removed": true});
             return connect.format.print(&answer, format!("removed server {server}"));
         }
     };
     connect.format.print(&changed, describe(std::slice::from_ref(&changed)))
+}
+
+pub(super) fn is_listed(servers: &[ServerInfo], server: ServerId) -> bool {
+    servers.iter().any(|info| info.server == server)
+}
+
+fn can_be_emptied(servers: &[ServerInfo], server: ServerId) -> bool {
+    let could_take_over =
+        |other: &ServerInfo| other.server != server && other.duty != Duty::Draining;
+    is_listed(servers, server) && servers.iter().any(could_take_over)
 }
 
 /// Shows how many of the server's tenants have left it, while `work` runs.

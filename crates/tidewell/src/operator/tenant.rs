@@ -115,6 +115,8 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
             let retention = keep.retention().unwrap_or_default();
             let settings = TenantSettings { retention, ..TenantSettings::default() };
             let create = CreateTenant { server, settings };
+            let is_placeable = |all: &[_]| server.is_none_or(|it| node::is_listed(all, it));
+            let client = connect.for_work_on(&client, is_placeable).await;
             doing("creating", client.create_tenant(&tenant, &create)).await?.state().await?
         }
         Action::Show(name) => name.at(&client).state().await?,
@@ -133,6 +135,7 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
                     .ask("Log that is not durable is lost, unless a writer resends it.", "yes")?;
             }
             let what = format!("moving {tenant} and its hot data to server {server}");
+            let client = connect.for_work_on(&client, |all| node::is_listed(all, server)).await;
             doing(what, client.migrate(&tenant, &Migrate { server, force })).await?;
             client.tenant(&tenant).state().await?
         }

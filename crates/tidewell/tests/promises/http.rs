@@ -181,7 +181,7 @@ async fn flush_compact_evict_horizon_and_migrate_answer_with_the_state() {
     for body in [r#"{"lsn": 15}"#, r#"{"lsn": 5}"#] {
         assert_has(&curl.ok(&post("horizon"), body).await, json!({"horizon_lsn": 15}));
     }
-    curl.refused(&post("migrate"), r#"{"server": 9}"#, 400, "invalid").await;
+    curl.refused(&post("migrate"), r#"{"server": 9}"#, 503, "unavailable").await;
     let moved = curl.ok(&post("migrate"), r#"{"server": 1}"#).await;
     assert_has(&moved, json!({"server": 1, "generation": 2, "horizon_lsn": 15}));
     curl.refused("GET /v1/tenants/shop/pages/7?lsn=14", "", 410, "below_horizon").await;
@@ -221,9 +221,8 @@ async fn a_bad_name_number_or_body_is_invalid_and_creates_nothing() {
         let line = format!("POST /v1/tenants/shop/{action}");
         curl.refused(&line, r#"{"nonsense": 1}"#, 400, "invalid").await;
     }
-    for body in [r#"{"server": 9}"#, "{"] {
-        curl.refused("PUT /v1/tenants/new", body, 400, "invalid").await;
-    }
+    curl.refused("PUT /v1/tenants/new", r#"{"server": 9}"#, 503, "unavailable").await;
+    curl.refused("PUT /v1/tenants/new", "{", 400, "invalid").await;
     assert_eq!(curl.ok("GET /v1/tenants", "").await.as_array().unwrap().len(), 1);
     curl.assert_page(20, "> hello").await;
 }

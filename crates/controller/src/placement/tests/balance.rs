@@ -116,7 +116,7 @@ fn a_drained_server_is_given_no_new_tenant_even_if_no_other_is_well() {
 fn the_last_open_server_cannot_be_drained_and_its_removal_opens_no_other() {
     let mut world = World::with_tenants(&[0, 0], false);
     world.placement.drain(ServerId(0)).unwrap();
-    assert_eq!(world.placement.drain(ServerId(1)).unwrap_err().code, ErrorCode::Conflict);
+    assert_eq!(world.placement.drain(ServerId(1)).unwrap_err().code, ErrorCode::Unavailable);
     world.placement.dismiss(ServerId(1)).unwrap();
     assert_eq!(world.placement.remove_if_drained(ServerId(1), world.now), Ok(true));
     let refusal = world.placement.create(&name("a"), &CreateTenant::default(), world.now);

@@ -88,8 +88,8 @@ fn nor_is_anybody_told_that_a_server_does_not_exist() {
     assert_eq!(refusal(&mut world), ErrorCode::Unavailable);
     world.take_census(&Bucket::default());
     assert_eq!(refusal(&mut world), ErrorCode::Unavailable);
-    world.placement.end_registration();
-    assert_eq!(refusal(&mut world), ErrorCode::Invalid);
+    world.now += HOUR;
+    assert_eq!(refusal(&mut world), ErrorCode::Unavailable);
 }
 
 #[test]
@@ -101,7 +101,7 @@ fn a_fill_waits_for_a_server_however_late_it_registers() {
     assert_eq!(fill(&mut world), Err(ErrorCode::Unavailable));
     world.take_census(&Bucket::default());
     assert_eq!(fill(&mut world), Err(ErrorCode::Unavailable));
-    world.placement.end_registration();
+    world.now += HOUR;
     assert_eq!(fill(&mut world), Err(ErrorCode::Unavailable));
     world.register(0, 100).unwrap();
     assert_eq!(fill(&mut world), Ok(()));
@@ -115,8 +115,11 @@ fn nor_that_a_server_is_the_last() {
     assert_eq!(world.placement.drain(ServerId(0)).unwrap_err().code, ErrorCode::Unavailable);
     world.take_census(&Bucket::default());
     assert_eq!(world.placement.drain(ServerId(0)).unwrap_err().code, ErrorCode::Unavailable);
-    world.placement.end_registration();
-    assert_eq!(world.placement.drain(ServerId(0)).unwrap_err().code, ErrorCode::Conflict);
+    world.now += HOUR;
+    assert_eq!(world.placement.drain(ServerId(0)).unwrap_err().code, ErrorCode::Unavailable);
+    world.boots.push(0);
+    world.register(1, 100).unwrap();
+    assert_eq!(world.placement.drain(ServerId(0)), Ok(()));
 }
 
 #[test]
