@@ -6,15 +6,18 @@
 //!
 //! Giving a chunk back to the system breaks up its huge page. So the lowest free chunk is used first and
 //! the highest is given back first, which keeps the holes together.
+//!
+//! Every tenant's appends take the pool's lock, so no memory is touched while that lock is held. The
+//! pool maps its own addresses, because the allocator would clear a reused slab of 32 MiB at once.
 
+use std::alloc::{Layout, handle_alloc_error};
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
-use bytes::{Buf, BytesMut};
 use parking_lot::Mutex;
-use rustix::mm::{Advice, madvise};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
 use crate::sync::AtomicU64;
 
@@ -28,7 +31,9 @@ const CHANGES_PER_CALL: usize = 128;
 /// for which ever more chunks would be given back. So with each, this many earlier ones go again.
 const REPEATS_PER_CHUNK: usize = 8;
 
-type ByAddress = BTreeMap<usize, BytesMut>;
+/// The bytes of a chunk. They live as long as the pool, which every [`Chunk`] keeps alive.
+type ChunkBytes = &'static mut [u8];
+type ByAddress = BTreeMap<usize, ChunkBytes>;
 
 #[derive(Default)]
 struct Free {
@@ -39,6 +44,14 @@ struct Free {
     /// The last of those to have been given back again.
     repeated: usize,
     made: usize,
+    /// This comes last, so that it is dropped after the chunks that lie in it.
+    slabs: Vec<Slab>,
+}
+
+/// Addresses that have been mapped for chunks. They take no memory until they are touched.
+struct Slab {
+    start: AtomicPtr<u8>,
+    bytes: usize,
 }
 
 /// A pool of chunks. It never refuses one: its users keep to their budgets. Clones are one pool.
@@ -47,7 +60,7 @@ pub struct ChunkPool(Arc<Mutex<Free>>);
 
 /// Bytes with no defined contents, which return to their pool when they are dropped.
 pub struct Chunk {
-    bytes: BytesMut,
+    bytes: ChunkBytes,
     pool: ChunkPool,
 }
 
@@ -88,7 +101,7 @@ impl ChunkPool {
                 chunks.iter_mut().for_each(|chunk| advise(chunk, Advice::LinuxDontNeed));
                 self.0.lock().cold.extend(chunks.into_iter().map(with_address));
             } else if spare + CHUNK_BYTES as u64 <= least_bytes.min(most_bytes) {
-                let mut chunk = free.take_cold();
+                let chunk = free.take_cold();
                 drop(free);
                 chunk.fill(1);
                 self.0.lock().warm.extend([with_address(chunk)]);
@@ -100,25 +113,52 @@ impl ChunkPool {
 }
 
 impl Free {
-    fn take_cold(&mut self) -> BytesMut {
+    fn take_cold(&mut self) -> ChunkBytes {
         if self.cold.is_empty() {
             let count = self.made.clamp(1, LARGEST_GROWTH);
-            let mut slab = BytesMut::zeroed((count + 1) * CHUNK_BYTES);
-            slab.advance(slab.as_ptr().addr().wrapping_neg() % CHUNK_BYTES);
-            advise(&mut slab[..count * CHUNK_BYTES], Advice::LinuxHugepage);
-            self.cold.extend((0..count).map(|_| with_address(slab.split_to(CHUNK_BYTES))));
+            let (slab, chunks) = Slab::map(count);
+            advise(chunks, Advice::LinuxHugepage);
+            self.cold.extend(chunks.chunks_mut(CHUNK_BYTES).map(with_address));
+            self.slabs.push(slab);
             self.made += count;
         }
         self.cold.pop_first().expect("it has just grown").1
     }
 
-    fn take_next_repeat(&mut self) -> Option<BytesMut> {
+    fn take_next_repeat(&mut self) -> Option<ChunkBytes> {
         self.repeated = *self.cold.range(self.repeated + 1..).chain(&self.cold).next()?.0;
         self.cold.remove(&self.repeated)
     }
 }
 
-fn with_address(chunk: BytesMut) -> (usize, BytesMut) {
+#[expect(unsafe_code, reason = "the allocator cannot promise memory that has not been touched")]
+impl Slab {
+    /// Maps room for `count` chunks. Their bytes must not be used after the slab is dropped.
+    fn map(count: usize) -> (Slab, ChunkBytes) {
+        let bytes = (count + 1) * CHUNK_BYTES;
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the system chooses the address, so the mapping replaces nothing.
+        let mapped =
+            unsafe { mmap_anonymous(std::ptr::null_mut(), bytes, access, MapFlags::PRIVATE) };
+        let Ok(start) = mapped.map(|start| start.cast::<u8>()) else {
+            handle_alloc_error(Layout::array::<u8>(bytes).expect("a slab is small"));
+        };
+        // SAFETY: the mapping reads as zeros, and nothing else refers to it.
+        let whole = unsafe { std::slice::from_raw_parts_mut(start, bytes) };
+        let aligned = &mut whole[start.addr().wrapping_neg() % CHUNK_BYTES..];
+        (Slab { start: AtomicPtr::new(start), bytes }, &mut aligned[..count * CHUNK_BYTES])
+    }
+}
+
+#[expect(unsafe_code, reason = "a mapping can only be removed through the system")]
+impl Drop for Slab {
+    fn drop(&mut self) {
+        // SAFETY: only the pool's own drop gets here, and by then no chunk is left.
+        let _ = unsafe { munmap(self.start.get_mut().cast(), self.bytes) };
+    }
+}
+
+fn with_address(chunk: ChunkBytes) -> (usize, ChunkBytes) {
     (chunk.as_ptr().addr(), chunk)
 }
 
@@ -138,13 +178,13 @@ impl Deref for Chunk {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.bytes
+        self.bytes
     }
 }
 
 impl DerefMut for Chunk {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.bytes
+        self.bytes
     }
 }
 
