@@ -6,8 +6,12 @@
 //! ```
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::Xxh3;
 
-use crate::{Change, Cursor, Error, Lsn, Mark, PageNo};
+use crate::{Change, Cursor, Digest, Error, Lsn, Mark, PageNo};
+
+/// A larger entry is hashed in pieces as it is read. Hashing 64 MiB in one step takes over 10 ms.
+const HASHED_AT_ONCE_BYTES: usize = 64 << 10;
 
 /// Changes that are applied in order and become visible together.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,12 +74,13 @@ pub fn scan_log<'a>(
 }
 
 /// Reads encoded entries one record at a time, so that its caller can pause inside an entry.
-#[derive(Debug)]
 pub struct LogScanner<'a> {
     fields: Cursor<'a>,
     mark: Mark,
-    /// The position of the current entry, and the log from the start of that entry on.
+    /// The position of the current entry, and the log from its first unhashed byte on.
     entry: (Lsn, &'a [u8]),
+    /// The hash of the current entry so far, if that entry is large.
+    hasher: Option<Box<Xxh3>>,
     /// How many changes of the current entry have not been read.
     changes_left: u32,
 }
@@ -84,7 +89,7 @@ impl<'a> LogScanner<'a> {
     /// Starts at the first of the `encoded` entries, which follow `previous`.
     pub fn new(previous: Mark, encoded: &'a [u8]) -> Self {
         let (fields, entry) = (Cursor::new(encoded), (previous.lsn, encoded));
-        LogScanner { fields, mark: previous, entry, changes_left: 0 }
+        LogScanner { fields, mark: previous, entry, hasher: None, changes_left: 0 }
     }
 
     /// The next record, or `None` at the end. Fails if an entry is malformed or its position does
@@ -92,7 +97,7 @@ impl<'a> LogScanner<'a> {
     #[inline]
     pub fn try_next(&mut self) -> Result<Option<LogRecord<'a>>, Error> {
         let malformed = |why| Error::invalid(format!("an entry is malformed: {why}"));
-        let LogScanner { fields, mark, entry, changes_left } = self;
+        let LogScanner { fields, mark, entry, hasher, changes_left } = self;
         if *changes_left == 0 {
             if fields.is_empty() {
                 return Ok(None);
@@ -111,9 +116,19 @@ impl<'a> LogScanner<'a> {
         let length = fields.u16().map_err(malformed)?;
         let record = fields.take(length.into()).map_err(malformed)?;
         *changes_left -= 1;
+        let unhashed = &encoded[..encoded.len() - fields.rest().len()];
         if *changes_left == 0 {
-            let whole_entry = &encoded[..encoded.len() - fields.rest().len()];
-            *mark = Mark { lsn, digest: mark.digest.then(whole_entry) };
+            let digest = match hasher.take() {
+                None => mark.digest.then(unhashed),
+                Some(mut hasher) => {
+                    hasher.update(unhashed);
+                    Digest(hasher.digest())
+                }
+            };
+            *mark = Mark { lsn, digest };
+        } else if unhashed.len() >= HASHED_AT_ONCE_BYTES {
+            hasher.get_or_insert_with(|| Box::new(Xxh3::with_seed(mark.digest.0))).update(unhashed);
+            entry.1 = fields.rest();
         }
         Ok(Some(LogRecord { lsn, page, record }))
     }
@@ -154,6 +169,24 @@ mod tests {
         let apart = |value| scan(scan(Mark::default(), &entry(1, value))?, &entry(5, 2));
         assert_eq!(apart(1), Ok(together));
         assert_ne!(apart(9), Ok(together));
+    }
+
+    #[test]
+    fn a_large_entry_is_hashed_as_it_is_read_and_has_the_digest_of_the_whole() {
+        let change = |value| (PageNo(value), Change::<Bytes>::Add { offset: 0, value });
+        for (count, digest) in [(3_000, 0), (3_122, 7), (50_000, 0), (50_001, u64::MAX)] {
+            let mut large = Vec::new();
+            Entry { lsn: Lsn(1), changes: (0..count).map(change).collect() }
+                .encode(&mut large)
+                .unwrap();
+            let log = [&large[..], &entry(2, 1)].concat();
+            let mut scanner = LogScanner::new(Mark { lsn: Lsn(0), digest: Digest(digest) }, &log);
+            while scanner.try_next().unwrap().is_some() {
+                let unhashed_bytes = scanner.entry.1.len() - scanner.bytes_left();
+                assert!(unhashed_bytes < 2 * HASHED_AT_ONCE_BYTES);
+            }
+            assert_eq!(scanner.mark().digest, Digest(digest).then(&large).then(&entry(2, 1)));
+        }
     }
 
     #[test]

@@ -192,7 +192,7 @@ impl Connection {
         if self.has_client_closed {
             return Ok(false);
         }
-        let read = poll_read_buf(Pin::new(&mut self.stream), context, self.inbox.room())?;
+        let read = poll_read_buf(Pin::new(&mut self.stream), context, &mut self.inbox.room())?;
         self.has_client_closed = read == Poll::Ready(0);
         Ok(read.is_ready())
     }

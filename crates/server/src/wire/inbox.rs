@@ -3,13 +3,16 @@
 //! A large frame is paid for as soon as its length is known, and has a buffer of its own that goes
 //! with it. One that cannot be paid for is refused and skipped, and the connection goes on.
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use tidewell_access::serving::Lease;
 use tidewell_protocol::wire::Frame;
 use tidewell_types::{Error, Malformed};
 
 /// The least that one read from the socket has room for.
 const RECEIVE_BYTES: usize = 8 << 10;
+/// The most that one read from the socket takes. A socket can hold megabytes, and copying them to a
+/// new buffer causes a page fault for every 4 KiB.
+const MOST_RECEIVE_BYTES: usize = 256 << 10;
 /// A frame up to this size is charged to no budget.
 const SMALL_FRAME_BYTES: usize = 64 << 10;
 
@@ -70,11 +73,11 @@ impl Inbox {
     }
 
     /// Where to put more input, once [`Inbox::next`] has found nothing.
-    pub fn room(&mut self) -> &mut BytesMut {
+    pub fn room(&mut self) -> impl BufMut {
         if self.lease.is_none() {
             let least = if self.skipping > 0 { SMALL_FRAME_BYTES } else { RECEIVE_BYTES };
             self.received.reserve(self.received.len().max(least));
         }
-        &mut self.received
+        (&mut self.received).limit(MOST_RECEIVE_BYTES)
     }
 }
