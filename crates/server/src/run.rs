@@ -162,7 +162,7 @@ pub async fn serve(
         &environment;
     let Threads { ingest, background, .. } = threads;
     let binary = listen(network, config.listen, ingest).await?;
-    let http = listen(network, config.http_listen, background).await?;
+    let http = listen(network, config.http_listen, &threads.http).await?;
     let identity = Register {
         server: config.id,
         boot: *boot,
@@ -190,7 +190,7 @@ pub async fn serve(
         limiter: ConnectionLimiter::new(MOST_HTTP_CONNECTIONS.min(open_files / 8) as usize),
         arriving: server.admission.arriving.clone(),
     };
-    background.spawn(middleware.serve(http, CancellationToken::new()));
+    threads.http.spawn(middleware.serve(http, CancellationToken::new()));
     background.spawn(keys.clone().keep_renewing());
     threads.memory.spawn(watch_memory(
         server.host.clone(),

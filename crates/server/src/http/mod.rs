@@ -1,4 +1,7 @@
 //! A server's HTTP paths. Every refusal is a JSON error, and `moved` redirects to the controller.
+//!
+//! Connections and reads of pages run on threads of their own, so that a read never queues behind
+//! another tenant's downloads or flushes. Every other request is handed to the background threads.
 
 mod control;
 mod insight;
@@ -23,7 +26,10 @@ use tidewell_protocol::control::{
 use tidewell_protocol::http::{Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
 use tidewell_types::Error;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
 
+use self::offload::joined;
 use crate::server::Server;
 
 /// If the controller still points here, a client goes round a few times a second and not thousands.
@@ -32,9 +38,11 @@ const REDIRECT_PAUSE: Duration = Duration::from_millis(100);
 type Shared = State<Arc<Server>>;
 
 pub fn router(server: Arc<Server>) -> Router {
+    let reads = Router::new()
+        .route("/v1/tenants/{tenant}/pages/{page}", get(tenants::read))
+        .layer(from_fn_with_state(server.clone(), redirect_moved));
     Router::new()
         .route("/v1/tenants/{tenant}", get(tenants::show))
-        .route("/v1/tenants/{tenant}/pages/{page}", get(tenants::read))
         .route("/v1/tenants/{tenant}/pages/{page}/explain", get(insight::explain))
         .route("/v1/tenants/{tenant}/layers", get(insight::layers))
         .route("/v1/tenants/{tenant}/layers/deleting", get(insight::deleting))
@@ -61,9 +69,20 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .route("/metrics", get(metrics))
+        .route_layer(from_fn_with_state(server.threads.background.clone(), run_in_background))
+        .merge(reads)
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
         .with_state(server)
+}
+
+/// The handler is cancelled if the connection ends, just as if it ran on the connection's task.
+async fn run_in_background(
+    State(background): State<Handle>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    Ok(joined(AbortOnDropHandle::new(background.spawn(next.run(request))).await)?)
 }
 
 async fn redirect_moved(State(server): Shared, request: Request, next: Next) -> Response {

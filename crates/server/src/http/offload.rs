@@ -1,11 +1,11 @@
 //! Runs long computations of HTTP handlers off the runtime's threads.
 //!
-//! HTTP shares its threads with every tenant's flushes and downloads. Decoding 96 MiB of JSON takes
+//! They share those threads with every tenant's flushes and downloads. Decoding 96 MiB of JSON takes
 //! about a second and cannot yield, so such work runs on a thread for blocking calls.
 
 use tidewell_types::Error;
 use tokio::sync::Semaphore;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinError, spawn_blocking};
 
 /// Decoding or encoding this much JSON takes a few milliseconds, and needs no other thread.
 const INLINE_JSON_BYTES: usize = 256 << 10;
@@ -23,11 +23,15 @@ pub async fn run_json_work<T: Send + 'static>(
         return work();
     }
     let turn = TURNS.acquire().await;
-    match spawn_blocking(move || (work(), turn).0).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        Err(_) => Err(Error::unavailable("the server is stopping")),
-    }
+    joined(spawn_blocking(move || (work(), turn).0).await)?
+}
+
+/// The result of a task that was spawned for a request. Its panic becomes the caller's.
+pub fn joined<T>(result: Result<T, JoinError>) -> Result<T, Error> {
+    result.map_err(|error| match error.try_into_panic() {
+        Ok(panic) => std::panic::resume_unwind(panic),
+        Err(_) => Error::unavailable("the server is stopping"),
+    })
 }
 
 #[cfg(test)]

@@ -34,6 +34,7 @@ pub struct ThreadAffinity {
 /// An affinity for each thread.
 pub struct AffinityPlan {
     pub readers: Vec<ThreadAffinity>,
+    pub http: Vec<ThreadAffinity>,
     pub ingest: Vec<ThreadAffinity>,
     pub background: Vec<ThreadAffinity>,
     pub memory: ThreadAffinity,
@@ -64,6 +65,7 @@ impl AffinityPlan {
         let (own, rest) = cores.split_at(readers.min(cores.len()));
         AffinityPlan {
             readers: own.chunks(1).map(|own| affinity(own, READER_NICENESS, SHORT_TURN)).collect(),
+            http: vec![affinity(own, READER_NICENESS, SHORT_TURN); usable.div_ceil(4)],
             ingest: vec![affinity(rest, 0, SHORT_TURN); for_log],
             background: vec![
                 affinity(cores, BACKGROUND_NICENESS, Duration::ZERO);

@@ -28,7 +28,9 @@ pub struct Threads {
     readers: Vec<ReadThread>,
     /// Connections that have not asked for a page, and large appends.
     pub ingest: Handle,
-    /// Flushes, compaction, the store and HTTP, at a lower priority.
+    /// HTTP connections, and the reads of pages that arrive on them.
+    pub http: Handle,
+    /// Flushes, compaction, the store and all other HTTP requests, at a lower priority.
     pub background: Handle,
     /// One thread that makes the cache give way, which matters most when the others are behind.
     pub memory: Handle,
@@ -53,6 +55,7 @@ impl ReadThread {
 /// Keeps the threads running.
 pub struct Running {
     _readers: DropGuard,
+    http: Runtime,
     ingest: Runtime,
     background: Runtime,
     memory: Runtime,
@@ -60,12 +63,13 @@ pub struct Running {
 
 impl Threads {
     pub(crate) fn start(open_files: u64, shares_cores: bool) -> io::Result<(Threads, Running)> {
-        let AffinityPlan { readers, ingest, background, memory, disk } =
+        let AffinityPlan { readers, http, ingest, background, memory, disk } =
             AffinityPlan::here(shares_cores)?;
         let stop = CancellationToken::new();
         let running = Running {
             _readers: stop.clone().drop_guard(),
             memory: pool("memory", vec![memory], disk.clone())?,
+            http: pool("http", http, disk.clone())?,
             ingest: pool("ingest", ingest, disk.clone())?,
             background: pool("background", background, disk.clone())?,
         };
@@ -75,6 +79,7 @@ impl Threads {
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
             memory: running.memory.handle().clone(),
+            http: running.http.handle().clone(),
             ingest: running.ingest.handle().clone(),
             background: running.background.handle().clone(),
         };
@@ -84,7 +89,13 @@ impl Threads {
     /// One runtime that does everything.
     pub fn only(runtime: Handle) -> Threads {
         let readers = vec![ReadThread::on(runtime.clone())];
-        Threads { readers, memory: runtime.clone(), ingest: runtime.clone(), background: runtime }
+        Threads {
+            readers,
+            http: runtime.clone(),
+            memory: runtime.clone(),
+            ingest: runtime.clone(),
+            background: runtime,
+        }
     }
 
     /// The read thread with the fewest connections.
@@ -112,6 +123,7 @@ impl Threads {
 impl Running {
     /// A request that the store never answers must not keep the process alive.
     pub fn stop(self) {
+        self.http.shutdown_background();
         self.ingest.shutdown_background();
         self.memory.shutdown_background();
         self.background.shutdown_timeout(Duration::from_secs(1));
