@@ -13,7 +13,8 @@ use crate::drive::{
     Contention, OwnCluster, Readers, Run, Stage, audit, blocking, guest, run_phases, set_up,
 };
 use crate::machine::{
-    Cores, Scratch, default_data_parent, find_room, pin_thread, require_memory_for_load,
+    Cores, DiskThrottle, Scratch, default_data_parent, find_room, pin_thread,
+    require_memory_for_load,
 };
 use crate::plan::Plan;
 use crate::progress::Progress;
@@ -80,6 +81,7 @@ fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Result
         run.progress.note("nothing is pinned", why);
     }
     let contention = Contention::prepare(&run.plan.workload, &cores, data.path())?;
+    let throttles = DiskThrottle::for_servers(&run.plan.workload.cluster, data.path())?;
     let launch = launch_options(&run.plan, &cores, own, data.path(), store.path());
     let results = execute(&run, &cores, {
         let (run, cores, options) = (run.clone(), cores.clone(), options.clone());
@@ -87,7 +89,7 @@ fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Result
             let readers = deal(&run, &cores, &options).await?;
             let cluster = Cluster::launch(launch).await?;
             let reach = Reach::of(&cluster);
-            let own = OwnCluster::new(cluster, &run.plan.workload, contention).await?;
+            let own = OwnCluster::new(cluster, &run.plan.workload, contention, throttles).await?;
             let stage = Arc::new(Stage::new(run, reach, Some(own))?);
             perform(stage, readers, None, &cores, options).await
         }

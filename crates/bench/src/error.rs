@@ -19,6 +19,11 @@ pub enum Error {
     NeedsOwnCluster(String),
     #[error("this needs {needed_mb:.0} MB of room in {place}, which has {free_mb:.0} MB")]
     NoRoom { place: String, needed_mb: f64, free_mb: f64 },
+    #[error(
+        "disk_iops and disk_mb_s need permission to create a cgroup under the blkio controller of \
+         cgroup version 1: {0}"
+    )]
+    NoThrottle(String),
     #[error("{}: {why}", path.display())]
     File { path: PathBuf, why: io::Error },
     #[error("the system refused a thread, a socket or a timer: {0}")]

@@ -75,6 +75,9 @@ impl Target {
                 }
             }
         }
+        if workload.cluster.disk_iops > 0.0 || workload.cluster.disk_mb_s > 0.0 {
+            return Err(Error::NeedsOwnCluster("a limit on the disk's speed".into()));
+        }
         // It takes pausing the compactions of every tenant on the server.
         if workload.groups.iter().any(|group| group.history_files > 0) {
             return Err(Error::NeedsOwnCluster("history_files".into()));

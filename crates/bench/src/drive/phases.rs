@@ -39,6 +39,7 @@ pub async fn run_phases(
     if let Some(own) = &stage.own {
         sampler = Some(Sampler::prepare(run, own).await?);
         report.set("setup.rss_peak_mb", own.servers.reset_resident_peaks() as f64 / MB);
+        (0..plan.workload.cluster.servers).try_for_each(|it| own.servers.throttle_disk(it))?;
         own.store.apply(|_| {}).await?;
     }
     let origin = start_clock(run, start_at, report)?;

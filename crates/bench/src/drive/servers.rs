@@ -6,6 +6,8 @@
 use parking_lot::Mutex;
 use tidewell_local::{Cluster, LaunchError, Node};
 
+use crate::Error;
+use crate::machine::DiskThrottle;
 use crate::observe::{ResidentPeak, Usage};
 
 pub struct Servers {
@@ -15,6 +17,8 @@ pub struct Servers {
     /// For each server, the last reading of each process that it has had.
     meters: Mutex<Vec<Vec<(u32, Usage)>>>,
     peaks: Vec<Mutex<ResidentPeak>>,
+    /// One for each server, or none. They are dropped after `cluster`, whose processes are in them.
+    throttles: Vec<DiskThrottle>,
 }
 
 #[derive(Default)]
@@ -28,10 +32,10 @@ pub(super) fn node(server: usize) -> Node {
 }
 
 impl Servers {
-    pub(super) fn new(cluster: Cluster, count: usize) -> Servers {
+    pub(super) fn new(cluster: Cluster, count: usize, throttles: Vec<DiskThrottle>) -> Servers {
         let holds = (0..count).map(|_| Default::default()).collect();
         let peaks = (0..count).map(|_| Default::default()).collect();
-        Servers { cluster, holds, peaks, meters: Mutex::new(vec![Vec::new(); count]) }
+        Servers { cluster, holds, peaks, throttles, meters: Mutex::new(vec![Vec::new(); count]) }
     }
 
     /// Kills a server, which stays down until [`Servers::release`].
@@ -43,16 +47,26 @@ impl Servers {
         self.cluster.kill(node(server)).await;
     }
 
-    pub(super) async fn release(&self, server: usize) -> Result<(), LaunchError> {
+    pub(super) async fn release(&self, server: usize) -> Result<(), Error> {
         let mut holds = self.holds[server].lock().await;
         holds.down -= 1;
         if holds.down == 0 {
             self.cluster.start(node(server)).await?;
+            self.throttle_disk(server)?;
         }
         if holds.down == 0 && holds.still > 0 {
             self.cluster.pause(node(server)).await?;
         }
         Ok(())
+    }
+
+    /// Limits the speed of the disk for a server's present process, if the workload asks for that.
+    pub(super) fn throttle_disk(&self, server: usize) -> Result<(), Error> {
+        let Some((throttle, pid)) = self.throttles.get(server).zip(self.cluster.pid(node(server)))
+        else {
+            return Ok(());
+        };
+        throttle.apply_to(pid).map_err(|why| Error::NoThrottle(why.to_string()))
     }
 
     /// Freezes a server until [`Servers::resume`].

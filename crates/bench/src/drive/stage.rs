@@ -12,6 +12,7 @@ use super::run::Run;
 use super::servers::Servers;
 use super::store::StoreFaults;
 use crate::Error;
+use crate::machine::DiskThrottle;
 use crate::observe::Indexes;
 use crate::reach::Reach;
 use crate::workload::{Event, Workload};
@@ -43,10 +44,11 @@ impl OwnCluster {
         cluster: Cluster,
         workload: &Workload,
         contention: Contention,
+        throttles: Vec<DiskThrottle>,
     ) -> Result<OwnCluster, Error> {
         let control = Control::new(&cluster.url_of(Node::Emulator))?;
         Ok(OwnCluster {
-            servers: Servers::new(cluster, workload.cluster.servers),
+            servers: Servers::new(cluster, workload.cluster.servers, throttles),
             contention: Arc::new(contention),
             indexes: Indexes::watch(control.clone()).await?,
             store: StoreFaults::calm(control, workload.store).await?,

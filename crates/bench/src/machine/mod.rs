@@ -3,7 +3,9 @@
 mod cores;
 mod room;
 mod scratch;
+mod throttle;
 
 pub use cores::{Cores, pin_thread};
 pub use room::{default_data_parent, find_room, require_disk, require_memory_for_load};
 pub use scratch::Scratch;
+pub use throttle::DiskThrottle;

@@ -10,8 +10,9 @@ use std::process::{Child, Command, Stdio};
 use crate::Error;
 
 /// It tries more than once because a child that is being killed may still be making a file.
+/// A cgroup can be removed only by `rmdir`, since its files cannot be deleted.
 const JANITOR: &str = r#"trap '' HUP INT TERM; read -r _
-for _ in 1 2 3 4 5; do rm -rf -- "$0" && break; sleep 1; done"#;
+for _ in 1 2 3 4 5; do { rmdir -- "$0" || rm -rf -- "$0"; } && break; sleep 1; done"#;
 
 #[derive(Debug)]
 pub struct Scratch {

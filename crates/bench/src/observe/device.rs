@@ -17,3 +17,12 @@ pub fn device_reads(dir: &Path) -> Option<u64> {
     let counters = fs::read_to_string(sysfs_dir(dir)?.join("stat")).ok()?;
     counters.split_whitespace().next()?.parse().ok()
 }
+
+/// The `major:minor` of the disk that holds `dir`. For a partition that is the disk around it.
+pub fn whole_device(dir: &Path) -> Option<String> {
+    let mut device = sysfs_dir(dir)?;
+    if device.join("partition").exists() {
+        device.pop();
+    }
+    Some(fs::read_to_string(device.join("dev")).ok()?.trim().into())
+}

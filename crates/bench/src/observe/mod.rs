@@ -6,7 +6,7 @@ mod indexes;
 mod page_cache;
 mod process;
 
-pub use device::device_reads;
+pub use device::{device_reads, whole_device};
 pub use files::{Survey, flip_a_byte, layer_copies, local_layers};
 pub use indexes::Indexes;
 pub use process::{ResidentPeak, Usage, field as proc_field, unlinked_files};

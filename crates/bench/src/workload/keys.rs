@@ -37,6 +37,10 @@ pub struct Cluster {
     pub memory_mb: f64,
     #[serde(default = "default_timeout_ms")]
     pub timeout_ms: f64,
+    #[serde(default)]
+    pub disk_iops: f64,
+    #[serde(default)]
+    pub disk_mb_s: f64,
 }
 
 fn one<T: From<u8>>() -> T {

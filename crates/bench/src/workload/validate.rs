@@ -24,6 +24,8 @@ pub(super) fn validate(workload: &Workload, written: &toml::Table) -> Checked {
         ("disk_mb", cluster.disk_mb, 1.0..=HUGE),
         ("memory_mb", cluster.memory_mb, 1.0..=HUGE),
         ("timeout_ms", cluster.timeout_ms, 1.0..=3_600_000.0),
+        ("disk_iops", cluster.disk_iops, NOT_NEGATIVE),
+        ("disk_mb_s", cluster.disk_mb_s, NOT_NEGATIVE),
     ])
     .map_err(|why| format!("[cluster]: {why}"))?;
     store(&workload.store).map_err(|why| format!("[store]: {why}"))?;
