@@ -90,7 +90,7 @@ fn run_on_own(workload: Workload, options: &Options, own: &Own) -> Result<Result
             let cluster = Cluster::launch(launch).await?;
             let reach = Reach::of(&cluster);
             let own = OwnCluster::new(cluster, &run.plan.workload, contention, throttles).await?;
-            let stage = Arc::new(Stage::new(run, reach, Some(own))?);
+            let stage = Arc::new(Stage::new(run, reach, Some(own), cores.writers)?);
             perform(stage, readers, None, &cores, options).await
         }
     });
@@ -107,7 +107,7 @@ fn run_on_given(workload: Workload, options: &Options, given: Given) -> Result<R
         let (run, cores, options) = (run.clone(), cores.clone(), options.clone());
         async move {
             let readers = deal(&run, &cores, &options).await?;
-            let stage = Arc::new(Stage::new(run, given.reach, None)?);
+            let stage = Arc::new(Stage::new(run, given.reach, None, cores.writers)?);
             guest::arrive(&stage).await?;
             let results = perform(stage.clone(), readers, given.start_at, &cores, options).await?;
             if results.report.passed() && !given.keep_tenants {

@@ -39,3 +39,13 @@ fn purge_every(period: Duration) {
         unsafe { libmimalloc_sys::mi_collect(true) };
     }
 }
+
+/// The benchmark's writers hold log until it is durable, and then free gigabytes that they will
+/// need again within seconds. Giving that back costs page faults, and interrupts the readers.
+#[expect(unsafe_code, reason = "the allocator is reached through its C interface")]
+pub fn keep_freed_memory() {
+    /// `mi_option_purge_delay` in `mimalloc.h`, which the bindings do not name. It is in ms.
+    const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+    // SAFETY: this only stores a number, and the benchmark calls it before it starts its threads.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, 30_000) }
+}

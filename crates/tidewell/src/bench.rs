@@ -130,6 +130,7 @@ pub fn run(args: Args) -> Result<()> {
         connections: args.connections.map(NonZeroUsize::get),
         diagnostics_dir: args.diagnostics,
     };
+    crate::allocator::keep_freed_memory();
     let results = tidewell_bench::run(workload, &options)?;
     save_json(args.json.as_deref(), &results.report.to_json())?;
     save(args.html.as_deref(), &results.html)?;

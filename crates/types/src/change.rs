@@ -57,6 +57,15 @@ impl<D: AsRef<[u8]>> Change<D> {
         Ok(())
     }
 
+    /// The size of the change's record.
+    pub fn encoded_bytes(&self) -> usize {
+        match self {
+            Change::Image { data } => 1 + data.as_ref().len(),
+            Change::Patch { data, .. } | Change::Shift { data, .. } => 3 + data.as_ref().len(),
+            Change::Add { .. } => 3 + size_of::<u64>(),
+        }
+    }
+
     /// Appends the change's record to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         let mut put = |kind, offset: Option<&u16>, payload: &[u8]| {
@@ -141,6 +150,7 @@ mod tests {
     fn apply(change: Change<&[u8]>, page: &mut Page) -> Result<(), InvalidRecord> {
         let mut record = Vec::new();
         change.encode(&mut record);
+        assert_eq!(record.len(), change.encoded_bytes());
         SyntheticRedo.apply(&record, page)
     }
 

@@ -23,6 +23,11 @@ pub struct Entry<D = Bytes> {
 }
 
 impl<D: AsRef<[u8]>> Entry<D> {
+    /// The size of the entry's encoding.
+    pub fn encoded_bytes(&self) -> usize {
+        12 + self.changes.iter().map(|(_, change)| 10 + change.encoded_bytes()).sum::<usize>()
+    }
+
     /// Appends the entry's encoding to `out`, or nothing if the entry is invalid.
     pub fn encode(&self, out: &mut Vec<u8>) -> Result<(), Error> {
         let count = u32::try_from(self.changes.len()).unwrap_or(0);
@@ -155,7 +160,9 @@ mod tests {
     fn entry(lsn: u64, value: u64) -> Vec<u8> {
         let changes = vec![(PageNo(7), Change::<Bytes>::Add { offset: 0, value })];
         let mut encoded = Vec::new();
-        Entry { lsn: Lsn(lsn), changes }.encode(&mut encoded).unwrap();
+        let entry = Entry { lsn: Lsn(lsn), changes };
+        entry.encode(&mut encoded).unwrap();
+        assert_eq!(encoded.len(), entry.encoded_bytes());
         encoded
     }
 

@@ -184,7 +184,8 @@ async fn relocate(stage: &Arc<Stage>, event: &Event, played: &mut Played) -> Res
             let old = stage.handles[tenant].route().await?;
             let rival = (migrate.force && old.server != migrate.server)
                 .then(|| Rival::new(&stage.run, tenant, old.clone()));
-            let Generation(new) = stage.client.migrate(&old.tenant, &migrate).await?.generation;
+            let client = &stage.shard_of(tenant).client;
+            let Generation(new) = client.migrate(&old.tenant, &migrate).await?.generation;
             drop(turn);
             let Some(mut rival) = rival else {
                 stage.run.known[tenant].generation.raise(new);

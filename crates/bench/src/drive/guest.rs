@@ -86,8 +86,8 @@ pub(super) async fn uproot(stage: &Arc<Stage>) -> Result<Uprooted, Error> {
 }
 
 async fn uproot_one(stage: &Stage, tenant: usize, servers: &[ServerId]) -> Result<bool, Error> {
-    let (client, known) =
-        (stage.client.with_deadline(stage.run.plan.timeout()), &stage.run.known[tenant]);
+    let client = stage.shard_of(tenant).client.with_deadline(stage.run.plan.timeout());
+    let known = &stage.run.known[tenant];
     let handle = client.tenant(stage.handles[tenant].name());
     let owner = handle.route().await?.server;
     let others: Vec<_> = servers.iter().copied().filter(|&server| server != owner).collect();
@@ -106,7 +106,7 @@ pub async fn leave(stage: &Arc<Stage>) {
     let jobs = (0..stage.handles.len()).map(|tenant| {
         let stage = stage.clone();
         async move {
-            stage.client.delete_tenant(stage.handles[tenant].name()).await?;
+            stage.shard_of(tenant).client.delete_tenant(stage.handles[tenant].name()).await?;
             stage.run.progress.step();
             Ok(())
         }

@@ -1,6 +1,7 @@
 //! Puts a cluster through a workload: setup, the phases with their events, and the audit.
 //!
-//! Reads have threads and cores of their own. Everything else is a task on one shared runtime.
+//! Reads have threads and cores of their own, and the log has threads of its own. Everything else
+//! is a task on one shared runtime.
 
 mod ask;
 mod audit;
@@ -16,6 +17,7 @@ mod run;
 mod sampler;
 mod servers;
 mod setup;
+mod shards;
 mod split;
 mod stage;
 mod store;

@@ -49,7 +49,7 @@ pub async fn run_phases(
     let retaining = (0..plan.tenants.len()).filter(|&tenant| plan.data_of(tenant).retain_mb > 0.0);
     let mut horizons: JoinSet<_> =
         retaining.map(|tenant| horizon::follow_tip(stage.clone(), tenant)).collect();
-    let writers = prepared.writers.drain(..).map(|writer| write(run.clone(), writer));
+    let writers = prepared.writers.drain(..).map(|writer| write(stage.clone(), writer));
     let events = (0..plan.workload.events.len()).map(|event| events::play(stage.clone(), event));
     let compaction = async {
         run.sleep_until(-LEAD_S / 10.0).await;
@@ -101,10 +101,15 @@ fn start_clock(run: &Run, start_at: Option<SystemTime>, report: &mut Report) -> 
 }
 
 /// The writer lives on afterwards, to hear of durability and to resend after a crash.
-async fn write(run: Arc<Run>, mut writer: Writer) -> Result<Writer, Error> {
-    // Log that was never acknowledged shows in the report, and a failure in the writer itself.
-    _ = timeout_at(instant_of(run.time_of(run.cutoff_s())), writer.follow_schedule()).await;
-    Ok(writer)
+async fn write(stage: Arc<Stage>, mut writer: Writer) -> Result<Writer, Error> {
+    let (shard, run) = (stage.shard_of(writer.tenant), &stage.run);
+    let cutoff = instant_of(run.time_of(run.cutoff_s()));
+    let work = async move {
+        // Log that was never acknowledged shows in the report, and a failure in the writer itself.
+        _ = timeout_at(cutoff, writer.follow_schedule()).await;
+        writer
+    };
+    shard.run(work).await
 }
 
 async fn display(run: Arc<Run>, ended_reads: Arc<AtomicU64>) {

@@ -139,9 +139,12 @@ async fn fill(stage: &Stage, tenant: usize) -> Result<Writer, tidewell_types::Er
         server: Some(ServerId(planned.first_server as u32)),
         settings: TenantSettings { layer_bytes, ..TenantSettings::default() },
     };
-    stage.client.create_tenant(&planned.name, &create).await?;
+    let shard = stage.shard_of(tenant);
+    shard.client.create_tenant(&planned.name, &create).await?;
 
-    let mut writer = Writer::open(run.clone(), tenant, handle).await?;
+    let opened = shard.run(Writer::open(run.clone(), tenant, handle.clone())).await;
+    let mut writer =
+        opened.map_err(|why| tidewell_types::Error::unavailable(why.to_string()))??;
     let images = u64::from(planned.log.pages());
     writer.hand_over(images).await?;
     writer.client.flush().await?;

@@ -1,4 +1,4 @@
-//! The cluster that a run plays on, and the client through which all but its reads reach it.
+//! The cluster that a run plays on, and the clients through which all but its reads reach it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use tidewell_local::{Cluster, Node};
 use super::contention::Contention;
 use super::run::Run;
 use super::servers::Servers;
+use super::shards::{Shard, assign};
 use super::store::StoreFaults;
 use crate::Error;
 use crate::machine::DiskThrottle;
@@ -25,9 +26,13 @@ pub struct Stage {
     pub reach: Reach,
     /// `None` on a cluster that the run did not start.
     pub own: Option<OwnCluster>,
+    /// For calls that concern no single tenant.
     pub(super) client: Client,
     /// One for each of the plan's tenants.
     pub(super) handles: Vec<Tenant>,
+    shards: Vec<Shard>,
+    /// The index in `shards` for each tenant.
+    assigned: Vec<usize>,
 }
 
 /// What only whoever started a cluster can do and see.
@@ -57,20 +62,37 @@ impl OwnCluster {
 }
 
 impl Stage {
-    pub fn new(run: Arc<Run>, reach: Reach, own: Option<OwnCluster>) -> Result<Stage, Error> {
+    /// Starts up to `writers` threads for the log, which share one connection for each server core.
+    pub fn new(
+        run: Arc<Run>,
+        reach: Reach,
+        own: Option<OwnCluster>,
+        writers: usize,
+    ) -> Result<Stage, Error> {
         let plan = &run.plan;
         let cores = plan.workload.cluster.cores;
-        let options = ClientOptions {
-            deadline: PATIENCE,
-            work_deadline: PATIENCE,
-            read_connections: ReadConnections::PerServer(cores),
-            log_connections: cores,
-            seed: plan.seed.named("client").0,
-            ..ClientOptions::default()
+        let count = writers.min(cores).min(plan.tenants.len());
+        let start = |shard: usize| {
+            let connections = (cores - shard).div_ceil(count);
+            Shard::start(reach.client(ClientOptions {
+                deadline: PATIENCE,
+                work_deadline: PATIENCE,
+                read_connections: ReadConnections::PerServer(connections),
+                log_connections: connections,
+                seed: plan.seed.named("client").at(shard as u64).0,
+                ..ClientOptions::default()
+            })?)
         };
-        let client = reach.client(options)?;
-        let handles = plan.tenants.iter().map(|tenant| client.tenant(&tenant.name)).collect();
-        Ok(Stage { run, reach, own, client, handles })
+        let shards: Vec<_> = (0..count).map(start).collect::<Result<_, _>>()?;
+        let (client, assigned) = (shards[0].client.clone(), assign(plan, count));
+        let handles = (plan.tenants.iter().zip(&assigned))
+            .map(|(tenant, &shard)| shards[shard].client.tenant(&tenant.name))
+            .collect();
+        Ok(Stage { run, reach, own, client, handles, shards, assigned })
+    }
+
+    pub(super) fn shard_of(&self, tenant: usize) -> &Shard {
+        &self.shards[self.assigned[tenant]]
     }
 
     pub(super) fn reach_for_reading(&self) -> Result<Reach, Error> {

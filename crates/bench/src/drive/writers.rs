@@ -29,7 +29,7 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub async fn open(run: Arc<Run>, tenant: usize, handle: &Tenant) -> Result<Writer, Error> {
+    pub async fn open(run: Arc<Run>, tenant: usize, handle: Tenant) -> Result<Writer, Error> {
         let listener = run.clone();
         let note = move |Progress { generation, ingested, durable, .. }| {
             listener.known[tenant].note_marks(generation, ingested.lsn, durable.lsn);

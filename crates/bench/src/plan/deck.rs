@@ -13,6 +13,8 @@ pub const RECORD_OVERHEAD_BYTES: u64 = 24;
 /// A prime, so that a scan over any number of pages does not give each the same kinds.
 const RECORDS: u64 = 131_071;
 const MOST_RECORDS_IN_AN_ENTRY: usize = 4;
+/// The deck's bytes are indexed in this many equal steps, of about 13 entries each.
+const STEPS: u32 = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -30,6 +32,10 @@ pub struct Deck {
     records_before: Vec<u32>,
     /// The same in bytes of log.
     bytes_before: Vec<u32>,
+    /// How many whole entries fit in each number of steps. Every read looks up a position, and a
+    /// binary search of the whole deck would miss the processor's cache several times.
+    entries_in_steps: Vec<u32>,
+    step_bytes: u32,
 }
 
 impl Deck {
@@ -50,7 +56,14 @@ impl Deck {
         rng.shuffle(&mut kinds);
 
         let record_bytes = group.record_bytes.into();
-        let mut deck = Deck { kinds, record_bytes, records_before: vec![0], bytes_before: vec![0] };
+        let mut deck = Deck {
+            kinds,
+            record_bytes,
+            records_before: vec![0],
+            bytes_before: vec![0],
+            entries_in_steps: Vec::new(),
+            step_bytes: 0,
+        };
         let (mut records, mut bytes) = (0, 0);
         while records < deck.kinds.len() {
             let size = rng.usize(1..=MOST_RECORDS_IN_AN_ENTRY);
@@ -61,6 +74,10 @@ impl Deck {
             deck.records_before.push(records as u32);
             deck.bytes_before.push(bytes as u32);
         }
+        deck.step_bytes = (bytes as u32).div_ceil(STEPS);
+        let fitting =
+            |bytes| deck.bytes_before.partition_point(|&before| before <= bytes) as u32 - 1;
+        deck.entries_in_steps = (0..=STEPS).map(|steps| fitting(steps * deck.step_bytes)).collect();
         deck
     }
 
@@ -106,7 +123,10 @@ impl Deck {
     #[inline]
     pub fn entries_within(&self, bytes: u64) -> u64 {
         let (rounds, rest) = (bytes / self.bytes(), (bytes % self.bytes()) as u32);
-        let fitting = self.bytes_before.partition_point(|&before| before <= rest) - 1;
+        let steps = (rest / self.step_bytes) as usize;
+        let [least, most] = [steps, steps + 1].map(|steps| self.entries_in_steps[steps] as usize);
+        let ends = &self.bytes_before[least + 1..most + 1];
+        let fitting = least + ends.partition_point(|&end| end <= rest);
         rounds * self.entries() + fitting as u64
     }
 }

@@ -110,6 +110,9 @@ impl ResendBuffer {
     /// Takes all of the entries, or none if one is invalid.
     pub fn push<D: AsRef<[u8]>>(&mut self, entries: &[Entry<D>]) -> Result<(), Error> {
         let before = self.open.len();
+        // A buffer that grew by doubling would be copied at each step, and again when it is sealed.
+        self.open
+            .reserve(entries.iter().map(Entry::encoded_bytes).sum::<usize>().min(APPEND_BYTES));
         let (mut end, mut cuts, mut last_cut) = (self.appended, Vec::new(), 0);
         for entry in entries {
             let start = self.open.len();
