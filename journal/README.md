@@ -61,6 +61,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 ## Tools, and what they found
 
 - [The benchmark tool](benchmark-tool.md)
+- [Pages like a database's](real-pages.md)
 - [An emulator that tests can steer and that the benchmark does not wait for](emulator.md)
 - [Launching child processes](launching-child-processes.md)
 - [A console for 40,000 tenants, and counting every read](console.md)
