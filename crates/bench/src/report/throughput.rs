@@ -55,7 +55,9 @@ fn rates(plan: &Plan, sheets: &[Sheet]) -> Vec<Rates> {
 fn worst_drop(phases: &[Rates]) -> f64 {
     let drops = phases.iter().flat_map(|heavier| {
         let lighter = phases.iter().filter(|it| it.offered <= heavier.offered && it.answered > 0.0);
-        lighter.map(|lighter| 1.0 - heavier.answered / lighter.answered)
+        // A phase that drains a backlog answers more than it is offered. No other phase can be
+        // expected to answer more than its own offer.
+        lighter.map(|lighter| 1.0 - heavier.answered / lighter.answered.min(heavier.offered))
     });
     drops.fold(0.0, f64::max)
 }
@@ -75,5 +77,12 @@ mod tests {
         assert_eq!(drop_of(&[(400.0, 80.0), (10.0, 10.0)]), 0.0);
         assert_eq!(drop_of(&[(80.0, 80.0), (200.0, 70.0), (400.0, 60.0)]), 0.25);
         assert_eq!(drop_of(&[(80.0, 80.0), (400.0, 0.0)]), 1.0);
+    }
+
+    #[test]
+    fn draining_a_backlog_makes_no_drop_of_a_phase_that_answers_all_its_reads() {
+        assert_eq!(drop_of(&[(50.0, 70.0), (51.0, 51.0)]), 0.0);
+        assert_eq!(drop_of(&[(50.0, 70.0), (60.0, 45.0)]), 0.25);
+        assert_eq!(drop_of(&[(50.0, 80.0), (400.0, 60.0)]), 0.25);
     }
 }
