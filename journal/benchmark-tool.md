@@ -60,9 +60,41 @@ one queue it was 0.175 ms late (p99), and the eight threads spent most of their 
 **One connection for each thread** gave a 16-core server eight connections, and so eight busy cores at
 most if it serves a connection on one thread. The default is now two for each core.
 
-## Still open
+## Keeping up with `real.toml` and `records.toml`
 
-With 300,000 single reads/s and 500 MB/s of log the tool has only been run on the busy machine. It made
-every read and sent all the log, at best 3.9 ms late at p99, which is too late to judge 1 ms by. Half of
-the writers' time was page faults for the log that they must hold until it is durable. `gen_lag_p99_ms`
-is in every report, so a run that the tool spoiled says so.
+The tool and the store have 16 cores: up to eight for the threads that read, and the rest for the log and the store. They
+must still keep up on a machine that needs 1.9 times the processor time for the same work.
+
+The log of `real.toml` took 4.4 cores, although it has under half the records of `records.toml`. Its 3,960 small tenants
+each append every few milliseconds, and the profile was spread over locks and counters that had last been written on
+another core, because the writers were tasks on a runtime that moves tasks between threads. Now each of eight threads has
+its own runtime, client, connections and tenants. Three smaller changes came with that, and were not measured apart: the
+client sizes its resend buffer once for each batch, the tool keeps freed memory for 30 s, and the lookup of a position
+searches about 13 entries of the deck and not 52,000. Sending fewer, larger appends would also have been cheaper, but
+it would have made the workload easier for the server.
+
+These runs used the workloads' full rates for 15 s. The large tenants had a quarter of their pages, and the server had
+32 GB and its files in memory, so that it could take all of the log. Each figure is from one run. No answer was wrong.
+
+| | `real`, before | `real`, after | `records`, before | `records`, after |
+|---|---|---|---|---|
+| Cores for the log and the sampler | 4.4 | 3.2 | 2.5 | 1.9 |
+| Cores for the store | 0.7 | 0.8 | 1.0 | 0.9 |
+| `gen_lag_p99_ms` | 0.070 | 0.055 | 0.041 | 0.024 |
+| The same with 8 cores for tool and store, not 16 | | 0.319 | | 0.043 |
+
+The last row stands in for a machine half as fast. All the log was delivered in those runs too, but `real` has little
+left: its 4.0 cores become 7.6 of 8. What remains is mostly copying, and the kernel's work for each append. The store's
+time is mostly the kernel's, and it was left alone.
+
+Setup was left alone too. That of `real.toml` takes 51 s: 21 s to write, during which the server's cores are busy with
+LZ4, and 30 s to read every page once through the server.
+
+## A slow disk
+
+`disk_iops` and `disk_mb_s` put the server in a cgroup that the kernel throttles, so the server meets a real limit and is
+told nothing. In `slow-disk.toml` the device completed 99,965 reads in the 10 s that allow 100,000.
+
+That run also showed a fault in `run.throughput_drop`. A phase that drained a backlog answered 6,878 reads a second of
+4,990 offered, and the next phase, which answered all of its 5,002, counted as a drop of 27%. A phase is now never
+expected to answer more than it was offered.
