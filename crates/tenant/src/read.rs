@@ -353,7 +353,7 @@ impl<'a> Read<'a> {
             let at_hand = |number| cache.block_cached(layer, table, number);
             let wanted = first_blocks(chain.blocks.clone(), room);
             room -= wanted.len();
-            slice.charge(wanted.len());
+            slice.charge_blocks(wanted.len());
             blocks.extend(wanted.clone().map_while(at_hand));
             let missing = wanted.start + blocks.len() as u32..wanted.end;
             if !missing.is_empty() {
@@ -362,7 +362,7 @@ impl<'a> Read<'a> {
                 loads.push(async move {
                     let load = cache.blocks_keeping(layer, table, missing, first_kept);
                     let loaded = slice.run_in_turns(load).await?;
-                    slice.charge(loaded.value.len());
+                    slice.charge_blocks(loaded.value.len());
                     blocks.extend(loaded.value);
                     Ok::<_, Error>(loaded.waited_on_store)
                 });
@@ -403,7 +403,7 @@ impl<'a> Read<'a> {
                         if step.blocks.is_empty() {
                             let load = step.load_window(context, unapplied.clone());
                             self.waited_on_store |= Box::pin(slice.run_in_turns(load)).await?;
-                            slice.charge(step.blocks.len());
+                            slice.charge_blocks(step.blocks.len());
                         }
                         for block in std::mem::take(&mut step.blocks) {
                             slice.yield_if_spent().await;

@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::duty_cycle::DutyCycle;
 use crate::shared::context::Context;
+use crate::shared::time_slice::RECORDS_PER_SLICE;
 
 /// What the windows of one job take together.
 pub const WINDOWS_BYTES: u64 = 24 << 20;
@@ -90,6 +91,8 @@ struct Input<'a> {
     versions: VecDeque<(PageNo, Lsn, Range<usize>)>,
     records: Vec<u8>,
     scratch: Vec<u8>,
+    /// A block of the smallest records has thousands, so blocks alone do not measure the work.
+    versions_this_turn: usize,
 }
 
 impl<'a> Input<'a> {
@@ -108,6 +111,7 @@ impl<'a> Input<'a> {
             versions: VecDeque::new(),
             records: Vec::new(),
             scratch: Vec::new(),
+            versions_this_turn: 0,
         };
         input.refill().await?;
         Ok(input)
@@ -128,7 +132,11 @@ impl<'a> Input<'a> {
             if let (Some(block), Some((layer, ..))) = (self.window.pop_front(), &self.open) {
                 let layer = layer.clone();
                 self.decode(&block).map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
-                if self.window.len().is_multiple_of(BLOCKS_PER_TURN) {
+                self.versions_this_turn += self.versions.len();
+                if self.window.len().is_multiple_of(BLOCKS_PER_TURN)
+                    || self.versions_this_turn >= RECORDS_PER_SLICE
+                {
+                    self.versions_this_turn = 0;
                     context.give_way().await;
                 }
             } else if let Some(next_window) = self.next_window.take() {
