@@ -14,7 +14,7 @@ use tidewell_types::{Change, Entry, Lsn, Mark, PAGE_BYTES, TenantSettings};
 use tokio::time::{sleep, timeout};
 
 use crate::Args;
-use crate::bystander::{Bystander, Delay, STALL};
+use crate::bystander::{Bystander, Delay, STALL, Target};
 use crate::line::Line;
 use crate::shape::{Bases, Shape, Transport, borrowed};
 
@@ -41,9 +41,12 @@ pub async fn trial(args: &Args, shape: Option<Shape>) -> Result<Outcome> {
     let pid = cluster.pid(SERVER).context("the server has ended")?;
     let url_of = |name| format!("{}/v1/tenants/{name}", cluster.url_of(SERVER));
 
-    let tenant = client.create_tenant(&"bystander".parse()?, &CreateTenant::default()).await?;
+    let create = async |name: &'static str| {
+        let tenant = client.create_tenant(&name.parse()?, &CreateTenant::default()).await?;
+        anyhow::Ok(Target { route: tenant.route().await?, url: url_of(name) })
+    };
     let readers = args.cores.len();
-    let bystander = Bystander::start(tenant.route().await?, url_of("bystander"), pid, readers)?;
+    let bystander = Bystander::start(create("warm").await?, create("cold").await?, pid, readers)?;
     sleep(AFTERMATH).await;
     bystander.take_worst();
     let mut steps = Vec::new();

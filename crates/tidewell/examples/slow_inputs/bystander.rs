@@ -36,6 +36,13 @@ impl Delay {
     }
 }
 
+/// A tenant of the bystander.
+pub struct Target {
+    pub route: Route,
+    /// Its URL on its server.
+    pub url: String,
+}
+
 pub struct Bystander {
     watch: Arc<Stopwatch>,
     thread: JoinHandle<Result<()>>,
@@ -50,14 +57,15 @@ struct Stopwatch {
 
 impl Bystander {
     /// It runs on a thread of its own, so that building an attack does not count as a delay.
-    pub fn start(route: Route, url: String, server_pid: u32, readers: usize) -> Result<Bystander> {
+    /// The tenant `cold` is evicted before each of its reads.
+    pub fn start(warm: Target, cold: Target, server_pid: u32, readers: usize) -> Result<Bystander> {
         let tasks = fs::read_dir(format!("/proc/{server_pid}/task"))?.flatten();
         let threads = tasks.flat_map(|task| File::open(task.path().join("schedstat"))).collect();
         let watch = Stopwatch { threads, worst: Mutex::default(), stop: CancellationToken::new() };
         let watch = Arc::new(watch);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let own = watch.clone();
-        let thread = std::thread::spawn(move || runtime.block_on(own.run(&route, &url, readers)));
+        let thread = std::thread::spawn(move || runtime.block_on(own.run(&warm, &cold, readers)));
         Ok(Bystander { watch, thread })
     }
 
@@ -75,7 +83,8 @@ impl Bystander {
 }
 
 impl Stopwatch {
-    async fn run(&self, route: &Route, url: &str, readers: usize) -> Result<()> {
+    async fn run(&self, warm: &Target, cold: &Target, readers: usize) -> Result<()> {
+        let Target { route, url } = warm;
         // The server deals connections to its readers' threads in turn.
         let reads = join_all((0..readers).map(async |_| {
             let line = Line::open(route);
@@ -89,22 +98,44 @@ impl Stopwatch {
             end = writer.append(end, entries).await?;
             Ok(())
         });
-        // HTTP shares its threads with flushes, compaction and downloads for cold reads.
         let (http, url) = (crate::http_client()?, format!("{url}/pages/0?lsn=0"));
-        let http_reads = self.repeat("HTTP read", async || {
-            http.get(&url).send().await?.error_for_status()?.bytes().await?;
-            Ok(())
-        });
-        let (reads, appends, http_reads) = tokio::join!(reads, appends, http_reads);
-        reads.into_iter().chain([appends, http_reads]).collect()
+        let http_reads = self.repeat("HTTP read", async || send(http.get(&url)).await);
+        // Other HTTP requests share their threads with flushes, compaction and downloads.
+        let states = self.repeat("HTTP state", async || send(http.get(&warm.url)).await);
+        let (reads, appends, http_reads, states, cold_reads) =
+            tokio::join!(reads, appends, http_reads, states, self.read_cold(cold));
+        reads.into_iter().chain([appends, http_reads, states, cold_reads]).collect()
+    }
+
+    /// Each of these reads waits for the store, and so for several turns of the background threads.
+    async fn read_cold(&self, Target { route, url }: &Target) -> Result<()> {
+        let (line, http) = (Line::open(route), crate::http_client()?);
+        let changes = vec![(PageNo(0), Change::<&[u8]>::Add { offset: 0, value: 1 })];
+        let mut entries = Vec::new();
+        Entry { lsn: Lsn(1), changes }.encode(&mut entries)?;
+        line.flush(line.append(Mark::default(), entries).await?).await?;
+        let evict = async || send(http.post(format!("{url}/evict"))).await;
+        self.repeat_after(evict, "cold read", async || line.read(Lsn(1), vec![PageNo(0)]).await)
+            .await
     }
 
     async fn repeat(
         &self,
         request: &'static str,
+        send: impl AsyncFnMut() -> Result<()>,
+    ) -> Result<()> {
+        self.repeat_after(async || Ok(()), request, send).await
+    }
+
+    /// Only `send` is timed.
+    async fn repeat_after(
+        &self,
+        mut prepare: impl AsyncFnMut() -> Result<()>,
+        request: &'static str,
         mut send: impl AsyncFnMut() -> Result<()>,
     ) -> Result<()> {
         while !self.stop.is_cancelled() {
+            prepare().await?;
             let (cpu_before, began) = (self.cpu_times(), Instant::now());
             let sent = send().await;
             let elapsed = began.elapsed();
@@ -133,4 +164,9 @@ impl Stopwatch {
         };
         self.threads.iter().map(|file| Duration::from_nanos(nanos(file).unwrap_or(0))).collect()
     }
+}
+
+async fn send(request: reqwest::RequestBuilder) -> Result<()> {
+    request.send().await?.error_for_status()?.bytes().await?;
+    Ok(())
 }
