@@ -313,7 +313,6 @@ crate, and count work instead of timing it.
 | The controller's records were wiped while a server was cut off for 8 s. A request to fill that server was refused for good as `invalid`, 50 ms before it registered, because the controller took 6 s of silence to mean that there was no such server. | A fill of a server that has not registered is always refused as `unavailable`, which is retried. | `a_fill_waits_for_a_server_however_late_it_registers` (`controller`) |
 | The same happened to a drain, a removal, a move or a creation that named such a server. A drain whose only possible successor was cut off got a final `conflict`. | All are `unavailable`, with a message that says why. The 6 s and their flag `--registration-ms` are gone, since no length of silence proves that a server does not exist. The command line gives up on a mistyped number after 5 s. | `a_server_that_has_not_registered_causes_no_final_refusal…` (`controller`) |
 | The Rust client's calls to a server were `invalid` at once if the controller did not list that server. | They are retried until their deadline. | `a_call_to_a_server_waits_until_the_controller_lists…` (`client`) |
-| The controller's records were wiped while a server was cut off for 8 s. A request to fill that server was refused for good as `invalid`, 50 ms before it registered, because the controller took 6 s of silence to mean that there was no such server. | A fill of a server that has not registered is always refused as `unavailable`, which is retried. A drain, a removal, a move or a creation that names such a server is still `invalid` after 6 s, so that a mistyped number fails at once. | `a_fill_waits_for_a_server_however_late_it_registers` (`controller`) |
 
 ## In the benchmark tool
 

@@ -1,7 +1,8 @@
 # Requests whose cost the client chooses
 
-The goal is that no single valid request delays another tenant's requests by more than 50 ms. The stalls of
-seconds are gone. The goal itself is not yet met for every shape, as [the last section](#what-is-left) says.
+The goal is that no single valid request delays another tenant's requests by more than 50 ms. The stalls of seconds
+went first. [A profile](#what-a-profile-found) then found the causes of the delays of 50 to 150 ms that were left.
+[The last section](#what-is-left) says what the search does not cover.
 
 ## The problem
 
@@ -46,7 +47,8 @@ The first four were rejected by reasoning, and not built.
 
 `scripts/find-slow-inputs` starts a server on two cores for each trial. An attacker sends one append, and then reads,
 explains, flushes, evicts, reads again, lists, compacts and deletes. A bystander reads on every reader's thread,
-appends, and reads over HTTP, each every 2 ms. The search starts from ten shapes and mutates the slowest. A shape has
+appends, reads over HTTP, asks for its state over HTTP, and reads an evicted page from the store, each every 2 ms.
+The last two came later, and are not part of the table in this section. The search starts from ten shapes and mutates the slowest. A shape has
 eleven choices, such as the size of a record, the number of pages and where their bases are.
 
 The figures below are from release builds on a virtual machine with 32 cores, while compilers kept its load average

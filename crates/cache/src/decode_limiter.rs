@@ -20,7 +20,8 @@ const UNLIMITED_BYTES: usize = 4 << 10;
 const INLINE_BYTES: usize = 128 << 10;
 /// A table counts for at most this size, which is the least that one with the most runs can have.
 const LARGE_BYTES: usize = 384 << 10;
-/// A tenant decodes one large table at a time for each background thread, up to this many.
+/// A tenant decodes one large table at a time for every two background threads, up to this many.
+/// The other threads stay free for other tenants, whose reads from the store need several turns.
 const MOST_LARGE_TABLES: usize = 4;
 
 pub struct DecodeLimiter {
@@ -57,7 +58,7 @@ impl DecodeLimiter {
     fn allowance_of(&self, tenant: &TenantName) -> Arc<Semaphore> {
         let mut allowances = self.allowances.lock();
         allowances.get(tenant).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let tables = self.background.metrics().num_workers().min(MOST_LARGE_TABLES);
+            let tables = (self.background.metrics().num_workers() / 2).clamp(1, MOST_LARGE_TABLES);
             let allowance = Arc::new(Semaphore::new(tables * LARGE_BYTES));
             allowances.retain(|_, other| other.strong_count() > 0);
             allowances.insert(tenant.clone(), Arc::downgrade(&allowance));

@@ -247,6 +247,23 @@ mod tests {
         assert_eq!(pool.0.lock().warm.len(), 9);
     }
 
+    /// Bit 63 of an entry in `pagemap` says whether that page is in memory.
+    #[test]
+    fn growing_the_pool_touches_none_of_the_new_chunks() {
+        use std::os::unix::fs::FileExt;
+
+        // An allocator would hand this out again, and would have to clear it first.
+        (0..4).for_each(|_| drop(std::hint::black_box(vec![1_u8; 200 * CHUNK_BYTES])));
+        let pool = ChunkPool::default();
+        let chunks = Vec::from_iter((0..200).map(|_| pool.take()));
+        let pagemap = std::fs::File::open("/proc/self/pagemap").unwrap();
+        for chunk in &chunks {
+            let (mut entry, page) = ([0; 8], chunk.as_ptr().addr() / rustix::param::page_size());
+            pagemap.read_exact_at(&mut entry, 8 * page as u64).unwrap();
+            assert_eq!(u64::from_ne_bytes(entry) >> 63, 0);
+        }
+    }
+
     #[test]
     fn chunks_that_the_system_has_mapped_again_are_given_back_again() {
         let pool = ChunkPool::default();

@@ -19,6 +19,7 @@ use super::outage::Outage;
 use super::pace::Pace;
 use super::pins::Pins;
 use super::s3::{OpenError, S3Bucket};
+use super::turns::Turns;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// How long a request that may fail waits for its turn during an outage.
@@ -32,6 +33,7 @@ pub(super) struct Shared {
     pub(super) bucket: Arc<dyn Bucket>,
     pub(super) options: StoreOptions,
     pub(super) link: Link,
+    pub(super) turns: Turns,
     pub(super) inbound: Pace,
     outbound: Pace,
     /// Reads and writes are judged apart: a store that takes no writes may still serve readers.
@@ -88,6 +90,7 @@ impl Store {
         Store(Arc::new(Shared {
             bucket,
             link: Link::new(&options),
+            turns: Turns::default(),
             inbound: Pace::new(options.link_bytes_per_second),
             outbound: Pace::new(options.link_bytes_per_second),
             read_outage: Outage::default(),

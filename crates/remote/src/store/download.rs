@@ -180,6 +180,7 @@ impl Stream {
             self.setbacks = Setbacks::default();
         }
         self.connection = (!self.unreceived.is_empty()).then_some(connection);
+        self.store.0.turns.wait(Some(&self.tenant), self.received.len()).await;
         Ok(())
     }
 }

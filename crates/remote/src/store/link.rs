@@ -15,7 +15,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::options::StoreOptions;
 
 /// Tenants are hashed into this many shares, which needs no record of who is active.
-const SHARES: usize = 251;
+pub(super) const SHARES: usize = 251;
+
+pub(super) fn share_of(tenant: Option<&TenantName>) -> usize {
+    let hash = xxhash_rust::xxh3::xxh3_64(tenant.map_or("", TenantName::as_str).as_bytes());
+    (hash % SHARES as u64) as usize
+}
 
 /// A kind of work with its own limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,8 +65,7 @@ impl Link {
 
     fn queues(&self, lane: Lane, tenant: Option<&TenantName>) -> [Arc<Semaphore>; 3] {
         let lane = &self.lanes[lane as usize];
-        let hash = xxhash_rust::xxh3::xxh3_64(tenant.map_or("", TenantName::as_str).as_bytes());
-        [&lane.shares[(hash % SHARES as u64) as usize], &lane.all, &self.pool].map(Arc::clone)
+        [&lane.shares[share_of(tenant)], &lane.all, &self.pool].map(Arc::clone)
     }
 
     pub(super) async fn slot(&self, lane: Lane, tenant: Option<&TenantName>) -> Slot {

@@ -17,6 +17,7 @@ mod read;
 mod requests;
 mod s3;
 mod signing;
+mod turns;
 
 pub use bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, Receipt, UnfinishedUpload, Version,

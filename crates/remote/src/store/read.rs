@@ -11,6 +11,7 @@ use super::bucket::{Body, Failure};
 use super::client::{Request, Setbacks, Store, Tries};
 use super::link::Lane;
 use super::metrics::Operation;
+use super::turns::REQUEST_BYTES;
 
 /// A larger read is given this much longer for each byte before it counts as slow: 50 MB/s.
 const NANOS_PER_BYTE: u64 = 20;
@@ -77,8 +78,14 @@ impl Store {
             tries: Tries::Few,
         };
         let get = || async {
-            self.collect(self.get_range(&key, range.clone()).await?, request.bytes as usize).await
+            self.collect(
+                request,
+                self.get_range(&key, range.clone()).await?,
+                request.bytes as usize,
+            )
+            .await
         };
+        self.0.turns.wait(request.tenant, REQUEST_BYTES).await;
         let result = match priority {
             Priority::Reader => self.send(request, || self.hedged(request, &get)).await,
             Priority::Background => self.send(request, &get).await,

@@ -9,6 +9,7 @@ use super::client::{Request, Store, Tries};
 use super::link::Lane;
 use super::metrics::Operation;
 use super::payload::Payload;
+use super::turns::REQUEST_BYTES;
 
 /// The most keys that one request may delete.
 pub(crate) const DELETE_BATCH_KEYS: usize = 1000;
@@ -35,17 +36,27 @@ impl Store {
         self.send(request, || async {
             let body = self.bucket().get(request.key, None).await?;
             let (version, bytes) = (body.version.clone(), body.object_bytes.min(most_bytes));
-            Ok((version, self.collect(body, bytes as usize).await?))
+            Ok((version, self.collect(request, body, bytes as usize).await?))
         })
         .await
     }
 
     /// The first `bytes` of a body.
-    pub(super) async fn collect(&self, mut body: Body, bytes: usize) -> Result<Bytes, Failure> {
+    pub(super) async fn collect(
+        &self,
+        request: Request<'_>,
+        mut body: Body,
+        bytes: usize,
+    ) -> Result<Bytes, Failure> {
         // Copying also keeps a small result from holding on to the connection's large buffer.
         let mut all = BytesMut::with_capacity(bytes);
+        let mut bytes_this_turn = 0;
         while let Some(piece) = body.pieces.try_next().await? {
             self.0.metrics.read_bytes.inc_by(piece.len() as u64);
+            bytes_this_turn += piece.len();
+            if request.lane != Lane::Index && bytes_this_turn > REQUEST_BYTES {
+                self.0.turns.wait(request.tenant, std::mem::take(&mut bytes_this_turn)).await;
+            }
             let room = bytes - all.len();
             all.extend_from_slice(&piece[..piece.len().min(room)]);
             if piece.len() > room {

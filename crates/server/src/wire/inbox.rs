@@ -81,3 +81,14 @@ impl Inbox {
         (&mut self.received).limit(MOST_RECEIVE_BYTES)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_read_from_the_socket_fills_only_a_piece_of_a_large_buffer() {
+        let mut inbox = Inbox { received: BytesMut::with_capacity(64 << 20), ..Inbox::default() };
+        assert_eq!(inbox.room().chunk_mut().len(), MOST_RECEIVE_BYTES);
+    }
+}

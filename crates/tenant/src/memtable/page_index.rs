@@ -12,8 +12,8 @@ use tokio::task::yield_now;
 
 use crate::sync::{AtomicU64, RandomState};
 
-/// Clearing, copying or sorting this many entries takes about a millisecond.
-pub const ENTRIES_PER_SLICE: usize = 16 << 10;
+/// Clearing, copying or sorting this many entries takes up to a millisecond.
+pub const ENTRIES_PER_SLICE: usize = 4 << 10;
 
 pub struct PageIndex {
     entries: Box<[Entry]>,

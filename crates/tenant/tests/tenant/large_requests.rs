@@ -146,6 +146,21 @@ fn a_read_of_the_most_pages_with_the_longest_cut_chains_takes_short_turns() {
 }
 
 #[test]
+fn a_compaction_of_the_smallest_records_takes_short_turns() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        checked.append(additions(RECORDS, 1, RECORDS as usize)).await;
+        checked.flush().await;
+        // Without cached pages, the images have to come from a scan of the layers.
+        checked.tenant.evict().await;
+        settle().await;
+        in_turns_of_at_most(6000, || server.redo.calls(), checked.compact()).await;
+        checked.try_check(PageNo(0), checked.tip()).await.unwrap();
+    });
+}
+
+#[test]
 fn a_chain_that_was_saved_uncut_is_read_exactly_and_in_short_turns() {
     simulate(async {
         let server = server();

@@ -1,0 +1,35 @@
+//! Limits how much of one tenant's reading from the store runs before other tasks get the thread.
+//!
+//! One read of 256 pages can start hundreds of requests, whose replies bring megabytes at once.
+//! Each request is a few tasks on the background threads. Another tenant's request needs about six
+//! turns of those threads, and in each turn it would queue behind all of them.
+//!
+//! This limits neither the requests in flight nor their rate. On an idle thread a turn passes at once.
+
+use tidewell_types::TenantName;
+use tokio::sync::Semaphore;
+
+use super::link::{SHARES, share_of};
+
+/// Receiving this much takes about half a millisecond, most of it in page faults.
+const BYTES_PER_TURN: usize = 512 << 10;
+/// Signing and sending a request costs about as much as receiving this many bytes.
+pub(super) const REQUEST_BYTES: usize = 64 << 10;
+
+/// An allowance of bytes for each share of the tenants.
+pub(super) struct Turns(Vec<Semaphore>);
+
+impl Default for Turns {
+    fn default() -> Turns {
+        Turns((0..SHARES).map(|_| Semaphore::new(BYTES_PER_TURN)).collect())
+    }
+}
+
+impl Turns {
+    /// Waits for a turn in which the tenant's allowance has room for `bytes`.
+    pub(super) async fn wait(&self, tenant: Option<&TenantName>, bytes: usize) {
+        let _held = self.0[share_of(tenant)].acquire_many(bytes.min(BYTES_PER_TURN) as u32).await;
+        // The bytes are held across a yield, so whoever gets them next runs after the other tasks.
+        tokio::task::yield_now().await;
+    }
+}
