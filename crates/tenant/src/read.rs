@@ -316,8 +316,13 @@ impl<'a> Read<'a> {
 
     /// Asks for every table at once, but neither waits for nor fails over one below the base.
     async fn consult_all(&mut self, sources: Vec<Source<'a>>) -> Result<(), Error> {
-        let cache = &self.context.cache;
-        cache.load_bundled(sources.iter().copied().filter_map(Source::file)).await;
+        let (cache, slice) = (&self.context.cache, self.slice);
+        // Each of 256 pages may get here with a hundred layers, and they all wake up together.
+        slice.yield_if_spent().await;
+        slice.charge(sources.len());
+        let bundled = cache.load_bundled(sources.iter().copied().filter_map(Source::file));
+        slice.run_in_turns(bundled).await;
+        slice.charge_loads(sources.len());
         let at_hand = sources.iter().take_while(|&&it| !self.found_base && self.consult(it, None));
         let consulted = at_hand.count();
         let awaited = sources[consulted..].iter().filter_map(|source| source.file());
@@ -331,14 +336,15 @@ impl<'a> Read<'a> {
         let loads: Vec<_> = sources.into_iter().skip(consulted).map(load).collect();
         let mut loads = stream::iter(loads).buffered(CONCURRENT_TABLES);
         while !self.found_base {
-            let Some((source, table)) = loads.next().await.transpose()? else { break };
+            let loaded = slice.run_in_turns(loads.next()).await;
+            let Some((source, table)) = loaded.transpose()? else { break };
             self.waited_on_store |= table.as_ref().is_some_and(|table| table.waited_on_store);
             if !self.consult(source, table.map(|table| table.value))
                 && let Source::Open(layer) = source
             {
                 self.consult_long(layer).await;
             }
-            self.slice.spend(1).await;
+            slice.charge_loads(1);
         }
         Ok(())
     }
@@ -353,7 +359,7 @@ impl<'a> Read<'a> {
             let at_hand = |number| cache.block_cached(layer, table, number);
             let wanted = first_blocks(chain.blocks.clone(), room);
             room -= wanted.len();
-            slice.charge_blocks(wanted.len());
+            slice.charge_loads(wanted.len());
             blocks.extend(wanted.clone().map_while(at_hand));
             let missing = wanted.start + blocks.len() as u32..wanted.end;
             if !missing.is_empty() {
@@ -362,7 +368,7 @@ impl<'a> Read<'a> {
                 loads.push(async move {
                     let load = cache.blocks_keeping(layer, table, missing, first_kept);
                     let loaded = slice.run_in_turns(load).await?;
-                    slice.charge_blocks(loaded.value.len());
+                    slice.charge_loads(loaded.value.len());
                     blocks.extend(loaded.value);
                     Ok::<_, Error>(loaded.waited_on_store)
                 });
@@ -403,7 +409,7 @@ impl<'a> Read<'a> {
                         if step.blocks.is_empty() {
                             let load = step.load_window(context, unapplied.clone());
                             self.waited_on_store |= Box::pin(slice.run_in_turns(load)).await?;
-                            slice.charge_blocks(step.blocks.len());
+                            slice.charge_loads(step.blocks.len());
                         }
                         for block in std::mem::take(&mut step.blocks) {
                             slice.yield_if_spent().await;

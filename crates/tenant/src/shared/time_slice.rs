@@ -15,9 +15,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 /// The records that a task handles before it yields. A small record takes about 50 ns, and one of
 /// 8 KB up to 3 µs, so a slice lasts between 0.1 and 6 ms.
 pub const RECORDS_PER_SLICE: usize = 2048;
-/// Loading a block costs about as much as this many records. It is checked and copied twice, and
-/// each copy may cause page faults.
-const RECORDS_PER_BLOCK: usize = 8;
+/// Loading a block or a table costs about as much as this many records. It takes a future of its
+/// own, and its bytes are checked and copied to memory that may cause page faults.
+const RECORDS_PER_LOAD: usize = 8;
 /// The blocks of long chains that one task loads at once, about 8 MB. A read of 256 pages can need
 /// 230 MB, whose downloads would all queue ahead of other tenants' on the background threads.
 const BLOCKS_AT_ONCE: usize = 1024;
@@ -49,9 +49,9 @@ impl TimeSlice {
         self.records.store(self.records() + records, Relaxed);
     }
 
-    /// Counts the loading of this many blocks.
-    pub fn charge_blocks(&self, blocks: usize) {
-        self.charge(blocks * RECORDS_PER_BLOCK);
+    /// Counts the loading of this many blocks or tables.
+    pub fn charge_loads(&self, loads: usize) {
+        self.charge(loads * RECORDS_PER_LOAD);
     }
 
     /// The work that has been counted in the current slice.
