@@ -78,6 +78,7 @@ impl Shape {
         let one_entry = Shape { changes_per_entry: MOST_RECORDS, ..hot };
         let large = Shape { data_bytes: 8000, compresses: true, ..hot };
         let among_reads = Shape { transport: Transport::AmongReads, ..large };
+        let tiny_layers = Shape { bases: Bases::InTheStore, layer_bytes: 1 << 16, ..large };
         vec![
             hot,
             Shape { bases: Bases::InTheStore, ..hot },
@@ -87,6 +88,7 @@ impl Shape {
             Shape { pages: 256, earlier_records: 110, bytes: 2 << 20, ..large },
             Shape { pages: 256, earlier_records: 110, bytes: 1 << 13, compresses: false, ..large },
             Shape { pages: 256, earlier_records: 111, bytes: 2 << 20, ..among_reads },
+            Shape { pages: 256, earlier_records: 110, bytes: 1 << 12, ..tiny_layers },
             Shape { transport: Transport::Json, ..one_entry },
             Shape { transport: Transport::Json, kind: Kind::Image, pages: 1 << 20, ..hot },
         ]
