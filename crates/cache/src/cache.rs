@@ -38,6 +38,7 @@ use crate::io::file_system::FileSystem;
 use crate::location::Location;
 use crate::memory::cache::{CachedIndex, MemoryCache};
 use crate::memory::page_cache::PageCache;
+use crate::memory::record_cache::RecordCache;
 use crate::metrics::Metrics;
 use crate::staging::{Stage, Staging};
 use tidewell_memory::ChunkPool;
@@ -231,6 +232,11 @@ impl LayerCache {
     /// An empty set of materialized pages.
     pub fn page_cache(&self, floor: Lsn) -> PageCache {
         PageCache::new(self.memory.clone(), floor)
+    }
+
+    /// An empty set of records for pages that are not cached.
+    pub fn record_cache(&self) -> RecordCache {
+        RecordCache::new(self.memory.clone())
     }
 
     /// Consecutive blocks, for a reader. They are kept in memory.
@@ -477,15 +483,10 @@ impl LayerCache {
         priority: Priority,
         check: impl Fn(&Bytes) -> Result<T, Malformed>,
     ) -> Result<Sourced<T>, Error> {
-        let pieces = Extent::covering(layer, range.clone()).map(|extent| {
-            let piece = range.start.max(extent.range.start)..range.end.min(extent.range.end);
-            self.read_piece(layer, extent, piece, priority)
-        });
-        let pieces = try_join_all(pieces).await?;
-        let waited_on_store = pieces.iter().any(|piece| piece.waited_on_store);
-        let bytes = match &pieces[..] {
-            [only] => only.value.clone(),
-            _ => pieces.into_iter().map(|piece| piece.value).collect::<Vec<_>>().concat().into(),
+        let first = Extent::at(layer, range.start);
+        let Sourced { value: bytes, waited_on_store } = match range.end <= first.range.end {
+            true => self.read_piece(layer, first, range.clone(), priority).await?,
+            false => Box::pin(self.read_pieces(layer, range.clone(), priority)).await?,
         };
         match check(&bytes) {
             Ok(value) => return Ok(Sourced { value, waited_on_store }),
@@ -497,6 +498,23 @@ impl LayerCache {
         Ok(Sourced { value, waited_on_store: true })
     }
 
+    /// Reads a `range` that lies in several extents, unchecked.
+    async fn read_pieces(
+        &self,
+        layer: &Arc<Layer>,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Sourced<Bytes>, Error> {
+        let pieces = Extent::covering(layer, range.clone()).map(|extent| {
+            let piece = range.start.max(extent.range.start)..range.end.min(extent.range.end);
+            self.read_piece(layer, extent, piece, priority)
+        });
+        let pieces = try_join_all(pieces).await?;
+        let waited_on_store = pieces.iter().any(|piece| piece.waited_on_store);
+        let value = Vec::from_iter(pieces.into_iter().map(|piece| piece.value)).concat().into();
+        Ok(Sourced { value, waited_on_store })
+    }
+
     /// Reads `range`, which lies in `extent`, unchecked.
     async fn read_piece(
         &self,
@@ -505,12 +523,14 @@ impl LayerCache {
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Sourced<Bytes>, Error> {
-        let for_reader = matches!(priority, Priority::Reader);
-        let pattern =
-            for_reader.then(|| self.disk_cache.extent_table().record_read(&extent, range.start));
+        let (pattern, mut location) = {
+            let mut extent_table = self.disk_cache.extent_table();
+            let is_for_reader = matches!(priority, Priority::Reader);
+            let pattern = is_for_reader.then(|| extent_table.record_read(&extent, range.start));
+            (pattern, extent_table.location(extent.key))
+        };
         let mut waited_on_store = false;
         loop {
-            let location = self.disk_cache.extent_table().location(extent.key);
             let near = match location {
                 ExtentLocation::Memory(data) => Some(extent.slice(&data, &range)),
                 ExtentLocation::Disk(file) => {
@@ -521,7 +541,10 @@ impl LayerCache {
                 {
                     waited_on_store = true;
                     let fetch = self.fetcher.fetch(layer, &extent, range.clone(), pattern);
-                    let Some(fetched) = Box::pin(fetch).await else { continue };
+                    let Some(fetched) = Box::pin(fetch).await else {
+                        location = self.disk_cache.extent_table().location(extent.key);
+                        continue;
+                    };
                     Some(fetched?)
                 }
                 ExtentLocation::Arriving(_) | ExtentLocation::Store => None,

@@ -31,5 +31,6 @@ pub use io::file_system::{FileSystem, LocalFiles, OpenFile};
 pub use io::uring::serve_disk_reads;
 pub use location::Location;
 pub use memory::cache::CachedIndex;
-pub use memory::page_cache::{PageCache, Pending};
+pub use memory::page_cache::{CachedPage, PageCache, PageChain};
+pub use memory::record_cache::{CachedRecords, ItemChanges, RecordCache};
 pub use staging::{Staged, Staging};

@@ -199,9 +199,9 @@ impl Staging {
         }));
     }
 
-    /// Takes the rest of the layer, and keeps its table and shared blocks in memory.
+    /// Takes the rest of the layer, and keeps its table in memory.
     pub async fn finish(mut self, finished: Finished) -> Staged {
-        let Finished { layer, table, mut rest, shared_blocks } = finished;
+        let Finished { layer, table, mut rest } = finished;
         for extent in Extent::covering(&layer, self.offset..layer.bytes) {
             self.add(rest.split_to(extent.bytes() as usize)).await;
         }
@@ -214,11 +214,7 @@ impl Staging {
         } else {
             writes.await;
         }
-        let table = stage.memory.insert_table(id, table);
-        for (number, block) in shared_blocks {
-            stage.memory.insert_wanted_block(&table, number, &block);
-            tokio::task::coop::consume_budget().await;
-        }
+        stage.memory.insert_table(id, table);
         Staged { layer: Arc::new(layer), pinned, stage, drop_writes }
     }
 }

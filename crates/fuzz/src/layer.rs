@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidewell_layer::{Block, Footer, LayerId, LayerWriter, ObjectName, Table, Version, walk};
-use tidewell_types::{Change, Generation, Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo};
+use tidewell_types::{Change, Generation, Lsn, PAGE_BYTES, PageNo, Record, Redo, SyntheticRedo};
 
 use crate::Target;
 use crate::bucket::namespace;
@@ -52,7 +52,7 @@ fn span(table: &Table, block: u32) -> Range<usize> {
 fn read(file: &[u8]) -> bool {
     let (mut page, mut places) = ([0; PAGE_BYTES], vec![(PageNo(0), Lsn(u64::MAX))]);
     let walked = walk(file, |version| {
-        _ = SyntheticRedo.apply(version.record, &mut page);
+        _ = version.record.apply(&SyntheticRedo, &mut page);
         places.push((version.page, version.lsn));
     });
     let Some((id, tail)) = find_tail(file) else { return false };
@@ -84,7 +84,8 @@ fn seed(pages: u64, images: u64) -> Vec<u8> {
         for (lsn, change) in (1..).zip(changes).skip(usize::from(page >= images)) {
             let mut record = Vec::new();
             change.encode(&mut record);
-            let version = Version { page: PageNo(page), lsn: Lsn(lsn), record: &record };
+            let version =
+                Version { page: PageNo(page), lsn: Lsn(lsn), record: Record::Plain(&record) };
             writer.add(version, SyntheticRedo.is_base(&record));
         }
     }

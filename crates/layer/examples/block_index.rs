@@ -18,7 +18,7 @@ use std::time::Instant;
 
 use fastrand::Rng;
 use tidewell_layer::{Finished, LayerId, LayerWriter, Namespace, ObjectName, Table, Version};
-use tidewell_types::{Generation, Incarnation, Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Generation, Incarnation, Lsn, PAGE_BYTES, PageNo, Record};
 
 /// The runs in all copies of a table together.
 const TOTAL_RUNS: usize = 30_000_000;
@@ -89,7 +89,10 @@ fn write_layer(writes: &[Write]) -> Finished {
             true => &bytes[PAGE_BYTES - rng.usize(3500..5500)..][..PAGE_BYTES],
             false => &bytes[rng.usize(..PAGE_BYTES - 100)..][..100],
         };
-        writer.add(Version { page: PageNo(page), lsn: Lsn(lsn), record }, is_image);
+        writer.add(
+            Version { page: PageNo(page), lsn: Lsn(lsn), record: Record::Plain(record) },
+            is_image,
+        );
     }
     writer.finish()
 }

@@ -6,11 +6,12 @@
 //! ```
 //!
 //! Steps count from the version before, and from 0 at the start of a block. The position also
-//! starts again from 0 whenever the page changes.
+//! starts again from 0 whenever the page changes. The block's frame says whether its first
+//! record is a packed base. No other record is ever packed.
 
 use std::sync::Arc;
 
-use tidewell_types::{Cursor, Lsn, Malformed, PageNo, put_varint};
+use tidewell_types::{Cursor, Lsn, Malformed, PageNo, Record, put_varint};
 
 use crate::{LayerId, frame};
 
@@ -22,7 +23,7 @@ pub struct Version<'a> {
     /// The position.
     pub lsn: Lsn,
     /// The record.
-    pub record: &'a [u8],
+    pub record: Record<'a>,
 }
 
 /// A block whose checksum has been checked, still compressed. Cloning is cheap.
@@ -48,7 +49,7 @@ impl Block {
     /// Its versions, decompressed into `scratch` if they have to be.
     pub fn versions<'a>(&'a self, scratch: &'a mut Vec<u8>) -> Result<Versions<'a>, Malformed> {
         let fields = Cursor::new(frame::open(&self.0, scratch)?);
-        Ok(Versions { fields, page: 0, lsn: 0 })
+        Ok(Versions { fields, page: 0, lsn: 0, is_next_packed: frame::has_packed_base(&self.0) })
     }
 }
 
@@ -58,6 +59,7 @@ pub struct Versions<'a> {
     fields: Cursor<'a>,
     page: u64,
     lsn: u64,
+    is_next_packed: bool,
 }
 
 impl<'a> Versions<'a> {
@@ -75,7 +77,10 @@ impl<'a> Versions<'a> {
         }
         self.lsn = self.lsn.checked_add(self.fields.varint()?).ok_or(OVERFLOW)?;
         let length = self.fields.varint()? as usize;
-        let record = self.fields.take(length)?;
+        let record = match (self.fields.take(length)?, std::mem::take(&mut self.is_next_packed)) {
+            (packed, true) => Record::PackedBase(packed),
+            (plain, false) => Record::Plain(plain),
+        };
         Ok(Some(Version { page: PageNo(self.page), lsn: Lsn(self.lsn), record }))
     }
 }
@@ -85,6 +90,6 @@ pub(crate) fn put_version(block: &mut Vec<u8>, previous: Option<(PageNo, Lsn)>, 
     let (page, lsn) = previous.unwrap_or_default();
     put_varint(block, version.page.0 - page.0);
     put_varint(block, version.lsn.0 - if version.page == page { lsn.0 } else { 0 });
-    put_varint(block, version.record.len() as u64);
-    block.extend_from_slice(version.record);
+    put_varint(block, version.record.stored().len() as u64);
+    block.extend_from_slice(version.record.stored());
 }

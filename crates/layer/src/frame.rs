@@ -11,6 +11,8 @@ use crate::LayerId;
 const TRAILER_BYTES: usize = 9;
 const PLAIN: u8 = 0;
 const LZ4: u8 = 1;
+/// A block that begins with a packed base. It is not compressed again.
+const PACKED_BASE: u8 = 2;
 /// LZ4 cannot expand its input further, which bounds what a forged length can make us allocate.
 const MAX_EXPANSION: usize = 255;
 
@@ -30,10 +32,27 @@ pub fn put(out: &mut Vec<u8>, layer: LayerId, offset: u64, plain: &[u8]) {
             PLAIN
         }
     };
-    out.extend_from_slice(&(plain.len() as u32).to_le_bytes());
+    seal(out, start, layer, offset, plain.len(), codec);
+}
+
+/// As [`put`], for a block whose first record is a packed base.
+pub fn put_with_packed_base(out: &mut Vec<u8>, layer: LayerId, offset: u64, block: &[u8]) {
+    let start = out.len();
+    out.extend_from_slice(block);
+    seal(out, start, layer, offset, block.len(), PACKED_BASE);
+}
+
+/// Adds the trailer to the payload that begins at `start`.
+fn seal(out: &mut Vec<u8>, start: usize, layer: LayerId, offset: u64, length: usize, codec: u8) {
+    out.extend_from_slice(&(length as u32).to_le_bytes());
     out.push(codec);
     let checksum = checksum(layer, offset, &out[start..]);
     out.extend_from_slice(&checksum.to_le_bytes());
+}
+
+/// Whether a checked frame was made by [`put_with_packed_base`].
+pub fn has_packed_base(frame: &[u8]) -> bool {
+    frame.last_chunk::<5>().is_some_and(|&[codec, ..]| codec == PACKED_BASE)
 }
 
 /// Fails unless `frame` is what was written at `offset` in `layer`.
@@ -59,7 +78,7 @@ pub fn open<'a>(frame: &'a [u8], scratch: &'a mut Vec<u8>) -> Result<&'a [u8], M
     let mut trailer = Cursor::new(trailer);
     let length = trailer.u32()? as usize;
     match trailer.u8()? {
-        PLAIN if length == payload.len() => Ok(payload),
+        PLAIN | PACKED_BASE if length == payload.len() => Ok(payload),
         LZ4 if length <= payload.len() * MAX_EXPANSION => {
             if scratch.len() < length {
                 scratch.resize(length, 0);

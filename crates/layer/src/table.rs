@@ -29,7 +29,8 @@ use self::runs::{Run, Runs, RunsBuilder};
 use crate::{LayerId, frame};
 
 const MAGIC: &[u8; 8] = b"TIDELAYR";
-const VERSION: u32 = 1;
+/// Version 1 had no packed bases, and is otherwise the same.
+const VERSION: u32 = 2;
 
 /// The last bytes of a layer file, which make it readable without the remote index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +51,7 @@ impl Footer {
         let id = LayerId(fields.u128()?.to_le_bytes());
         let (tail_bytes, version) = (fields.u32()?, fields.u32()?);
         match (fields.rest() == MAGIC, version) {
-            (true, VERSION) => Ok(Footer { id, tail_bytes }),
+            (true, 1..=VERSION) => Ok(Footer { id, tail_bytes }),
             (true, _) => Err(Malformed("its version of the layer format is unknown")),
             (false, _) => Err(Malformed("it does not end as a layer does")),
         }

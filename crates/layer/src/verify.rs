@@ -1,6 +1,6 @@
 //! Checks a whole layer file, for audits and for looking inside one.
 
-use tidewell_types::Malformed;
+use tidewell_types::{Malformed, Record};
 
 use crate::{Block, Footer, Layer, Table, Version};
 
@@ -22,7 +22,8 @@ pub fn verify(layer: &Layer, file: &[u8]) -> Result<(), Malformed> {
     if masked { Ok(()) } else { Err(Malformed("it holds a page that the index says it lacks")) }
 }
 
-/// Shows `visit` every version in `file`, checking each block, and returns the file's table.
+/// Shows `visit` every version in `file` with its record unpacked, checking each block, and returns
+/// the file's table.
 pub fn walk(file: &[u8], mut visit: impl FnMut(Version)) -> Result<Table, Malformed> {
     let Footer { id, tail_bytes } = Footer::decode(file)?;
     let body = file.len().checked_sub(tail_bytes as usize).ok_or(Malformed("it is cut short"))?;
@@ -36,7 +37,9 @@ pub fn walk(file: &[u8], mut visit: impl FnMut(Version)) -> Result<Table, Malfor
             if last.replace((version.page, version.lsn)) > Some((version.page, version.lsn)) {
                 return Err(Malformed("its versions are out of order"));
             }
-            visit(version);
+            let unpacked =
+                |plain: &[u8]| visit(Version { record: Record::Plain(plain), ..version });
+            version.record.with_plain(unpacked)?;
         }
     }
     Ok(table)

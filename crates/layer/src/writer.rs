@@ -4,16 +4,14 @@ use std::mem;
 
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
-use tidewell_types::{Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Lsn, PACKABLE_BYTES, PAGE_BYTES, PageNo, Record, pack};
 
 use crate::block::put_version;
 use crate::table::TableBuilder;
-use crate::{Block, Layer, LayerId, ObjectName, PageMask, Table, Version, frame};
+use crate::{Layer, LayerId, ObjectName, PageMask, Table, Version, frame};
 
 /// Room for one whole page and a little more, so that reading a page decompresses little else.
 const BLOCK_BYTES: usize = PAGE_BYTES + 256;
-/// A block with versions of this many pages is *shared*.
-const SHARED_BLOCK_PAGES: u32 = 3;
 /// Bytes are taken now and then, and not as soon as they are ready.
 const SPARE_BYTES: usize = 512 << 10;
 
@@ -26,9 +24,8 @@ pub struct LayerWriter {
     last: Option<(PageNo, Lsn)>,
     /// The block being built.
     block: Vec<u8>,
-    pages_in_block: u32,
-    shared_blocks: Vec<(u32, Block)>,
-    most_shared_blocks: usize,
+    /// Whether that block begins with a packed base. It then holds only versions of that page.
+    has_packed_base: bool,
     /// Finished blocks that have not been taken.
     ready: Vec<u8>,
     taken_bytes: u64,
@@ -43,8 +40,6 @@ pub struct Finished {
     pub table: Table,
     /// Its bytes that were not taken earlier, down to the footer.
     pub rest: Bytes,
-    /// The copies that [`LayerWriter::copy_shared_blocks`] asked for, with their numbers.
-    pub shared_blocks: Vec<(u32, Block)>,
 }
 
 impl LayerWriter {
@@ -57,9 +52,7 @@ impl LayerWriter {
             mask: PageMask::default(),
             last: None,
             block: Vec::new(),
-            pages_in_block: 0,
-            shared_blocks: Vec::new(),
-            most_shared_blocks: 0,
+            has_packed_base: false,
             ready: Vec::new(),
             taken_bytes: 0,
             checksum: Digest::new(CrcAlgorithm::Crc32Iscsi),
@@ -71,24 +64,32 @@ impl LayerWriter {
         self.ready.reserve_exact(bytes + SPARE_BYTES);
     }
 
-    /// Asks for copies of the blocks that several pages share, unless there are over `most` of them.
-    pub fn copy_shared_blocks(&mut self, most: usize) {
-        self.most_shared_blocks = most;
-    }
-
     /// Adds a version. Those at one position of one page are applied in the order they are added.
+    /// A long base is packed, unless it is already.
     ///
     /// # Panics
     /// If it belongs before the last one.
     pub fn add(&mut self, version: Version, is_base: bool) {
         let Version { page, lsn, record } = version;
         assert!(self.last <= Some((page, lsn)), "versions must be added in order");
-        if self.block.len() + record.len() > BLOCK_BYTES {
+        if let Record::Plain(plain) = record
+            && is_base
+            && PACKABLE_BYTES.contains(&plain.len())
+        {
+            let mut packed = Vec::with_capacity(BLOCK_BYTES);
+            pack(plain, &mut packed);
+            return self.add(Version { record: Record::PackedBase(&packed), ..version }, true);
+        }
+        let is_packed = matches!(record, Record::PackedBase(_));
+        if is_packed
+            || self.has_packed_base && self.last.is_some_and(|(last, _)| last != page)
+            || self.block.len() + record.stored().len() > BLOCK_BYTES
+        {
             self.end_block();
         }
+        self.has_packed_base |= is_packed;
         let previous = self.last.filter(|_| !self.block.is_empty());
         put_version(&mut self.block, previous, version);
-        self.pages_in_block += u32::from(previous.is_none_or(|(other, _)| other != page));
         self.table.note_version(page, lsn, is_base);
         self.mask.insert(page);
         self.last = Some((page, lsn));
@@ -131,21 +132,15 @@ impl LayerWriter {
             checksum: self.checksum.finalize() as u32,
             mask: self.mask,
         };
-        Finished { layer, table, rest: self.ready.into(), shared_blocks: self.shared_blocks }
+        Finished { layer, table, rest: self.ready.into() }
     }
 
     fn end_block(&mut self) {
         if !self.block.is_empty() {
-            let (offset, start) = (self.bytes(), self.ready.len());
-            frame::put(&mut self.ready, self.id, offset, &self.block);
-            if mem::take(&mut self.pages_in_block) >= SHARED_BLOCK_PAGES {
-                if self.shared_blocks.len() < self.most_shared_blocks {
-                    let block = Block::from_checked(&self.ready[start..]);
-                    self.shared_blocks.push((self.table.blocks(), block));
-                } else {
-                    (self.shared_blocks, self.most_shared_blocks) = (Vec::new(), 0);
-                }
-            }
+            let offset = self.bytes();
+            let has_packed_base = mem::take(&mut self.has_packed_base);
+            let put = if has_packed_base { frame::put_with_packed_base } else { frame::put };
+            put(&mut self.ready, self.id, offset, &self.block);
             self.table.note_block_end(self.bytes());
             self.block.clear();
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use tidewell_layer::*;
-use tidewell_types::{Generation, Incarnation, Lsn, PageNo};
+use tidewell_types::{Generation, Incarnation, Lsn, PageNo, Record};
 
 /// A page, a position, the length of a record, and whether it is a base.
 type Shape = (u64, u64, usize, bool);
@@ -22,7 +22,10 @@ fn write(id: u8, shapes: &[Shape]) -> (Layer, Table, Vec<u8>) {
     let (mut writer, mut file) = (LayerWriter::new(name, LayerId([id; 16])), Vec::new());
     for (number, &(page, lsn, length, is_base)) in shapes.iter().enumerate() {
         let record = record(number, length);
-        writer.add(Version { page: PageNo(page), lsn: Lsn(lsn), record: &record }, is_base);
+        writer.add(
+            Version { page: PageNo(page), lsn: Lsn(lsn), record: Record::Plain(&record) },
+            is_base,
+        );
         file.extend(writer.take(5000).into_iter().flatten());
     }
     let Finished { layer, table, rest, .. } = writer.finish();
@@ -45,7 +48,7 @@ proptest! {
         let (layer, table, file) = write(1, &shapes);
         assert_eq!(verify(&layer, &file), Ok(()));
         let mut found = Vec::new();
-        let decoded = walk(&file, |v| found.push((v.page.0, v.lsn.0, v.record.to_vec())));
+        let decoded = walk(&file, |v| found.push((v.page.0, v.lsn.0, v.record.stored().to_vec())));
         assert_eq!(decoded, Ok(table));
         let written = shapes.iter().enumerate().map(|(n, s)| (s.0, s.1, record(n, s.2)));
         assert_eq!(found, written.collect::<Vec<_>>());
@@ -72,7 +75,8 @@ proptest! {
             let (block, mut scratch) = (Block::check(layer.id, span.start, frame).unwrap(), vec![]);
             let (mut versions, before) = (block.versions(&mut scratch).unwrap(), found.len());
             while let Some(version) = versions.try_next().unwrap() {
-                let number = u32::from_le_bytes(*version.record.first_chunk().unwrap()) as usize;
+                let number = version.record.with_plain(|it| *it.first_chunk().unwrap()).unwrap();
+let number = u32::from_le_bytes(number) as usize;
                 found.extend(needed.contains(&number).then_some(number));
             }
             assert!(found.len() > before, "a block was asked for in vain");

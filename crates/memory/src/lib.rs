@@ -2,15 +2,12 @@
 //!
 //! Memtables and the cache draw fixed-size chunks from one [`ChunkPool`], so that memory moves
 //! between them without fragmentation. A [`Meter`] counts the bytes that some kind of work holds.
-//! [`pack`] and [`unpack`] compress pages that stay in memory.
 
 mod chunk_pool;
 mod cpu_prefetch;
 mod meter;
-mod page_codec;
 pub mod sync;
 
 pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool, Words};
 pub use cpu_prefetch::{prefetch_memory, prefetch_memory_at};
 pub use meter::{Charge, Meter};
-pub use page_codec::{MAX_GROWTH_BYTES, pack, unpack};

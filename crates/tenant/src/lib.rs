@@ -27,4 +27,4 @@ pub use shared::config::Config;
 pub use state::attachment::Progress;
 pub use state::layer_report::LayerReport;
 pub use state::traffic::Traffic;
-pub use tenant::Tenant;
+pub use tenant::{Tenant, UnfinishedRead};

@@ -2,7 +2,8 @@
 //!
 //! Near the tip, a cached page and the recent layers are all that it takes. Otherwise:
 //!
-//! 1. Walk down through the tables until a base turns up, noting the chain in each layer.
+//! 1. Walk down through the tables until a base turns up, noting the chain in each layer. If the
+//!    page's latest records are cached, the walk begins below them, and so usually at the base.
 //! 2. Get the blocks of all those chains at once.
 //! 3. Apply their records, oldest first.
 //!
@@ -13,15 +14,17 @@
 mod trace;
 
 use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 
+use foldhash::quality::FixedState;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use smallvec::SmallVec;
-use tidewell_cache::{CachedIndex, Error, LayerGuard, PageCache};
+use tidewell_cache::{CachedIndex, CachedRecords, Error, LayerGuard, PageCache, PageChain};
 use tidewell_layer::{Block, Chain, Layer, Version};
-use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Redo};
+use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo};
 
 pub use self::trace::{Contribution, Trace, trace_page};
 use crate::memtable::{LongChain, Memtable, MemtableChain, PrefetchStep};
@@ -36,15 +39,19 @@ const CONCURRENT_TABLES: usize = 64;
 /// A chain that has been cut has at most 120 records.
 const WINDOW_BLOCKS: usize = 128;
 
-/// A cached page is refreshed once this many records could be applied to it for good.
-const REFRESH_RECORDS: u32 = 12;
+/// Refreshing a cached page costs as much as applying this many records from a memtable, if the page
+/// is quick to pack and if it is slow.
+const REFRESH_COST_RECORDS: [u64; 2] = [48, 192];
 /// One in this many reads of cached pages is counted for the files that it would have needed.
 const HIT_SAMPLE: u32 = 251;
+
+const CHECKED: &str = "ingest checked these records";
 
 /// What one layer contributes.
 enum Step<'a> {
     Open(&'a Memtable, MemtableChain),
     LongOpen(&'a Memtable, LongChain),
+    Cached(CachedRecords),
     File(FileStep<'a>),
 }
 
@@ -61,6 +68,7 @@ pub struct Read<'a> {
     context: &'a Context,
     slice: &'a TimeSlice,
     page: PageNo,
+    /// The position at which it reads the layers that it has yet to consult, and all files.
     lsn: Lsn,
     /// Newest first.
     steps: Vec<Step<'a>>,
@@ -68,6 +76,8 @@ pub struct Read<'a> {
     guards: Vec<LayerGuard<'a>>,
     found_base: bool,
     waited_on_store: bool,
+    /// The records that it has applied, if the page is to be cached.
+    to_cache: Option<PageChain>,
 }
 
 /// What a read took.
@@ -103,7 +113,8 @@ pub fn read_cached(
     slice: &TimeSlice,
 ) -> Option<ReadStats> {
     let (context, watermark) = (&*attachment.context, attachment.watermark.get());
-    let stats = read_and_refresh(&*context.redo, view, page, lsn, watermark, out, slice)?;
+    let lot = FixedState::default().hash_one((page, lsn));
+    let stats = read_and_refresh(&*context.redo, view, page, lsn, (watermark, lot), out, slice)?;
     thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
     if READS.replace((READS.get() + 1) % HIT_SAMPLE) == 0 {
         Read::new(context, page, lsn, slice).record_use_of_files(view);
@@ -112,20 +123,23 @@ pub fn read_cached(
 }
 
 /// The part of [`read_cached`] that uses the page cache. It may refresh the cached page on the way,
-/// but not beyond `watermark`, so that late reads can still use the page.
+/// but not beyond `watermark`, so that late reads can still use the page. The random
+/// number `lot` decides whether it does; with 0, it always does.
 pub fn read_and_refresh(
     redo: &dyn Redo,
     view: &View,
     page: PageNo,
     lsn: Lsn,
-    watermark: Lsn,
+    (watermark, lot): (Lsn, u64),
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Option<ReadStats> {
     let pages = view.page_cache.as_ref()?;
-    let cached_at = pages.read(redo, page, lsn, out)?;
-    let refresh = Refresh { up_to: watermark.min(view.held_at.unwrap_or(lsn)).min(lsn), pages };
-    bring_forward(redo, view, page, cached_at..lsn, Some(refresh), out, slice)
+    let found = pages.read(redo, page, lsn, out)?;
+    let up_to = watermark.min(view.held_at.unwrap_or(lsn)).min(lsn);
+    let least_records = lot % REFRESH_COST_RECORDS[usize::from(found.is_slow_to_pack)];
+    let refresh = Refresh { up_to, least_records, pages };
+    bring_forward(redo, view, page, found.changed_at..lsn, Some(refresh), out, slice)
 }
 
 /// As [`read_cached`], but leaves no trace in any cache. False if the page is of no use.
@@ -145,9 +159,15 @@ pub fn peek_cached(
         .is_some()
 }
 
-/// Leave to replace a cached page by its version at `up_to`, if that saves later reads enough work.
+/// Permission to replace a cached page by its version at `up_to`.
+///
+/// Whether that pays depends on how often the page will be read, which is the ski-rental problem. So
+/// the chance of a refresh is the work that it would save one read, divided by its cost. Reads then
+/// spend no more on refreshing pages than on applying records.
 struct Refresh<'a> {
     up_to: Lsn,
+    /// It must save more than this many records, which is a random number below its cost.
+    least_records: u64,
     pages: &'a PageCache,
 }
 
@@ -163,7 +183,7 @@ fn bring_forward(
 ) -> Option<ReadStats> {
     let mut applied = 0;
     let mut stats = ReadStats { layers: 1, records: 1, waited_on_store: false };
-    let mut is_stale = false;
+    let mut saved_records = 0;
     for layer in view.recent.iter().take_while(|layer| layer.start() < lsn) {
         let Some(chain) = layer.short_chain(page, cached_at, lsn).ok()? else { continue };
         if applied >= RECORDS_PER_SLICE {
@@ -172,17 +192,17 @@ fn bring_forward(
         applied += chain.versions.len();
         slice.charge(chain.versions.len());
         if chain.has_base {
-            (stats.layers, stats.records, is_stale) = (0, 0, true);
+            (stats.layers, stats.records) = (0, 0);
         }
         let mut versions = &chain.versions[..];
-        if let Some(Refresh { up_to, pages }) = refresh {
+        if let Some(Refresh { up_to, least_records, pages }) = refresh {
             let (settled, rest) = versions.split_at(versions.partition_point(|it| it.lsn <= up_to));
-            is_stale |= stats.records + settled.len() as u32 >= REFRESH_RECORDS;
+            saved_records += settled.len() as u64;
             // A later memtable may have more up to that position, unless this one reaches it.
             let is_last = layer.end().is_none_or(|end| end >= up_to);
-            if is_stale && is_last && !settled.is_empty() {
+            if saved_records > least_records && is_last && !settled.is_empty() {
                 let changed_at = layer.apply(redo, page, settled, out);
-                pages.offer(page, up_to, changed_at, out);
+                pages.offer(page, up_to, changed_at, &PageChain::of(redo, out));
                 versions = rest;
             }
         }
@@ -206,23 +226,37 @@ pub async fn read_from_layers(
 ) -> Result<ReadStats, Error> {
     let mut read = Read::locate(context, view, page, lsn, slice).await?;
     let _reserved = slice.reserve_blocks(read.blocks().min(WINDOW_BLOCKS)).await;
-    read.load_blocks(view.page_cache.as_ref().is_some_and(|kept| kept.takes(lsn))).await?;
+    read.load_blocks().await?;
     let (stats, changed_at) = read.apply(out).await?;
-    keep(view, page, lsn, changed_at, out);
+    read.keep(view, lsn, changed_at, out);
     Ok(stats)
-}
-
-/// Keeps a page that was built at `lsn`. One that no record made has no known last change.
-pub fn keep(view: &View, page: PageNo, lsn: Lsn, changed_at: Option<Lsn>, contents: &Page) {
-    if let (Some(kept), Some(changed_at)) = (&view.page_cache, changed_at) {
-        kept.offer(page, lsn, changed_at, contents);
-    }
 }
 
 impl<'a> Read<'a> {
     fn new(context: &'a Context, page: PageNo, lsn: Lsn, slice: &'a TimeSlice) -> Read<'a> {
-        let (steps, guards) = (Vec::with_capacity(4), Vec::new());
-        Read { context, slice, page, lsn, steps, guards, found_base: false, waited_on_store: false }
+        Read {
+            context,
+            slice,
+            page,
+            lsn,
+            steps: Vec::with_capacity(4),
+            guards: Vec::new(),
+            found_base: false,
+            waited_on_store: false,
+            to_cache: None,
+        }
+    }
+
+    /// Caches the page, which was built at `lsn`. One that no record made has no known last change.
+    fn keep(&mut self, view: &View, lsn: Lsn, changed_at: Option<Lsn>, contents: &Page) {
+        if let (Some(pages), Some(chain), Some(changed_at)) =
+            (&view.page_cache, self.to_cache.take(), changed_at)
+            && pages.admit(self.page, &chain)
+        {
+            let redo = &*self.context.redo;
+            let chain = if chain.is_whole() { chain } else { PageChain::of(redo, contents) };
+            pages.offer(self.page, lsn, changed_at, &chain);
+        }
     }
 
     /// Tells the disk cache which files a cached page rests on, as far as that takes no waiting.
@@ -247,7 +281,12 @@ impl<'a> Read<'a> {
         slice: &'a TimeSlice,
     ) -> Result<Read<'a>, Error> {
         let mut read = Read::new(context, page, lsn, slice);
-        let mut sources = view.sources(page, lsn);
+        let will_be_cached = view.page_cache.as_ref().is_some_and(|pages| pages.takes(lsn));
+        read.to_cache = will_be_cached.then(PageChain::default);
+        if let Some(records) = view.cached_records(page, lsn) {
+            read.begin_with(view, records);
+        }
+        let mut sources = view.sources(page, read.lsn);
         while !read.found_base {
             let Some(source) = sources.next() else { break };
             slice.spend(1).await;
@@ -263,11 +302,31 @@ impl<'a> Read<'a> {
         Ok(read)
     }
 
+    /// Notes what the recent memtables and the cached `records` contribute, so that only the layers
+    /// below those are left to consult. It notes nothing if a memtable's chain is long.
+    fn begin_with(&mut self, view: &'a View, records: CachedRecords) {
+        for layer in view.recent.iter().rev().filter(|layer| layer.start() < self.lsn) {
+            let Ok(chain) = layer.short_chain(self.page, records.stretch.end, self.lsn) else {
+                return self.steps.clear();
+            };
+            self.found_base = chain.as_ref().is_some_and(|chain| chain.has_base);
+            self.steps.extend(chain.map(|chain| Step::Open(layer, chain)));
+            if self.found_base {
+                return;
+            }
+        }
+        self.lsn = records.stretch.start;
+        if records.iter().next().is_some() {
+            self.context.metrics.record_cache_hits.inc();
+            self.steps.push(Step::Cached(records));
+        }
+    }
+
     /// How many blocks of layer files it needs.
     fn blocks(&self) -> usize {
         let blocks = self.steps.iter().map(|step| match step {
             Step::File(step) => step.chain.blocks.len(),
-            Step::Open(..) | Step::LongOpen(..) => 0,
+            Step::Open(..) | Step::LongOpen(..) | Step::Cached(_) => 0,
         });
         blocks.sum()
     }
@@ -277,6 +336,7 @@ impl<'a> Read<'a> {
         let records = self.steps.iter().map(|step| match step {
             Step::Open(_, chain) => chain.versions.len() as u32,
             Step::LongOpen(_, chain) => chain.records(),
+            Step::Cached(records) => records.iter().count() as u32,
             Step::File(step) => step.chain.records,
         });
         records.sum()
@@ -349,9 +409,10 @@ impl<'a> Read<'a> {
         Ok(())
     }
 
-    /// If the page `will_be_cached`, the block of its base is not, since that is the same bytes again.
-    async fn load_blocks(&mut self, will_be_cached: bool) -> Result<(), Error> {
+    /// If the page will be cached, the block of its base is not, since that is the same bytes again.
+    async fn load_blocks(&mut self) -> Result<(), Error> {
         let (cache, slice) = (&self.context.cache, self.slice);
+        let will_be_cached = self.to_cache.is_some();
         slice.yield_if_spent().await;
         let (mut loads, mut room) = (Vec::new(), WINDOW_BLOCKS + 2 * self.steps.len());
         for step in &mut self.steps {
@@ -374,9 +435,11 @@ impl<'a> Read<'a> {
                 });
             }
         }
-        if !loads.is_empty() {
-            self.waited_on_store |= try_join_all(loads).await?.contains(&true);
-        }
+        self.waited_on_store |= match loads.len() {
+            0 => false,
+            1 => loads.pop().expect("there is one").await?,
+            _ => try_join_all(loads).await?.contains(&true),
+        };
         Ok(())
     }
 
@@ -387,21 +450,29 @@ impl<'a> Read<'a> {
         }
         let Read { context, slice, page, lsn, .. } = *self;
         let (redo, mut records, mut changed_at) = (&*context.redo, 0, None);
+        let mut apply = |Version { lsn, record, .. }: Version| {
+            (records, changed_at) = (records + 1, Some(lsn));
+            slice.charge(1);
+            self.to_cache.iter_mut().for_each(|chain| chain.push(record));
+            record.apply(redo, out)
+        };
         for step in self.steps.iter_mut().rev() {
             match step {
                 Step::Open(layer, chain) => {
                     slice.yield_if_spent().await;
-                    changed_at = Some(layer.apply(redo, page, &chain.versions, out));
-                    records += chain.versions.len() as u32;
-                    slice.charge(chain.versions.len());
+                    layer.visit(page, &chain.versions, &mut apply).expect(CHECKED);
                 }
                 Step::LongOpen(layer, chain) => {
                     for &run in chain.runs.iter().rev() {
                         slice.yield_if_spent().await;
-                        changed_at = Some(layer.apply(redo, page, &layer.versions(run), out));
-                        slice.charge(run.run_length());
+                        layer.visit(page, &layer.versions(run), &mut apply).expect(CHECKED);
                     }
-                    records += chain.records();
+                }
+                Step::Cached(cached) => {
+                    slice.yield_if_spent().await;
+                    for (lsn, record) in cached.iter() {
+                        apply(Version { page, lsn, record: Record::Plain(record) }).expect(CHECKED);
+                    }
                 }
                 Step::File(step) => {
                     let mut unapplied = step.chain.blocks.clone();
@@ -413,11 +484,7 @@ impl<'a> Read<'a> {
                         }
                         for block in std::mem::take(&mut step.blocks) {
                             slice.yield_if_spent().await;
-                            let applied = step.visit(&block, page, lsn, |version| {
-                                (records, changed_at) = (records + 1, Some(version.lsn));
-                                slice.charge(1);
-                                apply_record(redo, version.record, out)
-                            });
+                            let applied = step.visit(&block, page, lsn, &mut apply);
                             let corrupt = |why| Error::Corrupt(step.layer.object.clone(), why);
                             applied.map_err(corrupt)?;
                             unapplied.start += 1;
@@ -472,9 +539,4 @@ impl FileStep<'_> {
             Ok(())
         })
     }
-}
-
-/// Applies a record that was stored, and so can be refused only if its layer is damaged.
-pub fn apply_record(redo: &dyn Redo, record: &[u8], page: &mut Page) -> Result<(), Malformed> {
-    redo.apply(record, page).map_err(|invalid| Malformed(invalid.0))
 }

@@ -1,10 +1,11 @@
 //! What can be asked of an attached tenant.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use smallvec::SmallVec;
 use tidewell_layer::Namespace;
 use tidewell_remote::{Edit, Index, Swept};
 use tidewell_types::{
@@ -37,6 +38,21 @@ const STORAGE_WAIT: Duration = Duration::from_secs(10);
 /// How often a read that waits for storage looks whether its attachment has ended. To be woken for
 /// that, every read of the disk would have to take a lock that all the tenant's readers share.
 const END_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Places in a read's list of pages, in order.
+type Places = SmallVec<[usize; 2]>;
+
+/// What [`Tenant::begin_read`] has left to [`Tenant::finish_read`].
+pub struct UnfinishedRead {
+    view: Arc<View>,
+    lsn: Lsn,
+    /// How many of the pages have been looked for in the page cache.
+    tried: usize,
+    /// Those of them that it could not give.
+    missing: Places,
+    /// The work that has been done in the present time slice.
+    records: usize,
+}
 
 /// An attached tenant. Once the attachment has ended, every request fails with `moved`.
 ///
@@ -144,34 +160,88 @@ impl Tenant {
         pages: &mut [(PageNo, &mut Page, bool)],
         wait: Duration,
     ) -> Result<(), Error> {
-        let attachment = &*self.0;
-        if !attachment.has_ingested(lsn) {
+        if !self.0.has_ingested(lsn) {
             Box::pin(self.wait_for_log(lsn, wait)).await?;
         }
-        let view = self.view_at(lsn)?;
+        match self.begin_read(lsn, pages)? {
+            None => Ok(()),
+            Some(unfinished) => Box::pin(self.finish_read(unfinished, pages, wait)).await,
+        }
+    }
+
+    /// The part of [`Tenant::read`] that never waits, which for most reads is all of it. It builds the
+    /// pages that are cached, for one time slice. `lsn` must have been [ingested](Tenant::has_ingested).
+    pub fn begin_read(
+        &self,
+        lsn: Lsn,
+        pages: &mut [(PageNo, &mut Page, bool)],
+    ) -> Result<Option<UnfinishedRead>, Error> {
+        let attachment = &*self.0;
+        assert!(attachment.has_ingested(lsn), "a read must wait for its position");
+        let view = attachment.view.load();
+        self.check_readable(&view, lsn)?;
         attachment.traffic.record_reads(pages.len());
         attachment.watermark.record_read(lsn);
         heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
-        let slice = &TimeSlice::default();
-        let (context, mut missing) = (&attachment.context, Vec::new());
-        for few in pages.chunks_mut(PAGES_AT_ONCE) {
-            prefetch_reads(&view, few.iter().map(|page| page.0));
-            for page in few {
-                slice.yield_if_spent().await;
-                match read_cached(attachment, &view, page.0, lsn, page.1, slice) {
-                    Some(stats) => context.metrics.reads.record_read(&stats, None),
-                    None => missing.push(Box::pin(self.read_missing(&view, lsn, page, slice))),
-                }
+        let (slice, mut missing) = (TimeSlice::default(), SmallVec::new());
+        let tried = self.read_cached_pages(&view, lsn, pages, 0, &mut missing, &slice);
+        if missing.is_empty() && tried == pages.len() {
+            return Ok(None);
+        }
+        let records = slice.records();
+        Ok(Some(UnfinishedRead { view: Arc::clone(&view), lsn, tried, missing, records }))
+    }
+
+    /// The rest of a read, for the same pages and buffers as it began with.
+    pub async fn finish_read(
+        &self,
+        UnfinishedRead { view, lsn, mut tried, mut missing, records }: UnfinishedRead,
+        pages: &mut [(PageNo, &mut Page, bool)],
+        wait: Duration,
+    ) -> Result<(), Error> {
+        let (view, slice) = (&*view, &TimeSlice::default());
+        slice.charge(records);
+        while tried < pages.len() {
+            slice.yield_if_spent().await;
+            tried = self.read_cached_pages(view, lsn, pages, tried, &mut missing, slice);
+        }
+        let read = async {
+            if let [only] = missing[..] {
+                return self.read_missing(view, lsn, &mut pages[only], slice).await;
+            }
+            let pages = pages.iter_mut().enumerate();
+            let pages = pages.filter(|(at, _)| missing.binary_search(at).is_ok());
+            let reads = pages.map(|(_, page)| self.read_missing(view, lsn, page, slice));
+            try_join_all(Vec::from_iter(reads)).await.map(drop)
+        };
+        self.wait_for_storage(view, wait, pin!(read)).await
+    }
+
+    /// Tries the page cache for the pages from `first` on, until `slice` is spent. It adds the places of
+    /// those that it could not build to `missing`, and returns the place of the first that it left.
+    fn read_cached_pages(
+        &self,
+        view: &View,
+        lsn: Lsn,
+        pages: &mut [(PageNo, &mut Page, bool)],
+        first: usize,
+        missing: &mut Places,
+        slice: &TimeSlice,
+    ) -> usize {
+        for at in first..pages.len() {
+            if slice.is_spent() {
+                return at;
+            }
+            if (at - first).is_multiple_of(PAGES_AT_ONCE) {
+                prefetch_reads(view, pages[at..].iter().take(PAGES_AT_ONCE).map(|page| page.0));
+            }
+            let (page, out, _) = &mut pages[at];
+            match read_cached(&self.0, view, *page, lsn, out, slice) {
+                Some(stats) => self.0.context.metrics.reads.record_read(&stats, None),
+                None => missing.push(at),
             }
         }
-        match &mut missing[..] {
-            [] => Ok(()),
-            [only] => Box::pin(self.wait_for_storage(&view, wait, only)).await,
-            several => {
-                let all = try_join_all(several);
-                Box::pin(self.wait_for_storage(&view, wait, all)).await.map(drop)
-            }
-        }
+        pages.len()
     }
 
     /// Runs a read of the layers of `view`, but not for long after the attachment has ended, nor
@@ -180,7 +250,7 @@ impl Tenant {
         &self,
         view: &View,
         wait: Duration,
-        read: impl Future<Output = Result<T, tidewell_cache::Error>>,
+        read: Pin<&mut impl Future<Output = Result<T, tidewell_cache::Error>>>,
     ) -> Result<T, Error> {
         let mut read = pin!(async {
             match read.await {
@@ -217,20 +287,19 @@ impl Tenant {
         if !self.0.has_ingested(lsn) {
             self.wait_for_log(lsn, wait).await?;
         }
-        let (log_time, view) = (began.elapsed(), self.view_at(lsn)?);
+        let (log_time, view) = (began.elapsed(), self.0.view.load_full());
+        self.check_readable(&view, lsn)?;
         let trace = trace_page(&self.0, &view, page, lsn, out);
-        Ok(Trace { log_time, ..self.wait_for_storage(&view, wait, trace).await? })
+        Ok(Trace { log_time, ..self.wait_for_storage(&view, wait, pin!(trace)).await? })
     }
 
-    /// The view for a read at `lsn`, which has been ingested.
-    fn view_at(&self, lsn: Lsn) -> Result<Arc<View>, Error> {
+    /// `view` must have been loaded after `lsn` was ingested.
+    fn check_readable(&self, View { horizon, .. }: &View, lsn: Lsn) -> Result<(), Error> {
         self.0.check_live_for_read()?;
-        let view = self.0.view.load_full();
-        let horizon = view.index.horizon();
-        if lsn < horizon {
+        if lsn < *horizon {
             return Err(Error::below_horizon(format!("{lsn} is below the horizon, {horizon}")));
         }
-        Ok(view)
+        Ok(())
     }
 
     async fn read_missing(

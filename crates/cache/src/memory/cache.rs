@@ -13,7 +13,7 @@ use tidewell_layer::{Block, LayerId, Table};
 use tidewell_types::Lsn;
 
 use crate::memory::eviction::CacheGroup;
-use crate::memory::slab::{MAX_ITEM_BYTES, Place, SlabCache};
+use crate::memory::slab::{Place, SlabCache, with_item_buffer};
 use tidewell_memory::ChunkPool;
 
 /// What the cache and the allocator add to each table.
@@ -126,17 +126,16 @@ impl MemoryCache {
         let mut place = self.place(&table.owner, number.into());
         place.item()?;
         place.record_hit();
-        place.copy_to(&mut [0; MAX_ITEM_BYTES]).map(Block::from_checked)
+        with_item_buffer(|buffer| place.copy_to(buffer).map(Block::from_checked))
     }
 
     pub fn insert_block(&self, table: &CachedIndex, number: u32, block: &Block) {
         self.place(&table.owner, number.into()).put(Lsn(0), block.frame());
     }
 
-    /// For a block that will be read soon, and would look worthless until then.
-    pub fn insert_wanted_block(&self, table: &CachedIndex, number: u32, block: &Block) {
-        self.items.record_promise(&table.owner.0);
-        self.insert_block(table, number, block);
+    /// For an item that will be read soon, and would look worthless until then.
+    pub fn record_promise(&self, owner: &Owner) {
+        self.items.record_promise(&owner.0);
     }
 
     pub fn remove(&self, layer: LayerId) {

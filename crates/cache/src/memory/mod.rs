@@ -3,4 +3,5 @@
 pub mod cache;
 pub mod eviction;
 pub mod page_cache;
+pub mod record_cache;
 pub mod slab;

@@ -1,27 +1,24 @@
 //! The materialized pages of one attachment, as they are kept in memory.
 //!
 //! ```text
-//! item = packed (length:u16 record{length})*
+//! item = packed_base (length:u16 record{length})*
 //! ```
 //!
-//! Most pages get one or two records between flushes, and noting those after the page is cheaper
-//! than packing it again.
+//! Packing is the dearest step in a page's life, so it is seldom repeated. The base is copied as it
+//! is from a memtable or a layer, and later records are noted after it until they are too many.
 
-use std::cell::RefCell;
 use std::sync::Arc;
 
-use tidewell_types::{Cursor, Lsn, Page, PageNo, Redo};
+use tidewell_memory::sync::RwLock;
+use tidewell_types::{Cursor, Lsn, Page, PageNo, Record, Redo, pack, was_slow_to_pack};
 
 use crate::memory::cache::{MemoryCache, Owner};
-use crate::memory::slab::{CELL_BYTES, MAX_ITEM_BYTES, Place};
-use tidewell_memory::sync::{RwLock, thread_local};
-use tidewell_memory::{pack, unpack};
+use crate::memory::slab::{CELL_BYTES, MAX_ITEM_BYTES, Place, with_item_buffer};
 
+/// The records that may follow a base, if it was quick to pack and if it was slow. Beyond that, their
+/// memory and applying them at every read cost more than packing the page anew.
+const MOST_RECORD_BYTES: [usize; 2] = [CELL_BYTES, 2 * CELL_BYTES];
 const INTACT: &str = "it has passed its checksum";
-
-thread_local! {
-    static SCRATCH: RefCell<Box<[u8; MAX_ITEM_BYTES]>> = RefCell::new(Box::new([0; _]));
-}
 
 /// The materialized pages of one attachment. Any of them may be forgotten at any time.
 ///
@@ -34,11 +31,22 @@ pub struct PageCache {
     floor: Arc<RwLock<Lsn>>,
 }
 
-/// Records on their way to a cached page.
-pub struct Pending {
-    bytes: [u8; CELL_BYTES],
-    length: usize,
-    changed_at: Lsn,
+/// A page's records on their way into the cache: a packed base if there is one, and what follows it.
+#[derive(Default)]
+pub struct PageChain {
+    bytes: Vec<u8>,
+    /// Zero if it has no base.
+    base_bytes: usize,
+    /// Whether records were left out because they were too many.
+    is_overlong: bool,
+}
+
+/// What a reader has found.
+pub struct CachedPage {
+    /// The position of the page's last change.
+    pub changed_at: Lsn,
+    /// Whether it would be slow to pack again.
+    pub is_slow_to_pack: bool,
 }
 
 impl PageCache {
@@ -90,18 +98,24 @@ impl PageCache {
         self.place(page).item().map(|(label, _)| label.lsn)
     }
 
-    /// Writes a page to `out` for a reader, unless it has changes above `lsn`. Returns the position
-    /// of its last change.
-    pub fn read(&self, redo: &dyn Redo, page: PageNo, lsn: Lsn, out: &mut Page) -> Option<Lsn> {
+    /// Writes a page to `out` for a reader, unless it has changes above `lsn`.
+    pub fn read(
+        &self,
+        redo: &dyn Redo,
+        page: PageNo,
+        lsn: Lsn,
+        out: &mut Page,
+    ) -> Option<CachedPage> {
         let mut place = self.place(page);
         place.item().filter(|(label, _)| label.lsn <= lsn)?;
         place.record_hit();
         restore(place, redo, out)
     }
 
-    /// As [`PageCache::read`] at any position, without counting that as a use.
+    /// As [`PageCache::read`] at any position, without counting that as a use. Returns the position
+    /// of the page's last change.
     pub fn peek(&self, redo: &dyn Redo, page: PageNo, out: &mut Page) -> Option<Lsn> {
-        restore(self.place(page), redo, out)
+        restore(self.place(page), redo, out).map(|found| found.changed_at)
     }
 
     /// Whether it would take a page that was built at `lsn` now.
@@ -109,15 +123,16 @@ impl PageCache {
         *self.floor.read() <= lsn
     }
 
-    /// Keeps a page that was built at `lsn`, unless that is below the floor.
-    pub fn offer(&self, page: PageNo, lsn: Lsn, changed_at: Lsn, contents: &Page) {
-        if self.takes(lsn) {
-            with_packed(contents, |packed| {
-                let floor = self.floor.read();
-                if *floor <= lsn {
-                    self.place(page).put(changed_at, packed);
-                }
-            });
+    /// Whether a page that was missing is worth [offering](PageCache::offer). If so, this has made room.
+    pub fn admit(&self, page: PageNo, chain: &PageChain) -> bool {
+        self.place(page).admit(chain.bytes.len().max(CELL_BYTES))
+    }
+
+    /// Keeps a page that was built at `lsn`, unless that is below the floor. Its `chain` must be whole.
+    pub fn offer(&self, page: PageNo, lsn: Lsn, changed_at: Lsn, chain: &PageChain) {
+        let floor = self.floor.read();
+        if *floor <= lsn {
+            chain.put(self.place(page), changed_at);
         }
     }
 
@@ -126,14 +141,12 @@ impl PageCache {
         *self.floor.write() = lsn;
     }
 
-    /// Puts `contents` in the place of the page, if the set still has it. The old one never stays.
-    pub fn replace(&self, page: PageNo, changed_at: Lsn, contents: &Page) {
-        with_packed(contents, |packed| {
-            let place = self.place(page);
-            if place.item().is_some() {
-                place.put(changed_at, packed);
-            }
-        });
+    /// Puts a whole `chain` in the place of the page, if the set still has it. The old one never stays.
+    pub fn replace(&self, page: PageNo, changed_at: Lsn, chain: &PageChain) {
+        let place = self.place(page);
+        if place.item().is_some() {
+            chain.put(place, changed_at);
+        }
     }
 
     /// Drops a page, as an eviction would.
@@ -141,18 +154,20 @@ impl PageCache {
         self.place(page).remove();
     }
 
-    /// Notes the records that follow the page's last change, which was `after`. If this is false,
-    /// nothing has changed: the page has too many already, or is no longer that one.
+    /// Notes records that have no base, and that follow the page's last change, which was `after`.
+    /// If this is false, nothing has changed: they are too many, or the page is no longer that one.
     #[must_use]
-    pub fn extend(&self, page: PageNo, after: Lsn, pending: &Pending) -> bool {
+    pub fn extend(&self, page: PageNo, after: Lsn, changed_at: Lsn, records: &PageChain) -> bool {
         let place = self.place(page);
         let fits = place.item().is_some_and(|(label, bytes)| {
-            // Past this, applying them at every read costs more than packing the page anew.
+            let base_bytes = usize::from(label.first_bytes);
+            let is_slow = || was_slow_to_pack(&[place.byte(base_bytes - 1)]);
             label.lsn == after
-                && bytes - usize::from(label.first_bytes) + pending.length <= CELL_BYTES
+                && !records.is_overlong
+                && may_follow(base_bytes, bytes + records.bytes.len(), is_slow)
         });
         if fits {
-            place.append(pending.changed_at, &pending.bytes[..pending.length]);
+            place.append(changed_at, &records.bytes);
         }
         fits
     }
@@ -162,44 +177,68 @@ impl PageCache {
     }
 }
 
-fn with_packed(page: &Page, keep: impl FnOnce(&[u8])) {
-    thread_local!(static PACKED: RefCell<Vec<u8>> = RefCell::new(Vec::with_capacity(MAX_ITEM_BYTES)));
-    PACKED.with(|packed| {
-        let packed = &mut *packed.borrow_mut();
-        packed.clear();
-        pack(page, packed);
-        keep(packed);
-    });
+/// Whether an item of `bytes` has few enough records after its base.
+fn may_follow(base_bytes: usize, bytes: usize, is_slow_to_pack: impl FnOnce() -> bool) -> bool {
+    let [most, most_if_slow] = MOST_RECORD_BYTES.map(|it| MAX_ITEM_BYTES.min(base_bytes + it));
+    bytes <= most || bytes <= most_if_slow && is_slow_to_pack()
 }
 
-fn restore(mut place: Place, redo: &dyn Redo, out: &mut Page) -> Option<Lsn> {
+fn restore(mut place: Place, redo: &dyn Redo, out: &mut Page) -> Option<CachedPage> {
     let (label, _) = place.item()?;
-    SCRATCH.with(|scratch| {
-        let scratch = &mut *scratch.borrow_mut();
-        let (packed, pending) = place.copy_to(scratch)?.split_at(label.first_bytes.into());
+    with_item_buffer(|buffer| {
+        let (base, records) = place.copy_to(buffer)?.split_at(label.first_bytes.into());
         drop(place);
-        unpack(packed, out);
-        let mut pending = Cursor::new(pending);
-        while let Ok(length) = pending.u16() {
-            redo.apply(pending.take(length.into()).expect(INTACT), out).expect(INTACT);
+        Record::PackedBase(base).apply(redo, out).expect(INTACT);
+        let mut records = Cursor::new(records);
+        while let Ok(length) = records.u16() {
+            redo.apply(records.take(length.into()).expect(INTACT), out).expect(INTACT);
         }
-        Some(label.lsn)
+        Some(CachedPage { changed_at: label.lsn, is_slow_to_pack: was_slow_to_pack(base) })
     })
 }
 
-impl Default for Pending {
-    fn default() -> Pending {
-        Pending { bytes: [0; _], length: 0, changed_at: Lsn(0) }
+impl PageChain {
+    /// The page packed anew, with no records after it.
+    pub fn of(redo: &dyn Redo, contents: &Page) -> PageChain {
+        let mut bytes = Vec::with_capacity(MAX_ITEM_BYTES);
+        pack(&redo.base_of(contents), &mut bytes);
+        PageChain { base_bytes: bytes.len(), bytes, is_overlong: false }
     }
-}
 
-impl Pending {
-    /// Adds a record that has been checked. If it does not fit, this is of no more use.
-    pub fn push(&mut self, lsn: Lsn, record: &[u8]) -> Option<()> {
-        let room = self.bytes.get_mut(self.length..self.length + 2 + record.len())?;
-        room[..2].copy_from_slice(&(record.len() as u16).to_le_bytes());
-        room[2..].copy_from_slice(record);
-        (self.length, self.changed_at) = (self.length + room.len(), lsn);
-        Some(())
+    /// Makes it ready for another page.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        (self.base_bytes, self.is_overlong) = (0, false);
+    }
+
+    /// Adds the page's next record, which has been checked.
+    pub fn push(&mut self, record: Record) {
+        let most_bytes = self.base_bytes + MOST_RECORD_BYTES[1];
+        match record {
+            Record::PackedBase(base) => {
+                self.clear();
+                self.bytes.reserve(base.len() + MOST_RECORD_BYTES[1]);
+                self.bytes.extend_from_slice(base);
+                self.base_bytes = base.len();
+            }
+            Record::Plain(record) if self.bytes.len() + 2 + record.len() <= most_bytes => {
+                self.bytes.extend_from_slice(&(record.len() as u16).to_le_bytes());
+                self.bytes.extend_from_slice(record);
+            }
+            Record::Plain(_) => self.is_overlong = true,
+        }
+    }
+
+    /// Whether it gives the whole page, and is short enough to be cached as it is.
+    pub fn is_whole(&self) -> bool {
+        let is_slow = || was_slow_to_pack(&self.bytes[..self.base_bytes]);
+        self.base_bytes > 0
+            && !self.is_overlong
+            && may_follow(self.base_bytes, self.bytes.len(), is_slow)
+    }
+
+    fn put(&self, place: Place, changed_at: Lsn) {
+        assert!(self.base_bytes > 0 && !self.is_overlong, "the chain does not give the whole page");
+        place.put_in_two_parts(changed_at, &self.bytes, self.base_bytes);
     }
 }

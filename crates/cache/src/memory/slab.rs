@@ -11,6 +11,7 @@ mod hash_table;
 #[cfg(test)]
 mod tests;
 
+use std::cell::RefCell;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -24,7 +25,7 @@ use tidewell_types::Lsn;
 use self::hash_table::{HashTable, Hashed, Outline};
 use crate::memory::eviction::{CacheGroup, Epoch, Hits};
 use tidewell_memory::prefetch_memory;
-use tidewell_memory::sync::{Mutex, MutexGuard};
+use tidewell_memory::sync::{Mutex, MutexGuard, thread_local};
 use tidewell_memory::{CHUNK_BYTES, Chunk, ChunkPool};
 
 pub const CELL_BYTES: usize = 512;
@@ -35,7 +36,7 @@ const CELLS_PER_CHUNK: usize = CHUNK_BYTES / CELL_BYTES;
 /// The entries for a chunk of half-sized pages take about this much.
 const ENTRY_BYTES_PER_CHUNK: usize = 2 << 10;
 const SHARD_BYTES: u64 = 8 << 20;
-/// SlabCache are numbered in 16 bits.
+/// Cells are numbered in 16 bits.
 const MAX_SHARD_CHUNKS: usize = (1 << 16) / CELLS_PER_CHUNK;
 /// How many items are drawn for each choice of what to evict.
 const SAMPLE: usize = 12;
@@ -44,6 +45,12 @@ const USES_PER_REPORT: u32 = 16;
 /// Items that are worth this many times what is being evicted would outlast a loss of half the memory.
 const SAFE_WORTH: f32 = 5.0;
 const SHARDS_ASKED: usize = 16;
+
+/// Lends the thread's buffer for copies of items.
+pub fn with_item_buffer<T>(work: impl FnOnce(&mut [u8; MAX_ITEM_BYTES]) -> T) -> T {
+    thread_local!(static BUFFER: RefCell<Box<[u8; MAX_ITEM_BYTES]>> = RefCell::new(Box::new([0; _])));
+    BUFFER.with(|buffer| work(&mut buffer.borrow_mut()))
+}
 
 /// What an item's owner says about it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -258,6 +265,12 @@ impl Place<'_> {
         Some((entry.label(), entry.bytes.into()))
     }
 
+    /// One byte of the item, which must be there. It is not checked, so it can only be a hint.
+    pub fn byte(&self, at: usize) -> u8 {
+        let entry = &self.shard.entries[self.index.expect("the item is there")];
+        self.shard.cell(entry.cells[at / CELL_BYTES])[at % CELL_BYTES]
+    }
+
     /// Copies the item, which must be there, to the start of `out`. If the copy fails its checksum,
     /// the item is removed and there is none.
     pub fn copy_to<'out>(&mut self, out: &'out mut [u8; MAX_ITEM_BYTES]) -> Option<&'out [u8]> {
@@ -284,12 +297,17 @@ impl Place<'_> {
     }
 
     /// Makes the item `bytes`, or leaves none if there is no room. The old one never stays.
-    pub fn put(mut self, lsn: Lsn, bytes: &[u8]) {
+    pub fn put(self, lsn: Lsn, bytes: &[u8]) {
+        self.put_in_two_parts(lsn, bytes, bytes.len());
+    }
+
+    /// The same for an item of which all but the `first_bytes` count as appended.
+    pub fn put_in_two_parts(mut self, lsn: Lsn, bytes: &[u8], first_bytes: usize) {
         self.tick();
         let hits = self.index.map(|index| self.shard.remove(index)).unwrap_or_default();
         if bytes.len() <= MAX_ITEM_BYTES && self.make_room(bytes.len().div_ceil(CELL_BYTES)) {
             self.group.record_arrival();
-            let (group, first_bytes) = (self.group.clone(), bytes.len() as u16);
+            let (group, first_bytes) = (self.group.clone(), first_bytes as u16);
             let (number, hash, cells) = (self.number, self.hash, [0; MAX_CELLS]);
             let checksum = crc32_iscsi(bytes);
             let mut entry =
@@ -314,6 +332,27 @@ impl Place<'_> {
         } else {
             self.shard.remove(index);
         }
+    }
+
+    /// Makes room for a new item of about `bytes`, unless that would evict a far more useful one.
+    ///
+    /// Eviction takes the worst of a small sample. If every miss were admitted, a stream of misses
+    /// would wear away the useful items whenever a sample held nothing else. A newcomer's worth is only
+    /// a guess, so one that seems worse than the victim still has a chance, which falls steeply.
+    pub fn admit(mut self, bytes: usize) -> bool {
+        let (cells, now) = (bytes.div_ceil(CELL_BYTES), self.cache.now());
+        let is_full = self.shard.chunks.len() >= self.cache.quota(self.shard_number);
+        if self.index.is_some() || !is_full || self.shard.free.len() >= cells {
+            return true;
+        }
+        let Some(victim) = self.shard.choose_victim(now) else { return false };
+        let worth = self.group.worth(Hits::default().and_one(now), now);
+        let ratio = worth_per_cell(worth, cells) / victim.worth_per_cell;
+        let is_admitted = self.shard.random.f32() < ratio.powi(3);
+        if is_admitted {
+            self.shard.evict(victim);
+        }
+        is_admitted
     }
 
     pub fn remove(mut self) {
@@ -391,19 +430,23 @@ impl Shard {
 
     /// False if there is nothing left to evict.
     fn evict_one(&mut self, now: Epoch) -> bool {
+        self.choose_victim(now).map(|victim| self.evict(victim)).is_some()
+    }
+
+    fn choose_victim(&mut self, now: Epoch) -> Option<Victim> {
         let sample = self.entries.draw(self.random.u32(..)).take(SAMPLE);
         let sample: SmallVec<[_; SAMPLE]> =
             sample.inspect(|(_, it)| prefetch_memory(&*it.group)).collect();
-        let worths = sample.into_iter().map(|(index, entry)| {
+        let candidates = sample.into_iter().map(|(index, entry)| {
             let worth = entry.group.worth(entry.hits, now);
-            (worth / (entry.cell_count() as f32 + 0.2), worth, index)
+            Victim { index, worth, worth_per_cell: worth_per_cell(worth, entry.cell_count()) }
         });
-        let Some((_, worth, index)) = worths.min_by(|a, b| a.0.total_cmp(&b.0)) else {
-            return false;
-        };
-        self.evicted_worth += (worth - self.evicted_worth) / 16.0;
-        self.remove(index);
-        true
+        candidates.min_by(|a, b| a.worth_per_cell.total_cmp(&b.worth_per_cell))
+    }
+
+    fn evict(&mut self, victim: Victim) {
+        self.evicted_worth += (victim.worth - self.evicted_worth) / 16.0;
+        self.remove(victim.index);
     }
 
     /// Gives up its last chunk if it has more than `quota`, and says whether it did.
@@ -425,6 +468,17 @@ impl Shard {
         }
         true
     }
+}
+
+struct Victim {
+    index: usize,
+    worth: f32,
+    worth_per_cell: f32,
+}
+
+/// An item's entry takes about a fifth of a cell.
+fn worth_per_cell(worth: f32, cells: usize) -> f32 {
+    worth / (cells as f32 + 0.2)
 }
 
 fn cell_mut(chunks: &mut [Chunk], cell: u16) -> &mut [u8; CELL_BYTES] {

@@ -15,7 +15,7 @@ use tidewell_cache::{Config, Error, LayerCache, LocalFiles, Staged};
 use tidewell_layer::{Finished, Layer, LayerId, LayerWriter, Namespace, ObjectName, Version};
 use tidewell_remote::testing::{Faults, TestBucket};
 use tidewell_remote::{Store, StoreOptions};
-use tidewell_types::{Generation, Incarnation, Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Generation, Incarnation, Lsn, PAGE_BYTES, PageNo, Record};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
@@ -117,6 +117,7 @@ impl Rig {
             let mut scratch = Vec::new();
             let mut versions = blocks.value[0].versions(&mut scratch).unwrap();
             let record = versions.try_next().unwrap().unwrap().record;
+            let record = record.with_plain(<[u8]>::to_vec).unwrap();
             assert!(record == contents(layer.id.0[0], page), "page {page} is wrong");
             Ok(table.waited_on_store || blocks.waited_on_store)
         }
@@ -207,7 +208,8 @@ pub fn build(number: u8, pages: u64) -> Finished {
     let mut writer = LayerWriter::new(object, LayerId([number; 16]));
     for page in 0..pages {
         let record = &contents(number, page);
-        writer.add(Version { page: PageNo(page), lsn: Lsn(1), record }, true);
+        writer
+            .add(Version { page: PageNo(page), lsn: Lsn(1), record: Record::Plain(record) }, true);
     }
     writer.finish()
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewell_layer::{LayerWriter, Version};
 use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_remote::{Edit, Finding, ScrubOptions, ScrubReport, scrub};
-use tidewell_types::{Lsn, PageNo};
+use tidewell_types::{Lsn, PageNo, Record};
 
 use crate::owner::{Owner, mark, start_deleter, stratum, until_caught};
 
@@ -16,7 +16,10 @@ async fn real_tenant(bucket: &Arc<TestBucket>) -> Owner {
     for end in [10, 20, 30, 40] {
         let object = owner.committer.names().next();
         let mut writer = LayerWriter::new(object.name().clone(), object.id());
-        writer.add(Version { page: PageNo(1), lsn: Lsn(end), record: b"a record" }, false);
+        writer.add(
+            Version { page: PageNo(1), lsn: Lsn(end), record: Record::Plain(b"a record") },
+            false,
+        );
         let (finished, mut upload) = (writer.finish(), owner.store.upload(object));
         let layer = Arc::new(finished.layer);
         upload.push(finished.rest).await;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
-use tidewell_tenant::{Progress, Tenant};
-use tidewell_types::{Error, ErrorCode, Lsn, PageNo};
+use tidewell_tenant::{Progress, Tenant, UnfinishedRead};
+use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
 use tokio::time::Instant;
 
 use crate::admission::budget::Reservation;
@@ -41,22 +41,40 @@ impl Read {
         Ok(self)
     }
 
-    /// Builds the pages in the very buffer that is sent.
-    pub async fn answer(self, tenant: Tenant) -> Result<Pages, Error> {
-        let Read { lsn, pages, wait_until, reserved: _reserved, .. } = self;
-        let mut buffer = Buffer::of_slots(pages.len());
-        let (mut flags, mut reads) = (SmallVec::<[_; 8]>::new(), SmallVec::<[_; 8]>::new());
-        for (&page, [flag, out @ ..]) in pages.iter().zip(buffer.slots()) {
-            flags.push(flag);
-            reads.push((page, out, false));
+    /// Builds the pages that need no waiting, in the very buffer that is sent.
+    pub fn begin(&self, tenant: &Tenant) -> Result<(Buffer, Option<UnfinishedRead>), Error> {
+        let mut buffer = Buffer::of_slots(self.pages.len());
+        let unfinished = tenant.begin_read(self.lsn, &mut self.pages_in(&mut buffer))?;
+        Ok((buffer, unfinished))
+    }
+
+    /// Builds the other pages.
+    pub async fn finish(
+        &self,
+        tenant: &Tenant,
+        mut buffer: Buffer,
+        unfinished: UnfinishedRead,
+    ) -> Result<Pages, Error> {
+        let mut pages = self.pages_in(&mut buffer);
+        let wait = self.wait_until.saturating_duration_since(Instant::now());
+        tenant.finish_read(unfinished, &mut pages, wait).await?;
+        let waited_on_store = SmallVec::<[_; 16]>::from_iter(pages.into_iter().map(|page| page.2));
+        Ok(self.answer(tenant, buffer, &waited_on_store))
+    }
+
+    /// Sets the flags of a buffer whose pages are all built. `waited_on_store` is empty if none did.
+    pub fn answer(&self, tenant: &Tenant, mut buffer: Buffer, waited_on_store: &[bool]) -> Pages {
+        let durability = if tenant.is_durable(self.lsn) { 0 } else { Pages::NOT_DURABLE };
+        for (at, [flag, ..]) in buffer.slots().iter_mut().enumerate() {
+            let has_waited = waited_on_store.get(at) == Some(&true);
+            *flag = durability | if has_waited { Pages::WAITED_ON_STORE } else { 0 };
         }
-        tenant.read(lsn, &mut reads, wait_until.saturating_duration_since(Instant::now())).await?;
-        let durability = if tenant.is_durable(lsn) { 0 } else { Pages::NOT_DURABLE };
-        for (flag, (_, _, waited_on_store)) in flags.into_iter().zip(reads) {
-            *flag = durability | if waited_on_store { Pages::WAITED_ON_STORE } else { 0 };
-        }
-        let pages = Pages::new(tenant.generation(), Bytes::from_owner(buffer));
-        Ok(pages.expect("they are whole slots"))
+        Pages::new(tenant.generation(), Bytes::from_owner(buffer)).expect("they are whole slots")
+    }
+
+    fn pages_in<'a>(&self, buffer: &'a mut Buffer) -> SmallVec<[(PageNo, &'a mut Page, bool); 8]> {
+        let slots = self.pages.iter().zip(buffer.slots());
+        slots.map(|(&page, [_flag, contents @ ..])| (page, contents, false)).collect()
     }
 }
 

@@ -13,7 +13,7 @@
 //! [budget](crate::admission::budget) before it begins.
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
@@ -70,14 +70,14 @@ impl Steps {
     }
 
     /// Makes every poll of `future` count, and wait for the next turn if this one is used up.
-    fn limit<F: Future + ?Sized>(self, mut future: Pin<Box<F>>) -> impl Future<Output = F::Output> {
+    fn limit<F: Future + Unpin>(self, mut future: F) -> impl Future<Output = F::Output> {
         poll_fn(move |context| {
             if self.are_used_up() {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
             let began = Instant::now();
-            let polled = future.as_mut().poll(context);
+            let polled = future.poll_unpin(context);
             self.spend_since(began);
             polled
         })
@@ -238,17 +238,18 @@ impl Requests {
         {
             return Err(self.no_room(WaitKind::ActiveRead));
         }
-        let name = read.target.tenant.clone();
+        let (buffer, unfinished) = read.begin(&tenant)?;
+        let Some(unfinished) = unfinished else {
+            self.outbox.push(id, Response::Pages(read.answer(&tenant, buffer, &[])));
+            return Ok(());
+        };
         let bytes = if read.reserved.is_some() { 0 } else { active_bytes(&read.pages) };
-        let mut answer = Box::pin(read.answer(tenant));
-        if let Some(pages) = answer.as_mut().now_or_never() {
-            return pages.map(|pages| self.outbox.push(id, Response::Pages(pages)));
-        }
-        let reservation = self.reserve(WaitKind::ActiveRead, &name, bytes);
-        let answer = self.steps.clone().limit(answer);
+        let reservation = self.reserve(WaitKind::ActiveRead, &read.target.tenant, bytes);
+        let steps = self.steps.clone();
         self.waiting_reads.push(Box::pin(async move {
             let _reservation = reservation;
-            (id, Resumed::Answered(answer.await.map_or_else(refusal, Response::Pages)))
+            let answer = steps.limit(pin!(read.finish(&tenant, buffer, unfinished))).await;
+            (id, Resumed::Answered(answer.map_or_else(refusal, Response::Pages)))
         }));
         Ok(())
     }

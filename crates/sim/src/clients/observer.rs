@@ -27,7 +27,7 @@ const COUNTERS: [(&str, &str); 21] = [
     ("tidewell_appends_throttled_by_log_memory_total", "reached: memory for log slowed an append"),
     ("tidewell_ranged_fetches_total", "done: ranges fetched from the store"),
     ("tidewell_images_from_cache_total", "reached: images were made from kept pages"),
-    ("tidewell_shared_blocks_total", "reached: a flush put a block in the cache"),
+    ("tidewell_record_cache_hits_total", "reached: a read used cached records"),
     ("tidewell_diskless_flushes_total", "reached: a flush was left off a busy disk"),
     ("tidewell_diskless_images_total", "reached: images were left off a busy disk"),
     ("tidewell_store_hedges_total", "reached: a slow fetch was hedged"),

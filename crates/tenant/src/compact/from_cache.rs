@@ -14,7 +14,7 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use tidewell_cache::Error;
 use tidewell_layer::{Stratum, Version};
-use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo};
+use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo, Record};
 
 use super::image::spans_of;
 use crate::memtable::{CarryOver, Memtable, ParsedBatch};
@@ -133,7 +133,13 @@ pub async fn write_snapshot(
         while let Some((page, contents)) = reads.next().await.transpose()? {
             if *contents != [0; PAGE_BYTES] {
                 output.reach(page).await;
-                output.add(Version { page, lsn, record: &redo.base_of(&contents) });
+                match snapshot.pages.chain(page, Lsn(0), lsn) {
+                    Some(packed) => output.add_from(&snapshot.pages, page, &packed.versions),
+                    None => {
+                        let record = Record::Plain(&redo.base_of(&contents));
+                        output.add(Version { page, lsn, record });
+                    }
+                }
                 output.drain().await;
             }
         }

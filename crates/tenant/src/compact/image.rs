@@ -7,10 +7,9 @@ use std::sync::Arc;
 
 use tidewell_cache::Error;
 use tidewell_layer::{Layer, Stratum, Version};
-use tidewell_types::{PAGE_BYTES, PageNo};
+use tidewell_types::{PAGE_BYTES, PageNo, Record};
 
 use super::scan::{Reading, Scan, layers_of};
-use crate::read::apply_record;
 use crate::state::attachment::Attachment;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 
@@ -38,16 +37,24 @@ pub async fn write_images(
         while let Some(page) = old.next_page().into_iter().chain(changes.next_page()).min()
             && pages.contains(&page)
         {
+            if changes.next_page() != Some(page) {
+                output.reach(page).await;
+                while let Some((unchanged, _)) = old.next_of(page).await? {
+                    output.add(Version { lsn, ..unchanged });
+                }
+                output.drain().await;
+                continue;
+            }
             contents.fill(0);
             for scan in [&mut old, &mut changes] {
                 while let Some((version, layer)) = scan.next_of(page).await? {
-                    apply_record(redo, version.record, &mut contents)
+                    (version.record.apply(redo, &mut contents))
                         .map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
                 }
             }
             if *contents != [0; PAGE_BYTES] {
                 output.reach(page).await;
-                output.add(Version { page, lsn, record: &redo.base_of(&contents) });
+                output.add(Version { page, lsn, record: Record::Plain(&redo.base_of(&contents)) });
                 output.drain().await;
             }
         }

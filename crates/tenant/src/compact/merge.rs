@@ -6,11 +6,11 @@
 
 use tidewell_cache::Error;
 use tidewell_layer::{ObjectName, Stratum, Version};
-use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo};
+use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo, Record};
 
 use super::scan::{Reading, Scan, layers_of};
 use crate::memtable::LONG_CHAIN;
-use crate::read::{Read, apply_record, read_from_layers};
+use crate::read::{Read, read_from_layers};
 use crate::shared::context::Context;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
@@ -56,7 +56,7 @@ async fn merge_page(
     // The records since the last base, and how many more lie beneath the merge if there was none.
     let (mut chain, mut below) = (Records::default(), None);
     while let Some((version, layer)) = scan.next_of(page).await? {
-        if redo.is_base(version.record) {
+        if version.record.is_base(redo) {
             (chain, below) = (chain.cleared(), None);
         } else if chain.ends.is_empty() {
             below = Some(beneath.records(page).await?);
@@ -68,9 +68,10 @@ async fn merge_page(
             None => Some(Box::new([0; PAGE_BYTES])),
         };
         if let Some(mut contents) = base {
-            (chain.iter().try_for_each(|record| apply_record(redo, record, &mut contents)))
+            (chain.iter().try_for_each(|record| record.apply(redo, &mut contents)))
                 .map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
-            let record = &redo.base_of(&contents);
+            let base = redo.base_of(&contents);
+            let record = Record::Plain(&base);
             output.add(Version { record, ..version });
             (chain, below) = (chain.cleared(), None);
             chain.push(record);
@@ -129,27 +130,33 @@ impl Beneath<'_> {
     }
 }
 
-/// Records, end to end in one buffer.
+/// Records, end to end in one buffer. Only the first can be a base.
 #[derive(Default)]
 struct Records {
     bytes: Vec<u8>,
     ends: Vec<usize>,
+    is_first_packed: bool,
 }
 
 impl Records {
-    fn push(&mut self, record: &[u8]) {
-        self.bytes.extend_from_slice(record);
+    fn push(&mut self, record: Record) {
+        self.is_first_packed |= matches!(record, Record::PackedBase(_));
+        self.bytes.extend_from_slice(record.stored());
         self.ends.push(self.bytes.len());
     }
 
     fn cleared(mut self) -> Self {
         self.bytes.clear();
         self.ends.clear();
+        self.is_first_packed = false;
         self
     }
 
-    fn iter(&self) -> impl Iterator<Item = &[u8]> {
+    fn iter(&self) -> impl Iterator<Item = Record<'_>> {
         let starts = [0].into_iter().chain(self.ends.iter().copied());
-        starts.zip(&self.ends).map(|(start, &end)| &self.bytes[start..end])
+        starts.zip(&self.ends).map(|(start, &end)| match start == 0 && self.is_first_packed {
+            true => Record::PackedBase(&self.bytes[start..end]),
+            false => Record::Plain(&self.bytes[start..end]),
+        })
     }
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_cache::{CachedIndex, Error};
 use tidewell_layer::{Block, Layer, Stratum, Version};
-use tidewell_types::{Lsn, Malformed, PageNo};
+use tidewell_types::{Lsn, Malformed, PageNo, Record};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::duty_cycle::DutyCycle;
@@ -90,6 +90,8 @@ struct Input<'a> {
     /// The rest of the current block, with the place of each record in `records`.
     versions: VecDeque<(PageNo, Lsn, Range<usize>)>,
     records: Vec<u8>,
+    /// Whether the first of `versions` is a packed base.
+    is_next_packed: bool,
     scratch: Vec<u8>,
     /// A block of the smallest records has thousands, so blocks alone do not measure the work.
     versions_this_turn: usize,
@@ -110,6 +112,7 @@ impl<'a> Input<'a> {
             next_window: None,
             versions: VecDeque::new(),
             records: Vec::new(),
+            is_next_packed: false,
             scratch: Vec::new(),
             versions_this_turn: 0,
         };
@@ -123,7 +126,11 @@ impl<'a> Input<'a> {
 
     fn take(&mut self) -> Option<(Version<'_>, &Layer)> {
         let (page, lsn, place) = self.versions.pop_front()?;
-        Some((Version { page, lsn, record: &self.records[place] }, &self.open.as_ref()?.0))
+        let record = match std::mem::take(&mut self.is_next_packed) {
+            true => Record::PackedBase(&self.records[place]),
+            false => Record::Plain(&self.records[place]),
+        };
+        Some((Version { page, lsn, record }, &self.open.as_ref()?.0))
     }
 
     async fn refill(&mut self) -> Result<(), Error> {
@@ -178,7 +185,8 @@ impl<'a> Input<'a> {
         let mut versions = block.versions(&mut self.scratch)?;
         while let Some(Version { page, lsn, record }) = versions.try_next()? {
             let start = self.records.len();
-            self.records.extend_from_slice(record);
+            self.is_next_packed |= matches!(record, Record::PackedBase(_));
+            self.records.extend_from_slice(record.stored());
             self.versions.push_back((page, lsn, start..self.records.len()));
         }
         Ok(())

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use itertools::Itertools;
-use tidewell_cache::PageCache;
+use tidewell_cache::{PageCache, PageChain};
 use tidewell_remote::testing::TestBucket;
 use tidewell_remote::{Expect, Index, Store, attach};
 use tidewell_types::{Generation, Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo, TenantSettings};
 
 use super::{empty_layer, explore, increments, page_after, spawn};
-use crate::read::{keep, read_and_refresh};
+use crate::read::read_and_refresh;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::view::View;
 use crate::sync::ArcSwap;
@@ -23,7 +23,6 @@ use crate::write::page_cache_refresh::retire_oldest;
 const PAGE: PageNo = PageNo(7);
 const SAVED: u64 = 1;
 const RETIRING: u64 = 3;
-/// A read from the cache at this position applies enough records to cache its result.
 const INGESTED: u64 = 15;
 
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +51,8 @@ impl Actor {
     fn act(self, current: &ArcSwap<View>) {
         match self {
             Actor::Miss(lsn) => {
-                keep(&current.load(), PAGE, Lsn(lsn), Some(Lsn(lsn)), &page_after(1..=lsn));
+                let chain = PageChain::of(&SyntheticRedo, &page_after(1..=lsn));
+                current.load().page_cache.as_ref().unwrap().offer(PAGE, Lsn(lsn), Lsn(lsn), &chain);
             }
             Actor::Hit(lsn) => _ = is_cached_and_exact(&current.load(), lsn, lsn),
             Actor::HitAbove(mark) => _ = is_cached_and_exact(&current.load(), INGESTED, mark),
@@ -64,8 +64,15 @@ impl Actor {
 /// Returns false for a miss, and panics at a wrong page.
 fn is_cached_and_exact(view: &View, lsn: u64, watermark: u64) -> bool {
     let (mut found, slice) = ([0; PAGE_BYTES], TimeSlice::default());
-    let read =
-        read_and_refresh(&SyntheticRedo, view, PAGE, Lsn(lsn), Lsn(watermark), &mut found, &slice);
+    let read = read_and_refresh(
+        &SyntheticRedo,
+        view,
+        PAGE,
+        Lsn(lsn),
+        (Lsn(watermark), 0),
+        &mut found,
+        &slice,
+    );
     let is_right = read.is_none() || found == page_after(1..=lsn);
     assert!(is_right, "the cached page at {lsn} begins with {:?}", &found[..16]);
     read.is_some()
@@ -111,7 +118,7 @@ fn race_with_every_pair_of_actors(starts_cached: bool, ends_in_an_image: bool) {
                 spawn(move || actor.act(&view))
             };
             let threads = Vec::from_iter(actors.iter().map(start));
-            retire_oldest(&view, &SyntheticRedo, async || {}).now_or_never().unwrap();
+            retire_oldest(&view, &SyntheticRedo, false, async || {}).now_or_never().unwrap();
             threads.into_iter().for_each(|thread| thread.join().unwrap());
 
             let is_cached = is_cached_and_exact(&view.load(), INGESTED, INGESTED);

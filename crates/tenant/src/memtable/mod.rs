@@ -15,6 +15,7 @@ mod tests;
 mod versions;
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
@@ -29,8 +30,7 @@ use self::arena::{Arena, Fill};
 use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
 pub use self::records::ParsedBatch;
 use self::records::{ParsedRecord, Place};
-use self::versions::Slot;
-pub use self::versions::VersionList;
+pub use self::versions::{Slot, VersionList};
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::sync::{ArcSwap, Mutex};
 
@@ -264,12 +264,20 @@ impl Memtable {
 
     /// Applies some versions of `page` to `out`, and returns the position of the last.
     pub fn apply(&self, redo: &dyn Redo, page: PageNo, versions: &[Slot], out: &mut Page) -> Lsn {
-        let applied = self.visit(page, versions, |version| redo.apply(version.record, out));
+        let applied = self.visit(page, versions, |version| version.record.apply(redo, out));
         applied.expect("ingest checked these records");
         versions.last().expect("a chain is not empty").lsn
     }
 
     /// Shows `visit` some versions of `page`.
+    pub fn for_each(&self, page: PageNo, versions: &[Slot], mut visit: impl FnMut(Version)) {
+        let Ok(()) = self.visit::<Infallible>(page, versions, |version| {
+            visit(version);
+            Ok(())
+        });
+    }
+
+    /// The same, until `visit` fails.
     pub fn visit<E>(
         &self,
         page: PageNo,

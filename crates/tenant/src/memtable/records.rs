@@ -4,17 +4,14 @@
 //! cache gets.
 
 use std::cell::RefCell;
-use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewell_memory::{MAX_GROWTH_BYTES, pack, prefetch_memory, unpack};
-use tidewell_types::{Lsn, PageNo};
+use tidewell_memory::prefetch_memory;
+use tidewell_types::{Lsn, PACKABLE_BYTES, PageNo, Record, pack, with_unpacked};
 
 use super::arena::{Address, Arena, Fill, WORD_BYTES};
 use crate::sync::{AtomicU64, thread_local};
 
-/// A shorter record gains too little from being compressed by itself.
-const PACKED_BYTES: Range<usize> = 1 << 10..u16::MAX as usize - MAX_GROWTH_BYTES;
 /// The processor fetches the rest of a long record by itself.
 const HINTED_WORDS: usize = 32;
 const IS_BASE: u8 = 1;
@@ -45,7 +42,7 @@ impl ParsedBatch {
     /// The length of `record` must fit 16 bits, as it does in the log.
     pub fn push(&mut self, page: PageNo, lsn: Lsn, record: &[u8], is_base: bool) {
         let (start, mut flags) = (self.bytes.len(), if is_base { IS_BASE } else { 0 });
-        if PACKED_BYTES.contains(&record.len()) {
+        if PACKABLE_BYTES.contains(&record.len()) {
             pack(record, &mut self.bytes);
             flags |= IS_PACKED;
         } else {
@@ -115,16 +112,20 @@ impl Place {
         prefetch_memory(&words[..words.len().min(HINTED_WORDS)]);
     }
 
-    /// Shows `look` the record as it was in the log.
-    pub fn with<T>(self, arena: &Arena, look: impl FnOnce(&[u8]) -> T) -> T {
-        type Scratch = (Vec<[u8; WORD_BYTES]>, Vec<u8>);
-        thread_local!(static SCRATCH: RefCell<Scratch> = RefCell::new((Vec::new(), vec![0; PACKED_BYTES.end])));
-        SCRATCH.with(|scratch| {
-            let (copy, unpacked) = &mut *scratch.borrow_mut();
+    /// Shows `look` the record. A base stays packed, since layers and the page cache take it so.
+    pub fn with<T>(self, arena: &Arena, look: impl FnOnce(Record) -> T) -> T {
+        thread_local!(static COPY: RefCell<Vec<[u8; WORD_BYTES]>> = RefCell::new(Vec::new()));
+        COPY.with(|copy| {
+            let copy = &mut *copy.borrow_mut();
             copy.clear();
             copy.extend(self.words(arena).iter().map(|word| word.load(Relaxed).to_le_bytes()));
             let stored = &copy.as_flattened()[..self.length.into()];
-            look(if self.flags & IS_PACKED == 0 { stored } else { unpack(stored, unpacked) })
+            match (self.flags & IS_PACKED != 0, self.is_base()) {
+                (false, _) => look(Record::Plain(stored)),
+                (true, true) => look(Record::PackedBase(stored)),
+                (true, false) => with_unpacked(stored, |plain| look(Record::Plain(plain)))
+                    .expect("it has never left memory"),
+            }
         })
     }
 

@@ -48,7 +48,8 @@ fn a_reader_beside_the_writer_finds_exactly_the_chain_that_was_published() {
             assert_eq!(chain.has_base, base.is_some());
             let is_right = |found: Version| {
                 let is_next = expected.next() == Some(&&found.lsn.0);
-                if is_next && found.record == record_at(found.lsn.0) {
+                if is_next && found.record.with_plain(|it| it == record_at(found.lsn.0)) == Ok(true)
+                {
                     Ok(())
                 } else {
                     Err(found.lsn)
@@ -89,7 +90,7 @@ fn a_cut_replaces_the_last_version_at_its_position_and_no_other() {
     layer.cut(PageNo(0), Lsn(38), &[255]);
     let records = |after, lsn| {
         let (chain, mut all) = (layer.chain(PageNo(0), Lsn(after), Lsn(lsn)).unwrap(), Vec::new());
-        let add = |version: Version| std::io::Write::write_all(&mut all, version.record);
+        let add = |version: Version| std::io::Write::write_all(&mut all, version.record.stored());
         layer.visit(PageNo(0), &chain.versions, add).unwrap();
         all
     };

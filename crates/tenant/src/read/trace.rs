@@ -11,7 +11,7 @@ use tidewell_layer::{Layer, ObjectName, StratumKind};
 use tidewell_types::{Lsn, Page, PageNo};
 use tokio::time::Instant;
 
-use super::{FileStep, Read, Step, keep, read_cached};
+use super::{FileStep, Read, Step, read_cached};
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::view::{Source, View};
@@ -94,6 +94,10 @@ pub async fn trace_page(
         Step::LongOpen(layer, chain) => {
             Contribution::Open { start: layer.start(), records: chain.records() }
         }
+        Step::Cached(records) => Contribution::Open {
+            start: records.stretch.start,
+            records: records.iter().count() as u32,
+        },
         Step::File(FileStep { layer, table, chain, .. }) => {
             let stratum = stratum_of(layer);
             Contribution::File {
@@ -110,13 +114,13 @@ pub async fn trace_page(
     trace.contributions = read.steps.iter().map(describe).collect();
 
     let began = Instant::now();
-    read.load_blocks(view.page_cache.as_ref().is_some_and(|kept| kept.takes(lsn))).await?;
+    read.load_blocks().await?;
     trace.blocks_time = began.elapsed();
 
     let began = Instant::now();
     let (stats, changed_at) = read.apply(out).await?;
     (trace.redo_time, trace.records) = (began.elapsed(), stats.records);
-    keep(view, page, lsn, changed_at, out);
+    read.keep(view, lsn, changed_at, out);
     Ok(trace)
 }
 

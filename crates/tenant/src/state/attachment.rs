@@ -104,7 +104,8 @@ impl Attachment {
     pub fn new(context: Arc<Context>, committer: Committer, ended: CancellationToken) -> Self {
         let index = committer.index().clone();
         let (durable, horizon) = (index.durable(), index.horizon());
-        let kept = Some(context.cache.page_cache(durable.lsn));
+        let page_cache = Some(context.cache.page_cache(durable.lsn));
+        let record_cache = Some(context.cache.record_cache());
         Attachment {
             upload_share: context.upload_memory.half(),
             context,
@@ -113,7 +114,7 @@ impl Attachment {
             names: committer.names(),
             sweeper: committer.sweeper(),
             heat: Heat::new(&index, &ended),
-            view: ArcSwap::from_pointee(View { page_cache: kept, ..View::of_saved(index) }),
+            view: ArcSwap::from_pointee(View { page_cache, record_cache, ..View::of_saved(index) }),
             log: Mutex::new(Log { ingested: durable, ..Log::default() }),
             appending: Arc::default(),
             undurable: Meter::default(),

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidewell_cache::PageCache;
+use tidewell_cache::{CachedRecords, PageCache, RecordCache};
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind};
 use tidewell_remote::Index;
 use tidewell_types::{Lsn, PageNo};
@@ -50,12 +50,18 @@ impl<'a> Source<'a> {
 pub struct View {
     /// Everything up to the durable position.
     pub index: Arc<Index>,
-    /// Everything above it, oldest first and without gaps.
+    /// The horizon of that index, which is copied here because every read needs it.
+    pub horizon: Lsn,
+    /// The position of that index's newest image stratum, or 0.
+    pub newest_image: Lsn,
+    /// Everything above the durable position, oldest first and without gaps.
     pub unsaved: Vec<Unsaved>,
-    /// The end of the log that `kept` may lack, saved or not, oldest first and without gaps.
+    /// The end of the log that the caches may lack, saved or not, oldest first and without gaps.
     pub recent: Vec<Arc<Memtable>>,
-    /// Materialized pages, which [`tip`](crate::write::page_cache_refresh) keeps current.
+    /// Materialized pages, which [retiring](crate::write::page_cache_refresh) keeps current.
     pub page_cache: Option<PageCache>,
+    /// The small records above the bases of pages, which retiring keeps current too.
+    pub record_cache: Option<RecordCache>,
     /// Images are being made of the cached pages as of this position, so none should pass it.
     pub held_at: Option<Lsn>,
 }
@@ -63,7 +69,28 @@ pub struct View {
 impl View {
     /// A view of what is durable, which holds no log and uses no cached page.
     pub fn of_saved(index: Arc<Index>) -> View {
-        View { index, unsaved: Vec::new(), recent: Vec::new(), page_cache: None, held_at: None }
+        View {
+            horizon: index.horizon(),
+            newest_image: newest_image(&index),
+            index,
+            unsaved: Vec::new(),
+            recent: Vec::new(),
+            page_cache: None,
+            record_cache: None,
+            held_at: None,
+        }
+    }
+
+    /// The same history, to be read from its layers alone.
+    pub fn uncached(&self) -> View {
+        View { page_cache: None, record_cache: None, ..self.clone() }
+    }
+
+    /// The cached records that a read of `page` at `lsn` can use. The layers of this view can give the
+    /// page at the start of their stretch, and its recent memtables have all that follows the end.
+    pub fn cached_records(&self, page: PageNo, lsn: Lsn) -> Option<CachedRecords> {
+        let cache = self.record_cache.as_ref().filter(|cache| !cache.is_empty())?;
+        (self.newest_image < lsn).then(|| cache.read(page, self.newest_image..lsn))?
     }
 
     /// Where `page` as of `lsn` may have versions: newest first, down to the first image.
@@ -133,7 +160,12 @@ impl View {
     }
 
     pub fn without_cached_pages(&self) -> View {
-        View { page_cache: self.page_cache.as_ref().map(PageCache::emptied), ..self.clone() }
+        let page_cache = self.page_cache.as_ref().map(PageCache::emptied);
+        View { page_cache, ..self.without_cached_records() }
+    }
+
+    pub fn without_cached_records(&self) -> View {
+        View { record_cache: self.record_cache.as_ref().map(RecordCache::emptied), ..self.clone() }
     }
 
     /// With `stratum` in the place of the memtable that it was made from.
@@ -147,6 +179,17 @@ impl View {
 
     pub fn with_index(&self, index: &Arc<Index>) -> View {
         let unsaved = self.unsaved.iter().filter(|it| it.start() >= index.durable().lsn);
-        View { index: index.clone(), unsaved: unsaved.cloned().collect(), ..self.clone() }
+        View {
+            index: index.clone(),
+            horizon: index.horizon(),
+            newest_image: newest_image(index),
+            unsaved: unsaved.cloned().collect(),
+            ..self.clone()
+        }
     }
+}
+
+fn newest_image(index: &Index) -> Lsn {
+    let image = index.map().iter().rfind(|stratum| stratum.kind() == StratumKind::Image);
+    image.map_or(Lsn(0), Stratum::end)
 }

@@ -4,7 +4,6 @@
 //! Only the commit is ordered: it takes the gap-free run of uploaded strata that follows the
 //! durable position, so a slow or failed flush can never be passed over.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -129,17 +128,13 @@ async fn write(attachment: &Attachment, layer: &Memtable, end: Lsn) -> Written {
     let pages = layer.pages().await;
     let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
     output.skip_the_disk_if_cached(pages.iter().map(|&(page, _)| page));
-    output.plan_for_misses(attachment.traffic.take_misses());
     output.reach(PageNo(0)).await;
     for (at, &(page, history)) in pages.iter().enumerate() {
         layer.prefetch_after(&pages[at..]);
         output.reach(page).await;
         for run in layer.runs(history).into_iter().rev() {
             for step in layer.versions(run).chunks(VERSIONS_PER_STEP) {
-                let Ok(()) = layer.visit::<Infallible>(page, step, |version| {
-                    output.add(version);
-                    Ok(())
-                });
+                output.add_from(layer, page, step);
                 output.drain().await;
             }
         }

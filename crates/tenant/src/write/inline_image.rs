@@ -113,14 +113,16 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
         return;
     }
     // A cached page must stay as it is. Readers are a little behind, and could not use it.
-    let is_built = if peek_cached(context, &view, page, lsn, &mut contents, slice) {
-        !is_cut_sampled(context, page, lsn)
-            || Box::pin(matches_layers(attachment, &view, page, lsn, &mut contents, slice))
-                .await
-                .is_ok()
-    } else {
-        Box::pin(read_from_layers(context, &view, page, lsn, &mut contents, slice)).await.is_ok()
-    };
+    let mut is_built = peek_cached(context, &view, page, lsn, &mut contents, slice);
+    let is_from_a_cache = is_built || view.record_cache.as_ref().is_some_and(|it| !it.is_empty());
+    if !is_built {
+        let read = read_from_layers(context, &view, page, lsn, &mut contents, slice);
+        is_built = Box::pin(read).await.is_ok();
+    }
+    if is_built && is_from_a_cache && is_cut_sampled(context, page, lsn) {
+        let comparison = matches_layers(attachment, &view, page, lsn, &mut contents, slice);
+        is_built = Box::pin(comparison).await.is_ok();
+    }
     if is_built {
         layer.cut(page, lsn, &context.redo.base_of(&contents));
         context.metrics.inline_images.inc();

@@ -9,17 +9,20 @@
 //! [read watermark](crate::state::read_watermark) tells. Its records are first applied to those of
 //! its pages that are cached. Before that, the page cache's *floor* is raised to the memtable's end.
 //! A page that was built below the floor is not cached, so none can slip in behind that pass.
+//!
+//! The record cache has the same invariant, and the same pass keeps it: **an item lacks no change
+//! from before the recent memtables.** Only this pass makes items, and only while the tenant's reads
+//! miss the page cache.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tidewell_cache::{PageCache, Pending};
-use tidewell_layer::Version;
+use tidewell_cache::{ItemChanges, PageCache, PageChain, RecordCache};
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo, Redo};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::memtable::{Memtable, VersionList};
+use crate::memtable::{Memtable, MemtableChain, VersionList};
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::read_watermark::WINDOW;
@@ -35,6 +38,9 @@ const SAMPLE: usize = 128;
 const PAGES_PER_TURN: usize = 128;
 /// How many pages ahead a kept one is asked for.
 const PAGES_AHEAD: usize = 4;
+/// Records are cached if the tenant has had one miss for this many pages that a memtable changes.
+/// Eight times fewer misses do not pay for keeping the cached ones current.
+const CHANGED_PAGES_PER_MISS: u64 = 16;
 
 /// Whether these pages are kept and far from eviction, and the tenant's reads have needed no file lately.
 pub fn will_stay_cached(
@@ -81,7 +87,14 @@ fn is_due(attachment: &Attachment, end: Lsn) -> bool {
 async fn retire(attachment: &Attachment) {
     let alone = attachment.retiring.lock().await;
     let context = &attachment.context;
-    let layer = retire_oldest(&attachment.view, &*context.redo, || context.give_way()).await;
+    let (view, misses) = (attachment.view.load_full(), attachment.traffic.take_misses() as u64);
+    let (worth, cost) = (misses * CHANGED_PAGES_PER_MISS, view.recent[0].page_count());
+    if 8 * worth < cost && view.record_cache.as_ref().is_some_and(|cache| !cache.is_empty()) {
+        attachment.view.rcu(|view| view.without_cached_records());
+    }
+    drop(view);
+    let give_way = || context.give_way();
+    let layer = retire_oldest(&attachment.view, &*context.redo, worth >= cost, give_way).await;
     drop(alone);
     // Freeing a large layer takes milliseconds, so a reader should not be the last to let go.
     if layer.memory_bytes() > LARGE_BYTES {
@@ -90,9 +103,11 @@ async fn retire(attachment: &Attachment) {
 }
 
 /// Applies the oldest recent layer to the cached pages, and then takes it out of the `current` view.
+/// The record cache gets new items only if `caches_records` is set.
 pub async fn retire_oldest<Pause: Future<Output = ()>>(
     current: &ArcSwap<View>,
     redo: &dyn Redo,
+    caches_records: bool,
     give_way: impl Fn() -> Pause,
 ) -> Arc<Memtable> {
     let layer = current.load().recent[0].clone();
@@ -102,14 +117,29 @@ pub async fn retire_oldest<Pause: Future<Output = ()>>(
 
     // If an eviction begins a new set after this, all its pages will be from above the floor.
     let pages = pages();
-    let mut scratch = Box::new([0; PAGE_BYTES]);
-    let (changed, slice) = (layer.pages().await, TimeSlice::default());
-    for at in 0..changed.len() {
-        changed.get(at + PAGES_AHEAD).inspect(|&&(page, _)| pages.prefetch(page));
-        layer.prefetch_after(&changed[at..]);
-        slice.spend(advance(redo, &layer, &pages, changed[at], &mut scratch)).await;
-        if (at + 1) % PAGES_PER_TURN == 0 {
-            give_way().await;
+    let (records, newest_image) =
+        (current.load().record_cache.clone(), current.load().newest_image);
+    let records = records.filter(|records| caches_records || !records.is_empty());
+    let mut scratch = (Box::new([0; PAGE_BYTES]), PageChain::default(), ItemChanges::default());
+    let (changed, slice, mut at) = (layer.pages().await, TimeSlice::default(), 0);
+    let item_of = |&(page, _): &(PageNo, _)| RecordCache::item_of(page);
+    for neighbours in changed.chunk_by(|a, b| item_of(a) == item_of(b)) {
+        for &page in neighbours {
+            changed.get(at + PAGES_AHEAD).inspect(|&&(page, _)| {
+                pages.prefetch(page);
+                records.iter().for_each(|records| records.prefetch(page));
+            });
+            layer.prefetch_after(&changed[at..]);
+            slice.spend(advance(redo, &layer, &pages, page, &mut scratch.0, &mut scratch.1)).await;
+            at += 1;
+            if at % PAGES_PER_TURN == 0 {
+                give_way().await;
+            }
+        }
+        let item = item_of(&neighbours[0]);
+        if let Some(records) = records.as_ref().filter(|it| caches_records || it.has(item)) {
+            slice.spend(collect_changes(&layer, end, neighbours, &mut scratch.2)).await;
+            records.add(item, layer.start()..end, &scratch.2, newest_image);
         }
     }
     current.rcu(|view| view.without_oldest_recent());
@@ -124,28 +154,57 @@ fn advance(
     layer: &Memtable,
     pages: &PageCache,
     (page, history): (PageNo, VersionList),
-    scratch: &mut Page,
+    contents: &mut Page,
+    copy: &mut PageChain,
 ) -> usize {
     let chain_after = |changed_at| {
         let chain = layer.short_chain_in(history, changed_at, Lsn(u64::MAX));
         chain.inspect_err(|_| pages.remove(page)).ok()?
     };
-    let Some(changed_at) = pages.changed_at(page) else { return 0 };
-    let Some(chain) = chain_after(changed_at) else { return 0 };
-    if chain.has_base {
-        pages.replace(page, layer.apply(redo, page, &chain.versions, scratch), scratch);
-        return chain.versions.len();
-    }
-    let mut pending = Pending::default();
-    let push = |version: Version| pending.push(version.lsn, version.record).ok_or(());
-    if layer.visit(page, &chain.versions, push).is_ok() && pages.extend(page, changed_at, &pending)
+    let repack = |versions: &[_], contents: &mut Page| {
+        let changed_at = layer.apply(redo, page, versions, contents);
+        pages.replace(page, changed_at, &PageChain::of(redo, contents));
+    };
+    let Some(cached_at) = pages.changed_at(page) else { return 0 };
+    let Some(MemtableChain { versions, has_base }) = chain_after(cached_at) else { return 0 };
+    let changed_at = versions.last().expect("a chain is not empty").lsn;
+    copy.clear();
+    layer.for_each(page, &versions, |version| copy.push(version.record));
+    if copy.is_whole() {
+        pages.replace(page, changed_at, copy);
+    } else if has_base {
+        repack(&versions, contents);
+    } else if !pages.extend(page, cached_at, changed_at, copy)
+        && let Some(cached_at) = pages.peek(redo, page, contents)
+        && let Some(chain) = chain_after(cached_at)
     {
-        return chain.versions.len();
+        repack(&chain.versions, contents);
     }
-    if let Some(changed_at) = pages.peek(redo, page, scratch)
-        && let Some(chain) = chain_after(changed_at)
-    {
-        pages.replace(page, layer.apply(redo, page, &chain.versions, scratch), scratch);
-    }
-    chain.versions.len()
+    versions.len()
+}
+
+/// Writes to `changes` what `layer`, which ends at `end`, has for the pages of one item of the record
+/// cache, and returns how many records that is.
+///
+/// A page with a base is left to the layer's file, where one read finds the base with all that follows.
+fn collect_changes(
+    layer: &Memtable,
+    end: Lsn,
+    pages: &[(PageNo, VersionList)],
+    changes: &mut ItemChanges,
+) -> usize {
+    changes.clear();
+    let mut collect = |&(page, history)| match layer.short_chain_in(history, Lsn(0), end) {
+        Ok(Some(MemtableChain { versions, has_base: false })) => {
+            layer.for_each(page, &versions, |it| {
+                changes.add_record(page, it.lsn, it.record.stored())
+            });
+            versions.len()
+        }
+        _ => {
+            changes.start_at(page, end);
+            1
+        }
+    };
+    pages.iter().map(&mut collect).sum()
 }

@@ -10,6 +10,7 @@ use tidewell_remote::{Upload, UploadError, Uploaded};
 use tidewell_types::{Lsn, PageNo};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::memtable::{Memtable, Slot};
 use crate::shared::context::Context;
 use crate::state::attachment::Attachment;
 use crate::write::page_cache_refresh::will_stay_cached;
@@ -19,8 +20,6 @@ const MAX_RUNS: usize = 1 << 17;
 /// A stratum is never divided among chunks of the index, and each layer costs a PUT. So once a
 /// stratum has this many layers, the rest have at least the server's own size.
 const MAX_SMALL_LAYERS: usize = 4096;
-/// With fewer, most of a block's pages are kept, and its room is better spent on a page.
-const MISSES_PER_SHARED_BLOCK: usize = 4;
 /// Compressing this much takes a few hundred microseconds; then other tasks get the thread.
 const BYTES_PER_TURN: usize = 64 << 10;
 
@@ -56,7 +55,6 @@ pub struct RunWriter<'a> {
     skips_the_disk: bool,
     layer_bytes: u64,
     expected_bytes: u64,
-    expected_misses: usize,
     current: Option<Current>,
     bytes_this_turn: usize,
     tiles: Vec<Tile>,
@@ -74,7 +72,6 @@ impl<'a> RunWriter<'a> {
             skips_the_disk: false,
             layer_bytes: attachment.layer_bytes(),
             expected_bytes,
-            expected_misses: 0,
             current: None,
             bytes_this_turn: 0,
             tiles: Vec::new(),
@@ -82,12 +79,6 @@ impl<'a> RunWriter<'a> {
             uploaded: Vec::new(),
             waiting: Vec::new(),
         }
-    }
-
-    /// So many reads are expected to need the new layers. If that is several for each block of small
-    /// records, most of those would be read back, and so they go straight into the cache.
-    pub fn plan_for_misses(&mut self, misses: usize) {
-        self.expected_misses = misses;
     }
 
     /// Leaves the new layers off the disk, if it is busy and reads of `pages` will not need them.
@@ -125,7 +116,6 @@ impl<'a> RunWriter<'a> {
                 staging
             };
             let mut writer = LayerWriter::new(object.name().clone(), object.id());
-            writer.copy_shared_blocks(self.expected_misses / MISSES_PER_SHARED_BLOCK);
             if self.expected_bytes.min(self.layer_bytes) >= EXTENT_BYTES / 2 {
                 writer.reserve(EXTENT_BYTES as usize);
             }
@@ -140,9 +130,14 @@ impl<'a> RunWriter<'a> {
 
     /// Adds a version of the page that was reached last. [`RunWriter::drain`] should follow soon.
     pub fn add(&mut self, version: Version) {
-        let is_base = self.attachment.context.redo.is_base(version.record);
+        let is_base = version.record.is_base(&*self.attachment.context.redo);
         self.current.as_mut().expect("its page was reached").writer.add(version, is_base);
-        self.bytes_this_turn += version.record.len();
+        self.bytes_this_turn += version.record.stored().len();
+    }
+
+    /// Adds some versions of that page from a memtable.
+    pub fn add_from(&mut self, memtable: &Memtable, page: PageNo, versions: &[Slot]) {
+        memtable.for_each(page, versions, |version| self.add(version));
     }
 
     /// Passes on whole extents, and lets other tasks run now and then.
@@ -182,7 +177,6 @@ impl<'a> RunWriter<'a> {
         };
         self.bytes_this_turn = 0;
         let finished = writer.finish();
-        self.attachment.context.metrics.shared_blocks.inc_by(finished.shared_blocks.len() as u64);
         let rest = finished.rest.clone();
         let layer = match staging {
             None => Arc::new(finished.layer),

@@ -25,7 +25,7 @@ pub fn is_cut_sampled(Context { config, .. }: &Context, page: PageNo, lsn: Lsn) 
     hash.is_multiple_of(config.cuts_per_verified_cut)
 }
 
-/// Tells whether `contents`, which came from the page cache, is what the layers of `view` give for
+/// Tells whether `contents`, which came from the caches, is what the layers of `view` give for
 /// `page` at `lsn`. If not, it corrects `contents` and drops all of the tenant's cached pages.
 pub async fn matches_layers(
     attachment: &Attachment,
@@ -35,7 +35,7 @@ pub async fn matches_layers(
     contents: &mut Page,
     slice: &TimeSlice,
 ) -> Result<bool, Error> {
-    let (context, uncached) = (&attachment.context, View { page_cache: None, ..view.clone() });
+    let (context, uncached) = (&attachment.context, view.uncached());
     let mut expected = Box::new([0; PAGE_BYTES]);
     read_from_layers(context, &uncached, page, lsn, &mut expected, slice).await?;
     context.metrics.verified_cached_pages.inc();

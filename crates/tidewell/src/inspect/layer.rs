@@ -35,6 +35,7 @@ impl Summary {
         let (bytes, checksum) = (file.len() as u64, checksum(file));
         let mut summary = Summary { id, bytes, checksum, ..Summary::default() };
         let table = walk(file, |tidewell_layer::Version { page, lsn, record }| {
+            let record = record.stored();
             summary.pages += u64::from(summary.page_range.is_none_or(|(_, last)| last != page));
             summary.records += 1;
             summary.record_bytes += record.len() as u64;

@@ -119,3 +119,22 @@ fn a_family_that_becomes_hot_replaces_one_that_was_hotter() {
     misses(&new, 60_000);
     assert!(misses(&new, 10_000) < 300);
 }
+
+#[test]
+fn a_stream_of_misses_does_not_wear_away_items_that_are_read_far_more_often() {
+    let (cache, [useful, missing]) =
+        (SlabCache::new(ChunkPool::default(), 8 << 20), [0, 1].map(group));
+    let mut random = fastrand::Rng::with_seed(1);
+    // These nearly fill the cache, and nothing puts them back once they are evicted.
+    (0..1900).for_each(|number| _ = read(&cache, &useful, number));
+    for _ in 0..100_000 {
+        let mut place = cache.place(&useful, random.u64(..1900));
+        place.item().inspect(|_| place.record_hit());
+        drop(place);
+        let number = random.u64(..40_000);
+        if cache.place(&missing, number).admit(4000) {
+            read(&cache, &missing, number);
+        }
+    }
+    assert!(useful.items() > 1800 && missing.items() > 0, "{} are left", useful.items());
+}

@@ -1,4 +1,5 @@
-//! Compression for bytes that never leave memory, and are unpacked at every read.
+//! The compressed form of a long record, which is the same in memtables, in the page cache and in
+//! layer files. A page is therefore compressed once, and only copied after that.
 //!
 //! ```text
 //! packed = rest run{runs} runs:u16 length:u16 codec:u8
@@ -10,22 +11,78 @@
 //! only the rest, and is undone at reads only if it makes that a good deal shorter.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
-/// Packing makes bytes longer by at most this much.
-pub const MAX_GROWTH_BYTES: usize = RUN_BYTES + TRAILER_BYTES;
+use crate::{Malformed, Page, Redo};
 
+/// The lengths of records that are worth packing. A shorter one gains too little, and the packed form
+/// of a longer one might not fit a length of 16 bits.
+pub const PACKABLE_BYTES: Range<usize> = 1 << 10..u16::MAX as usize - MAX_GROWTH_BYTES;
+
+const MAX_GROWTH_BYTES: usize = RUN_BYTES + TRAILER_BYTES;
 const WORD_BYTES: usize = 8;
 const RUN_BYTES: usize = 4;
 const TRAILER_BYTES: usize = 5;
 const PLAIN: u8 = 0;
 const LZ4: u8 = 1;
-const INTACT: &str = "it has never left memory";
+const MALFORMED: Malformed = Malformed("a packed record contradicts itself");
 
 thread_local! {
     static SCRATCH: RefCell<(Vec<u8>, Vec<[u16; 2]>)> = RefCell::new((
         vec![0; lz4_flex::block::get_maximum_output_size(u16::MAX.into())],
         Vec::new(),
     ));
+}
+
+/// A record as it is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Record<'a> {
+    /// The bytes that were in the log.
+    Plain(&'a [u8]),
+    /// A base, as [`pack`] made it.
+    PackedBase(&'a [u8]),
+}
+
+impl<'a> Record<'a> {
+    /// The bytes that are stored.
+    pub fn stored(self) -> &'a [u8] {
+        let (Record::Plain(bytes) | Record::PackedBase(bytes)) = self;
+        bytes
+    }
+
+    /// Whether the record's result does not depend on the page before it.
+    pub fn is_base(self, redo: &dyn Redo) -> bool {
+        match self {
+            Record::Plain(record) => redo.is_base(record),
+            Record::PackedBase(_) => true,
+        }
+    }
+
+    /// Shows `look` the record as it was in the log.
+    #[inline]
+    pub fn with_plain<T>(self, look: impl FnOnce(&[u8]) -> T) -> Result<T, Malformed> {
+        match self {
+            Record::Plain(record) => Ok(look(record)),
+            Record::PackedBase(packed) => with_unpacked(packed, look),
+        }
+    }
+
+    /// Changes `page` as the record says. Ingest checks every record, so only damage makes this fail.
+    #[inline]
+    pub fn apply(self, redo: &dyn Redo, page: &mut Page) -> Result<(), Malformed> {
+        self.with_plain(|record| redo.apply(record, page))?.map_err(|invalid| Malformed(invalid.0))
+    }
+}
+
+/// Whether making `packed` took LZ4, which costs several times as much as leaving out zeros.
+pub fn was_slow_to_pack(packed: &[u8]) -> bool {
+    packed.last() == Some(&LZ4)
+}
+
+/// Shows `look` the bytes that were packed. It must not unpack anything itself.
+pub fn with_unpacked<T>(packed: &[u8], look: impl FnOnce(&[u8]) -> T) -> Result<T, Malformed> {
+    thread_local!(static UNPACKED: RefCell<Vec<u8>> = RefCell::new(vec![0; u16::MAX.into()]));
+    UNPACKED.with_borrow_mut(|plain| unpack(packed, plain).map(look).ok_or(MALFORMED))
 }
 
 /// Appends the packed form of `plain`, which must be shorter than 64 KiB.
@@ -54,36 +111,34 @@ pub fn pack(plain: &[u8], out: &mut Vec<u8>) {
     });
 }
 
-/// Writes what was packed to the start of `out`, and returns that part.
-///
-/// # Panics
-/// Unless `packed` is what [`pack`] made, and `out` has room.
-pub fn unpack<'a>(packed: &[u8], out: &'a mut [u8]) -> &'a [u8] {
+/// Writes what was packed to the start of `out`, and returns that part. `None` if it is malformed.
+fn unpack<'a>(packed: &[u8], out: &'a mut [u8]) -> Option<&'a [u8]> {
     let number = |low, high| usize::from(u16::from_le_bytes([low, high]));
-    let (body, &[r0, r1, l0, l1, codec]) = packed.split_last_chunk().expect(INTACT);
-    let (rest, runs) = body.split_at(body.len() - number(r0, r1) * RUN_BYTES);
-    let out = &mut out[..number(l0, l1)];
+    let (body, &[r0, r1, l0, l1, codec]) = packed.split_last_chunk()?;
+    let (rest, runs) = body.split_at(body.len().checked_sub(number(r0, r1) * RUN_BYTES)?);
+    let out = out.get_mut(..number(l0, l1))?;
     let mut spread = |mut rest: &[u8]| {
         let (words, tail) = out.as_chunks_mut::<WORD_BYTES>();
         let mut end = 0;
         for &[f0, f1, c0, c1] in runs.as_chunks().0 {
             let first = number(f0, f1);
-            words[end..first].as_flattened_mut().fill(0);
+            words.get_mut(end..first)?.as_flattened_mut().fill(0);
             end = first + number(c0, c1);
-            let run = words[first..end].as_flattened_mut();
-            run.copy_from_slice(rest.split_off(..run.len()).expect(INTACT));
+            let run = words.get_mut(first..end)?.as_flattened_mut();
+            run.copy_from_slice(rest.split_off(..run.len())?);
         }
         words[end..].as_flattened_mut().fill(0);
-        tail.copy_from_slice(rest);
+        (tail.len() == rest.len()).then(|| tail.copy_from_slice(rest))
     };
     match codec {
         PLAIN => spread(rest),
-        _ => SCRATCH.with_borrow_mut(|(scratch, _)| {
-            let bytes = lz4_flex::decompress_into(rest, scratch).expect(INTACT);
-            spread(&scratch[..bytes]);
+        LZ4 => SCRATCH.with_borrow_mut(|(scratch, _)| {
+            let bytes = lz4_flex::decompress_into(rest, scratch).ok()?;
+            spread(&scratch[..bytes])
         }),
-    }
-    out
+        _ => None,
+    }?;
+    Some(out)
 }
 
 /// Whether a sample has nearly as many different bytes as noise would, which is about 160. Bytes that
@@ -124,7 +179,7 @@ mod tests {
     fn packed_bytes(plain: &[u8]) -> usize {
         let mut packed = vec![9];
         pack(plain, &mut packed);
-        assert!(unpack(&packed[1..], &mut vec![7; plain.len() + 3]) == plain);
+        assert!(unpack(&packed[1..], &mut vec![7; plain.len() + 3]) == Some(plain));
         packed.len() - 1
     }
 
@@ -139,6 +194,26 @@ mod tests {
                 plain.extend((0..count).map(|_| if kind < 2 { kind } else { random.u8(..) }));
             }
             assert!(packed_bytes(&plain[..length]) <= length + MAX_GROWTH_BYTES);
+        }
+    }
+
+    #[test]
+    fn damaged_packed_bytes_cause_no_panic_and_leave_no_byte_of_an_earlier_record() {
+        let (mut random, mut page) = (fastrand::Rng::with_seed(1), [0; 8193]);
+        page[100..900].copy_from_slice(&b"a row of text.  ".repeat(50));
+        for noise_bytes in [0, 3000] {
+            random.fill(&mut page[5000..][..noise_bytes]);
+            let (mut packed, mut refused) = (Vec::new(), 0);
+            pack(&page, &mut packed);
+            for _ in 0..5000 {
+                let mut damaged = packed.clone();
+                damaged[packed.len() - random.usize(1..30)] = random.u8(..);
+                let [first, second] = [1, 2]
+                    .map(|earlier| unpack(&damaged, &mut [earlier; 1 << 16]).map(<[u8]>::to_vec));
+                assert!(first == second);
+                refused += usize::from(first.is_none());
+            }
+            assert!(refused > 1000, "{refused}");
         }
     }
 
