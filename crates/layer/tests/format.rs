@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use tidewell_layer::*;
-use tidewell_types::{Generation, Incarnation, Lsn, PageNo, Record};
+use tidewell_types::{Generation, Incarnation, Lsn, PAGE_BYTES, PageNo, Record, SyntheticRedo};
 
 /// A page, a position, the length of a record, and whether it is a base.
 type Shape = (u64, u64, usize, bool);
@@ -106,4 +106,27 @@ fn an_intact_block_is_refused_in_another_layer_or_another_place() {
     assert!(Block::check(layer.id, 4096, frame).is_err());
     assert!(Block::check(LayerId([2; 16]), 0, frame).is_err());
     assert!(verify(&layer, &write(2, &[(1, 1, 100, false)]).2).is_err());
+}
+
+/// The file was written by the last code that made version 1, whose bases are not packed.
+#[test]
+fn a_layer_of_version_1_is_still_read() {
+    let (file, mut pages) = (include_bytes!("version-1.layer"), [[0; PAGE_BYTES]; 3]);
+    assert_eq!(file[file.len() - 12..][..4], 1u32.to_le_bytes());
+    let apply = |Version { page, record, .. }: Version| {
+        record.apply(&SyntheticRedo, &mut pages[page.0 as usize]).unwrap();
+    };
+    let table = walk(file, apply).unwrap();
+    let mut expected = [[0; PAGE_BYTES], [7; PAGE_BYTES], [0; PAGE_BYTES]];
+    expected[1..].iter_mut().for_each(|page| page[3..6].copy_from_slice(b"old"));
+    assert!(pages == expected);
+    assert_eq!(table.chain(PageNo(1), Lsn(2)).unwrap().base, Some(Lsn(1)));
+}
+
+#[test]
+fn a_base_shares_its_block_with_the_records_that_follow_it_and_with_no_other_page() {
+    let shapes = [(1, 1, 50, false), (2, 2, 8192, true), (2, 3, 900, false), (3, 4, 50, false)];
+    let (_, table, _) = write(1, &shapes);
+    let blocks = [1, 2, 3].map(|page| table.chain(PageNo(page), Lsn(9)).unwrap().blocks);
+    assert_eq!(blocks, [0..1, 1..2, 2..3]);
 }

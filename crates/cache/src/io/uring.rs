@@ -106,6 +106,21 @@ pub async fn serve_disk_reads() -> io::Result<()> {
     }
 }
 
+/// Submits this thread's queued reads, and hands out those that have completed.
+///
+/// The ring's own task does that once in each round of the thread's tasks. On a busy thread a round
+/// takes milliseconds, and [`DEPTH`] reads a round are far fewer than the disk can do. So a task that
+/// makes many reads calls this in each of its turns.
+pub fn drive_disk_reads() {
+    RING.with_borrow_mut(|ring| {
+        if let Some(ring) = ring
+            && ring.turn()
+        {
+            ring.queued.notify_one();
+        }
+    });
+}
+
 /// Whether [`read`] would take a transfer now.
 pub fn has_room() -> bool {
     RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.queue.len() < MAX_QUEUED))
@@ -125,6 +140,7 @@ impl Ring {
     /// Submits what is queued and hands out what has completed. True if more can go at once.
     #[expect(unsafe_code, reason = "the kernel writes to a buffer after the call has returned")]
     fn turn(&mut self) -> bool {
+        self.hand_out_completed();
         while self.in_flight.len() < DEPTH
             && let Some((transfer, reply)) = self.queue.pop()
         {
@@ -149,7 +165,13 @@ impl Ring {
         }
         if !self.uring.submission().is_empty() {
             let _ = self.uring.submit();
+            self.hand_out_completed();
         }
+        !self.uring.submission().is_empty()
+            || (self.in_flight.len() < DEPTH && self.queue.len() > 0)
+    }
+
+    fn hand_out_completed(&mut self) {
         for completion in self.uring.completion() {
             let (_held, span, reply) = self.in_flight.remove(completion.user_data() as usize);
             let _ = reply.send(Outcome::Read(match usize::try_from(completion.result()) {
@@ -157,8 +179,6 @@ impl Ring {
                 Err(_) => Err(io::Error::from_raw_os_error(-completion.result())),
             }));
         }
-        !self.uring.submission().is_empty()
-            || (self.in_flight.len() < DEPTH && self.queue.len() > 0)
     }
 }
 

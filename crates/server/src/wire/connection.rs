@@ -15,6 +15,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tidewell_access::serving::ConnectionLimiter;
+use tidewell_cache::drive_disk_reads;
 use tidewell_net::{Listener, Stream};
 use tidewell_protocol::wire::{CONNECTION_ID, Frame, GREETING};
 use tidewell_types::Error;
@@ -147,6 +148,7 @@ impl Connection {
             return Poll::Ready(Ok(end));
         }
         self.requests.work(context, now)?;
+        drive_disk_reads();
         let is_used_up = self.requests.is_turn_over();
         let unsent = self.requests.outbox.bytes();
         let is_all_sent = self.requests.outbox.poll_send(&mut self.stream, context)?.is_ready();

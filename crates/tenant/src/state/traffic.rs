@@ -54,10 +54,14 @@ impl TrafficCounter {
         self.file_reads.load(Relaxed) <= FEW_FILE_READS
     }
 
+    /// Halves the count of those reads, at each flush.
+    pub fn forget_file_reads(&self) {
+        self.file_reads.store(self.file_reads.load(Relaxed) / 2, Relaxed);
+    }
+
     /// A guess at the misses until the next call. Earlier ones count too, so that a short interval says
     /// little.
     pub fn take_misses(&self) -> usize {
-        self.file_reads.store(self.file_reads.load(Relaxed) / 2, Relaxed);
         let misses = self.misses.load(Relaxed);
         self.misses.store(misses / 2, Relaxed);
         misses

@@ -128,6 +128,7 @@ async fn write(attachment: &Attachment, layer: &Memtable, end: Lsn) -> Written {
     let pages = layer.pages().await;
     let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
     output.skip_the_disk_if_cached(pages.iter().map(|&(page, _)| page));
+    attachment.traffic.forget_file_reads();
     output.reach(PageNo(0)).await;
     for (at, &(page, history)) in pages.iter().enumerate() {
         layer.prefetch_after(&pages[at..]);
