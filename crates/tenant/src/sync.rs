@@ -6,7 +6,7 @@ pub use {arc_swap::ArcSwap, foldhash::fast::RandomState};
 #[cfg(feature = "loom")]
 pub use {self::modelled::ArcSwap, foldhash::fast::FixedState as RandomState};
 
-pub use tidewell_memory::sync::{AtomicU64, Mutex, thread_local};
+pub use tidewell_memory::sync::{AtomicU64, Mutex};
 
 #[cfg(feature = "loom")]
 mod modelled {

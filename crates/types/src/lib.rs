@@ -16,7 +16,7 @@ pub use cursor::{Cursor, Malformed, put_varint};
 pub use error::{Error, ErrorCode};
 pub use ids::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, ServerId, TenantName};
 pub use log::{Entry, LogRecord, LogScanner, scan_log};
-pub use packing::{PACKABLE_BYTES, Record, pack, was_slow_to_pack, with_unpacked};
+pub use packing::{PACKABLE_BYTES, Record, pack, pack_quickly, was_slow_to_pack, with_unpacked};
 pub use redo::{InvalidRecord, Redo};
 pub use settings::{Retention, TenantSettings};
 pub use throttle::ThrottleCause;

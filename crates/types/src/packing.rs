@@ -87,6 +87,15 @@ pub fn with_unpacked<T>(packed: &[u8], look: impl FnOnce(&[u8]) -> T) -> Result<
 
 /// Appends the packed form of `plain`, which must be shorter than 64 KiB.
 pub fn pack(plain: &[u8], out: &mut Vec<u8>) {
+    pack_with(plain, out, true);
+}
+
+/// As [`pack`], but it only leaves out zeros. That is for bytes that are soon packed again.
+pub fn pack_quickly(plain: &[u8], out: &mut Vec<u8>) {
+    pack_with(plain, out, false);
+}
+
+fn pack_with(plain: &[u8], out: &mut Vec<u8>, tries_lz4: bool) {
     let (start, (words, tail)) = (out.len(), plain.as_chunks::<WORD_BYTES>());
     let length = u16::try_from(plain.len()).expect("it is shorter than 64 KiB");
     SCRATCH.with_borrow_mut(|(compressed, runs)| {
@@ -96,7 +105,7 @@ pub fn pack(plain: &[u8], out: &mut Vec<u8>) {
         }
         out.extend_from_slice(tail);
         let rest_bytes = out.len() - start;
-        let rest = Some(&out[start..]).filter(|rest| !looks_like_noise(rest));
+        let rest = Some(&out[start..]).filter(|rest| tries_lz4 && !looks_like_noise(rest));
         let codec = match rest.map(|rest| lz4_flex::compress_into(rest, compressed)) {
             Some(Ok(bytes)) if bytes < rest_bytes - rest_bytes / 8 => {
                 out.truncate(start);

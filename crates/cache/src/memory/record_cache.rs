@@ -20,7 +20,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use tidewell_types::{Cursor, Lsn, PageNo, pack, put_varint, with_unpacked};
+use tidewell_types::{Cursor, Lsn, PageNo, pack_quickly, put_varint, with_unpacked};
 
 use crate::memory::cache::{MemoryCache, Owner};
 use crate::memory::slab::{CELL_BYTES, MAX_ITEM_BYTES, Place, with_item_buffer};
@@ -164,7 +164,7 @@ struct PageRecords([(Lsn, Vec<u8>); PAGES_PER_ITEM as usize]);
 
 impl PageRecords {
     fn starting_at(lsn: Lsn) -> PageRecords {
-        PageRecords(std::array::from_fn(|_| (lsn, Vec::new())))
+        PageRecords(std::array::from_fn(|_| (lsn, Vec::with_capacity(2 * CELL_BYTES))))
     }
 
     fn add(&mut self, entry: Entry) {
@@ -189,7 +189,7 @@ impl PageRecords {
                     plain.extend_from_slice(records);
                 }
                 packed.reserve(plain.len());
-                pack(&plain, &mut packed);
+                pack_quickly(&plain, &mut packed);
                 if packed.len() + CELL_BYTES <= MAX_ITEM_BYTES {
                     return packed;
                 }

@@ -1,10 +1,12 @@
 //! Words that one thread adds to while others read them, with no lock.
 //!
 //! Nothing is ever moved or freed before the whole is. A reader may look at any word whose address it
-//! has been given.
+//! has been given. Words that hold a record's bytes are written once, before their address is shown to
+//! anybody, so they are copied and read as plain bytes. Only the model checker goes word by word.
 
 use tidewell_memory::{CHUNK_BYTES, ChunkPool, Words};
 
+use self::as_bytes::{read_bytes, write_bytes};
 use crate::sync::AtomicU64;
 
 pub const WORD_BYTES: usize = 8;
@@ -52,9 +54,69 @@ impl Arena {
         Address::try_from(fill.next - count).expect("a layer is frozen long before that")
     }
 
+    /// Allots words for `bytes`, which nothing may change afterwards.
+    #[inline]
+    pub fn store(&self, fill: &mut Fill, bytes: &[u8]) -> Address {
+        let count = bytes.len().div_ceil(WORD_BYTES);
+        let address = self.allot(fill, count);
+        write_bytes(self.words(address, count), bytes);
+        address
+    }
+
+    /// Shows `look` the `length` bytes for which [`Arena::store`] returned `address`.
+    #[inline]
+    pub fn with_bytes<T>(
+        &self,
+        address: Address,
+        length: usize,
+        look: impl FnOnce(&[u8]) -> T,
+    ) -> T {
+        look(&read_bytes(self.words(address, length.div_ceil(WORD_BYTES)))[..length])
+    }
+
     #[inline]
     pub fn words(&self, address: Address, count: usize) -> &[AtomicU64] {
         let (chunk, offset) = (address as usize / CHUNK_WORDS, address as usize % CHUNK_WORDS);
         &self.chunks[chunk][offset..offset + count]
+    }
+}
+
+#[cfg(not(feature = "loom"))]
+#[expect(
+    unsafe_code,
+    reason = "copying word by word was a twentieth of the cost of a small record"
+)]
+mod as_bytes {
+    use super::AtomicU64;
+
+    #[inline]
+    pub fn write_bytes(words: &[AtomicU64], bytes: &[u8]) {
+        assert!(bytes.len() <= size_of_val(words));
+        // SAFETY: atomics may be written through a shared reference, and these have just been
+        // allotted, so no other thread has their address.
+        unsafe { words.as_ptr().cast::<u8>().cast_mut().copy_from(bytes.as_ptr(), bytes.len()) }
+    }
+
+    #[inline]
+    pub fn read_bytes(words: &[AtomicU64]) -> &[u8] {
+        // SAFETY: the words are initialised, and were last written before their address was published.
+        unsafe { std::slice::from_raw_parts(words.as_ptr().cast(), size_of_val(words)) }
+    }
+}
+
+#[cfg(feature = "loom")]
+mod as_bytes {
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::{AtomicU64, WORD_BYTES};
+
+    pub fn write_bytes(words: &[AtomicU64], bytes: &[u8]) {
+        for (word, piece) in words.iter().zip(bytes.chunks(WORD_BYTES)) {
+            word.store(piece.iter().rev().fold(0, |all, &it| all << 8 | u64::from(it)), Relaxed);
+        }
+    }
+
+    pub fn read_bytes(words: &[AtomicU64]) -> Vec<u8> {
+        words.iter().flat_map(|word| word.load(Relaxed).to_le_bytes()).collect()
     }
 }

@@ -3,14 +3,11 @@
 //! Images are a few of a log's records and most of its bytes. Whatever the log does not take, the
 //! cache gets.
 
-use std::cell::RefCell;
-use std::sync::atomic::Ordering::Relaxed;
-
 use tidewell_memory::prefetch_memory;
 use tidewell_types::{Lsn, PACKABLE_BYTES, PageNo, Record, pack, with_unpacked};
 
 use super::arena::{Address, Arena, Fill, WORD_BYTES};
-use crate::sync::{AtomicU64, thread_local};
+use crate::sync::AtomicU64;
 
 /// The processor fetches the rest of a long record by itself.
 const HINTED_WORDS: usize = 32;
@@ -84,14 +81,7 @@ impl Place {
         fill: &mut Fill,
         ParsedRecord { bytes, flags, .. }: ParsedRecord,
     ) -> Place {
-        let address = arena.allot(fill, bytes.len().div_ceil(WORD_BYTES));
-        let place = Place { address, length: bytes.len() as u16, flags };
-        let ((whole, rest), words) = (bytes.as_chunks(), place.words(arena));
-        whole.iter().zip(words).for_each(|(&it, word)| word.store(u64::from_le_bytes(it), Relaxed));
-        if let Some(last) = words.get(whole.len()) {
-            last.store(rest.iter().rev().fold(0, |all, &it| all << 8 | u64::from(it)), Relaxed);
-        }
-        place
+        Place { address: arena.store(fill, bytes), length: bytes.len() as u16, flags }
     }
 
     pub fn from_word(word: u64) -> Place {
@@ -114,12 +104,7 @@ impl Place {
 
     /// Shows `look` the record. A base stays packed, since layers and the page cache take it so.
     pub fn with<T>(self, arena: &Arena, look: impl FnOnce(Record) -> T) -> T {
-        thread_local!(static COPY: RefCell<Vec<[u8; WORD_BYTES]>> = RefCell::new(Vec::new()));
-        COPY.with(|copy| {
-            let copy = &mut *copy.borrow_mut();
-            copy.clear();
-            copy.extend(self.words(arena).iter().map(|word| word.load(Relaxed).to_le_bytes()));
-            let stored = &copy.as_flattened()[..self.length.into()];
+        arena.with_bytes(self.address, self.length.into(), |stored| {
             match (self.flags & IS_PACKED != 0, self.is_base()) {
                 (false, _) => look(Record::Plain(stored)),
                 (true, true) => look(Record::PackedBase(stored)),

@@ -12,12 +12,13 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
-use tidewell_types::{Error, Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
 
 use crate::memtable::{LONG_CHAIN, Memtable};
 use crate::read::{peek_cached, read_from_layers};
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
+use crate::state::view::View;
 use crate::write::verify::{is_cut_sampled, matches_layers};
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
@@ -112,19 +113,31 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
     if !view.open_layers().any(|open| std::ptr::eq(&**open, layer)) {
         return;
     }
-    // A cached page must stay as it is. Readers are a little behind, and could not use it.
-    let mut is_built = peek_cached(context, &view, page, lsn, &mut contents, slice);
-    let is_from_a_cache = is_built || view.record_cache.as_ref().is_some_and(|it| !it.is_empty());
-    if !is_built {
-        let read = read_from_layers(context, &view, page, lsn, &mut contents, slice);
-        is_built = Box::pin(read).await.is_ok();
-    }
-    if is_built && is_from_a_cache && is_cut_sampled(context, page, lsn) {
-        let comparison = matches_layers(attachment, &view, page, lsn, &mut contents, slice);
-        is_built = Box::pin(comparison).await.is_ok();
-    }
-    if is_built {
+    if build(attachment, &view, layer, (page, lsn), &mut contents, slice).await.is_ok() {
         layer.cut(page, lsn, &context.redo.base_of(&contents));
         context.metrics.inline_images.inc();
     }
+}
+
+/// Builds the page from the nearest base. A sample of the pages is compared with the layers.
+async fn build(
+    attachment: &Attachment,
+    view: &View,
+    layer: &Memtable,
+    (page, lsn): (PageNo, Lsn),
+    contents: &mut Page,
+    slice: &TimeSlice,
+) -> Result<(), tidewell_cache::Error> {
+    let context = &attachment.context;
+    let chain = layer.short_chain(page, Lsn(0), lsn).ok().flatten();
+    if let Some(chain) = chain.filter(|chain| chain.has_base) {
+        slice.charge(chain.versions.len());
+        layer.apply(&*context.redo, page, &chain.versions, contents);
+    } else if !peek_cached(context, view, page, lsn, contents, slice) {
+        Box::pin(read_from_layers(context, view, page, lsn, contents, slice)).await?;
+    }
+    if is_cut_sampled(context, page, lsn) {
+        Box::pin(matches_layers(attachment, view, page, lsn, contents, slice)).await?;
+    }
+    Ok(())
 }

@@ -1,6 +1,6 @@
 //! A cached page that is wrong does not become a durable image if it is in the sample.
 
-use tidewell_types::PageNo;
+use tidewell_types::{Change, PageNo};
 
 use crate::checked::{Checked, read};
 use crate::compaction::depth;
@@ -9,7 +9,10 @@ use crate::server::{Server, Setup, is_layer_read, settle, simulate};
 const PAGES: u64 = 100;
 
 /// Caches every page anew while redo gives wrong results. The layers stay right.
-async fn cache_wrong_pages(server: &Server, checked: &Checked) {
+async fn cache_wrong_pages(server: &Server, checked: &mut Checked) {
+    // A read caches a base as it is stored, unless so much follows that it packs the page anew.
+    let long_patch = |page| vec![(page, Change::Patch { offset: 0, data: vec![1; 1100] })];
+    checked.append(checked.model.pages().into_iter().map(long_patch).collect()).await;
     checked.flush().await;
     settle().await;
     checked.tenant.evict().await;
@@ -46,8 +49,8 @@ async fn check_cache_and_store(mut server: Server, mut checked: Checked) {
 #[test]
 fn a_snapshot_of_wrong_pages_is_dropped_with_the_cache_and_the_images_come_from_the_layers() {
     simulate(async {
-        let (server, checked) = due_for_images().await;
-        cache_wrong_pages(&server, &checked).await;
+        let (server, mut checked) = due_for_images().await;
+        cache_wrong_pages(&server, &mut checked).await;
         server.host.pause_compaction(false);
         settle().await;
         assert_eq!((depth(&checked), server.metric("images_from_cache_total")), (0, 0));
@@ -81,7 +84,7 @@ fn a_sampled_cut_of_a_wrong_page_drops_the_cache_and_takes_its_image_from_the_la
         let server = Server::new(Setup::manual().with(|config| config.cuts_per_verified_cut = 1));
         let mut checked = Checked::create(&server, "a").await;
         checked.fill(0..4).await;
-        cache_wrong_pages(&server, &checked).await;
+        cache_wrong_pages(&server, &mut checked).await;
         checked.touch([0; 120]).await;
         settle().await;
         let counts = ["inline_images_total", "wrong_cached_pages_total"];
