@@ -26,7 +26,7 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "an entry had thousands of changes",
         "retention moved a horizon",
         "images were made from kept pages",
-        "a flush put a block in the cache",
+        "a read used cached records",
         "a flush was left off a busy disk",
         "images were left off a busy disk",
         "undurable log slowed an append",
