@@ -319,3 +319,9 @@ crate, and count work instead of timing it.
 | Bug | Now | Test |
 |---|---|---|
 | Setup took a failed scrape of a server's metrics to mean that the server had written all its layers to its disk, so the phases could start beside those writes. | Setup scrapes again, and fails after five minutes. | `a_failed_scrape_does_not_end_the_wait_for_disk_writes` (`bench`) |
+
+## In a test
+
+| Bug | Now | Test |
+|---|---|---|
+| The test of retention by position allowed 120 pages in the bucket, and reached that in 1 of 4,000 runs on a busy machine. Its writer raced with the disk's real threads. When a compaction was late, one image covered 26 deltas, and expired deltas wait for the horizon to reach the next image unless they are more than twice what is retained. The server was right. | The test's disk runs on the test's own thread. The same bound is checked at 13 lengths of log, which leave 60 to 80 pages. A second test makes compaction late on purpose, which leaves up to 161, and checks the planner's own bound. | `retention_by_position_trails…`, `a_late_compaction_leaves…` (`tenant`) |

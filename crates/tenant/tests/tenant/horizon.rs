@@ -1,14 +1,16 @@
 //! The horizon: reads at it are exact, reads below it are refused, and it never falls.
 
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use tidewell_layer::StratumKind;
 use tidewell_remote::testing::Logged;
-use tidewell_types::{ErrorCode, Lsn, PageNo, Retention, TenantSettings};
+use tidewell_types::{ErrorCode, Lsn, PAGE_BYTES, PageNo, Retention, TenantSettings};
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
 use crate::server::{HOUR, MINUTE, Server, Setup, settle, simulate, simulate_for};
+use crate::timed_disk::TimedDisk;
 
 async fn retaining(server: &Server, retention: Retention) -> Checked {
     let checked = Checked::create(server, "a").await;
@@ -85,23 +87,69 @@ fn a_horizon_above_the_durable_position_flushes_and_one_above_the_log_is_invalid
     });
 }
 
+/// A server whose disk does not race with the writer, so that images always fall in the same places.
+async fn retaining_100_positions() -> (Server, Checked) {
+    let setup =
+        Setup { wrap_files: |files| TimedDisk::wrap(files, Duration::ZERO), ..Setup::roomy() };
+    let server = Server::new(setup.layers_of(64 << 10));
+    let retention = Retention::Positions { positions: 100, min_seconds: 0 };
+    let checked = retaining(&server, retention).await;
+    (server, checked)
+}
+
+/// Writes 4 pages in about 8 positions for each flush, so that about 50 pages are retained.
+async fn rewrite(checked: &mut Checked, flushes: usize) {
+    for _ in 0..flushes {
+        checked.fill(0..4).await;
+        checked.flush().await;
+        assert_eq!(checked.tenant.progress().horizon.0, checked.tip().0.saturating_sub(100));
+    }
+}
+
+/// The size of the bucket in pages, once compaction has finished and every answer has been checked.
+async fn settled_bucket_pages(server: &Server, checked: &Checked) -> usize {
+    settle().await;
+    checked.check_history().await;
+    let objects = server.bucket.keys().into_iter().filter_map(|key| server.bucket.object(&key));
+    objects.map(|object| object.len()).sum::<usize>() / PAGE_BYTES
+}
+
 #[test]
 fn retention_by_position_trails_the_durable_one_and_keeps_the_bucket_from_growing() {
-    simulate(async {
-        let server = Server::new(Setup::roomy().layers_of(64 << 10));
-        let mut checked =
-            retaining(&server, Retention::Positions { positions: 100, min_seconds: 0 }).await;
-        for _ in 0..100 {
-            checked.fill(0..4).await;
-            checked.flush().await;
-            assert_eq!(checked.tenant.progress().horizon.0, checked.tip().0.saturating_sub(100));
-        }
-        settle().await;
-        checked.check_history().await;
-        // About 50 of the 400 pages that were written are retained.
-        let objects = server.bucket.keys().into_iter().filter_map(|key| server.bucket.object(&key));
-        assert!(objects.map(|object| object.len()).sum::<usize>() < 120 * 8192);
-    });
+    // The horizon stops at every place between two images.
+    for flushes in 94..=106 {
+        simulate(async {
+            let (server, mut checked) = retaining_100_positions().await;
+            rewrite(&mut checked, flushes).await;
+            let pages = settled_bucket_pages(&server, &checked).await;
+            assert!(pages < 120, "{pages} pages after {flushes} flushes");
+        });
+    }
+}
+
+/// A compaction that starts late leaves many deltas between two images. Those that expire wait for the
+/// horizon to reach the upper image, unless they are more than twice what is retained.
+#[test]
+fn a_late_compaction_leaves_at_most_twice_as_much_expired_history_as_is_retained() {
+    for late_flushes in (10..=70).step_by(4) {
+        simulate(async {
+            let (server, mut checked) = retaining_100_positions().await;
+            rewrite(&mut checked, 30).await;
+            server.host.pause_compaction(true);
+            rewrite(&mut checked, late_flushes).await;
+            server.host.pause_compaction(false);
+            let pages = settled_bucket_pages(&server, &checked).await;
+            let index = checked.tenant.index();
+            let retained = index.map().iter().filter(|it| it.end() > index.horizon());
+            let retained = retained.map(|it| it.bytes()).sum::<u64>() as usize / PAGE_BYTES;
+            drop(index);
+            // The oldest image has 4 pages.
+            assert!(retained <= 64 && pages <= 3 * retained + 4, "{pages} pages for {retained}");
+
+            rewrite(&mut checked, 20).await;
+            assert!(settled_bucket_pages(&server, &checked).await < 120);
+        });
+    }
 }
 
 #[test]

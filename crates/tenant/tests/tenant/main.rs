@@ -21,6 +21,7 @@ mod server;
 mod sparing;
 mod stress;
 mod threads;
+mod timed_disk;
 mod tip;
 mod verify;
 mod warming;

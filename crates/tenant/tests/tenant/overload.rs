@@ -1,18 +1,14 @@
 //! Falling behind makes no work dearer, and back-pressure reaches only the tenants that cause it.
 
-use std::io;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tidewell_cache::{FileSystem, OpenFile};
 use tidewell_types::{ErrorCode, Lsn, TenantSettings, ThrottleCause};
-use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT};
 use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, settle, simulate};
+use crate::timed_disk::TimedDisk;
 
 const PAGES: u64 = 20;
 const STEP: Duration = Duration::from_millis(100);
@@ -82,57 +78,12 @@ fn memtables_that_are_kept_for_late_reads_never_hold_ingest_back() {
     });
 }
 
-/// A disk on which everything takes an hour.
-#[derive(Debug)]
-struct Stalled(Arc<dyn FileSystem>);
-
-impl FileSystem for Stalled {
-    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
-        runtime.spawn(async move {
-            sleep(HOUR).await;
-            work();
-        });
-    }
-
-    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
-        self.0.list(directories)
-    }
-
-    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        self.0.open(path)
-    }
-
-    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        self.0.create(path)
-    }
-
-    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
-        self.0.open_to_write(path)
-    }
-
-    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.0.link(from, to)
-    }
-
-    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        self.0.rename(from, to)
-    }
-
-    fn remove(&self, path: &Path) -> io::Result<()> {
-        self.0.remove(path)
-    }
-
-    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
-        self.0.sync_directory(directory)
-    }
-}
-
 #[test]
 fn log_becomes_durable_while_the_disk_is_stalled_and_its_unwritten_layers_do_not_pile_up() {
     simulate(async {
         let setup = Setup {
             buffer_bytes: 1 << 20,
-            wrap_files: |files| Arc::new(Stalled(files)),
+            wrap_files: |files| TimedDisk::wrap(files, HOUR),
             ..Setup::manual()
         };
         let (mut server, began) = (Server::new(setup), Instant::now());
@@ -157,7 +108,7 @@ fn writes_that_queued_before_the_disk_was_known_to_have_stalled_are_dropped_too(
     simulate(async {
         let setup = Setup {
             buffer_bytes: 1 << 20,
-            wrap_files: |files| Arc::new(Stalled(files)),
+            wrap_files: |files| TimedDisk::wrap(files, HOUR),
             ..Setup::manual()
         };
         let server = Server::new(setup);
@@ -180,7 +131,8 @@ fn writes_that_queued_before_the_disk_was_known_to_have_stalled_are_dropped_too(
 fn an_eviction_or_a_detach_during_a_layers_write_leaves_no_file() {
     for detaches in [false, true] {
         simulate(async {
-            let setup = Setup { wrap_files: |files| Arc::new(Stalled(files)), ..Setup::manual() };
+            let setup =
+                Setup { wrap_files: |files| TimedDisk::wrap(files, HOUR), ..Setup::manual() };
             let server = Server::new(setup);
             let mut checked = Checked::create(&server, "a").await;
             checked.fill(0..8).await;
