@@ -62,6 +62,12 @@ impl RecordCache {
         RecordCache { owner: Arc::new(memory.new_owner()), memory }
     }
 
+    /// An empty set in a small cache of its own, for a model.
+    #[cfg(feature = "loom")]
+    pub fn with_own_cache() -> RecordCache {
+        RecordCache::new(Arc::new(MemoryCache::new(tidewell_memory::ChunkPool::default(), 1 << 20)))
+    }
+
     /// Another set in the same memory, with no items.
     #[must_use]
     pub fn emptied(&self) -> RecordCache {

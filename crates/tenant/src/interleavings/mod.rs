@@ -1,4 +1,5 @@
-//! Runs the real code of the page cache and of the memtables under the model checker `loom`.
+//! Runs the real code of the page cache, of the record cache and of the memtables under the model
+//! checker `loom`.
 //!
 //! Loom tries every order in which the threads can take their locks and use their atomics, and lets
 //! each load see any older value that its memory ordering allows. So these tests do not depend on luck.
@@ -6,13 +7,16 @@
 
 mod memtable;
 mod page_cache;
+mod record_cache;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use loom::thread::{Builder, JoinHandle};
 use tidewell_memory::{ChunkPool, Meter};
-use tidewell_types::{Change, Lsn, PAGE_BYTES, Page, PageNo};
+use tidewell_remote::testing::TestBucket;
+use tidewell_remote::{Expect, Index, Store, attach};
+use tidewell_types::{Change, Generation, Lsn, PAGE_BYTES, Page, PageNo, TenantSettings};
 
 use crate::memtable::{CarryOver, Memtable, ParsedBatch};
 
@@ -67,4 +71,15 @@ fn empty_layer(start: u64) -> Arc<Memtable> {
         &ChunkPool::default(),
         &Meter::default(),
     ))
+}
+
+/// A view needs an index, though nothing here looks at it.
+fn any_index() -> Arc<Index> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    runtime.block_on(async {
+        let (bucket, name) = (TestBucket::new(1), "a".parse().unwrap());
+        let store = Store::new(bucket.clone(), bucket.options());
+        let create = Expect::Create { settings: TenantSettings::default(), seen: Generation(0) };
+        attach(&store, &name, Generation(1), create).await.unwrap().index().clone()
+    })
 }

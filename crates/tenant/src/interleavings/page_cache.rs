@@ -9,11 +9,10 @@ use std::sync::Arc;
 use futures::FutureExt;
 use itertools::Itertools;
 use tidewell_cache::{PageCache, PageChain};
-use tidewell_remote::testing::TestBucket;
-use tidewell_remote::{Expect, Index, Store, attach};
-use tidewell_types::{Generation, Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo, TenantSettings};
+use tidewell_remote::Index;
+use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Redo, SyntheticRedo};
 
-use super::{empty_layer, explore, increments, page_after, spawn};
+use super::{any_index, empty_layer, explore, increments, page_after, spawn};
 use crate::read::read_and_refresh;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::view::View;
@@ -76,17 +75,6 @@ fn is_cached_and_exact(view: &View, lsn: u64, watermark: u64) -> bool {
     let is_right = read.is_none() || found == page_after(1..=lsn);
     assert!(is_right, "the cached page at {lsn} begins with {:?}", &found[..16]);
     read.is_some()
-}
-
-/// A view needs an index, though nothing here looks at it.
-fn any_index() -> Arc<Index> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-    runtime.block_on(async {
-        let (bucket, name) = (TestBucket::new(1), "a".parse().unwrap());
-        let store = Store::new(bucket.clone(), bucket.options());
-        let create = Expect::Create { settings: TenantSettings::default(), seen: Generation(0) };
-        attach(&store, &name, Generation(1), create).await.unwrap().index().clone()
-    })
 }
 
 fn view_before_the_race(index: Arc<Index>, ends_in_an_image: bool) -> View {

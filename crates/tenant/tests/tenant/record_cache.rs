@@ -1,0 +1,244 @@
+//! Cached records spare a miss its deltas, and change no answer.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use futures::poll;
+use tidewell_types::{Change, Lsn, PageNo};
+
+use crate::checked::{Checked, WAIT, read};
+use crate::model::{any_change, delta};
+use crate::server::{Server, Setup, is_layer_read, settle, simulate};
+
+/// The log changes these pages. They stay out of the page cache until a test reads them.
+const CHANGED: Range<u64> = 0..64;
+/// Reads of these pages are the misses that make a tenant cache its records.
+const UNCHANGED: Range<u64> = 64..256;
+
+/// A tenant with one image stratum, on a server with no disk, so that the bucket's log shows every
+/// read of a file. Pages are read in falling order, which starts no readahead.
+struct Missing {
+    server: Server,
+    checked: Checked,
+    unread: Range<u64>,
+}
+
+impl Missing {
+    async fn new() -> Missing {
+        let server = Server::new(Setup::manual().without_disk());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..UNCHANGED.end).await;
+        checked.compact().await;
+        settle().await;
+        checked.tenant.evict().await;
+        Missing { server, checked, unread: UNCHANGED }
+    }
+
+    /// Misses so often that the next memtable's records are cached.
+    async fn miss(&mut self) {
+        for page in self.unread.by_ref().rev().take(8) {
+            self.checked.try_check(PageNo(page), self.checked.tip()).await.unwrap();
+        }
+    }
+
+    /// Changes every page twice, and lets that log leave memory.
+    async fn add_delta(&mut self) {
+        self.checked.touch(CHANGED.chain(CHANGED)).await;
+        self.checked.flush().await;
+        settle().await;
+        assert_eq!(self.server.host.usage().log_memory_bytes, 0);
+    }
+
+    async fn add_cached_deltas(&mut self, count: usize) {
+        for _ in 0..count {
+            self.miss().await;
+            self.add_delta().await;
+        }
+    }
+
+    /// Checks the changed pages at `lsn`, and returns the layers that this read from the store.
+    async fn layers_read_at(&self, lsn: Lsn) -> BTreeSet<String> {
+        self.server.bucket.take_log();
+        for page in CHANGED.rev() {
+            self.checked.try_check(PageNo(page), lsn).await.unwrap();
+        }
+        self.server.bucket.take_log().into_iter().filter(is_layer_read).map(|it| it.key).collect()
+    }
+
+    fn hits(&self) -> u64 {
+        self.server.metric("record_cache_hits_total")
+    }
+}
+
+#[test]
+fn a_miss_at_the_tip_reads_only_its_base_while_log_arrives() {
+    simulate(async {
+        let mut tenant = Missing::new().await;
+        let image = tenant.layers_read_at(tenant.checked.tip()).await;
+        assert_eq!(image.len(), 1);
+        tenant.checked.tenant.evict().await;
+        tenant.add_cached_deltas(10).await;
+        tenant.checked.touch(CHANGED).await;
+        assert_eq!(tenant.layers_read_at(tenant.checked.tip()).await, image);
+        assert_eq!(tenant.hits(), CHANGED.end);
+    });
+}
+
+#[test]
+fn a_tenant_that_does_not_miss_caches_no_records() {
+    simulate(async {
+        let mut tenant = Missing::new().await;
+        for _ in 0..3 {
+            tenant.add_delta().await;
+        }
+        assert_eq!(tenant.layers_read_at(tenant.checked.tip()).await.len(), 4);
+        assert_eq!(tenant.hits(), 0);
+    });
+}
+
+/// The count of misses halves at each retirement. So for some deltas the items are only kept current,
+/// and then they are dropped.
+#[test]
+fn cached_records_lack_no_change_when_the_misses_stop_and_begin_again() {
+    let mut hits = Vec::new();
+    for (quiet_deltas, later_deltas) in (0..8).flat_map(|quiet| [(quiet, 0), (quiet, 2)]) {
+        simulate(async {
+            let mut tenant = Missing::new().await;
+            tenant.add_cached_deltas(2).await;
+            for _ in 0..quiet_deltas {
+                tenant.add_delta().await;
+            }
+            tenant.add_cached_deltas(later_deltas).await;
+            tenant.layers_read_at(tenant.checked.tip()).await;
+            hits.extend((later_deltas == 0).then(|| tenant.hits() > 0));
+        });
+    }
+    assert_eq!(hits, [true, true, true, true, false, false, false, false]);
+}
+
+#[test]
+fn a_read_behind_the_tip_takes_only_the_cached_records_up_to_its_position() {
+    simulate(async {
+        let mut tenant = Missing::new().await;
+        tenant.add_cached_deltas(2).await;
+        tenant.checked.fill(CHANGED.step_by(3)).await;
+        tenant.add_cached_deltas(3).await;
+        // A page that is built below the tip is not cached, so each of these reads is a miss.
+        for lsn in (0..tenant.checked.tip().0).step_by(7) {
+            tenant.layers_read_at(Lsn(lsn)).await;
+        }
+        assert!(tenant.hits() > 1000, "{}", tenant.hits());
+    });
+}
+
+#[test]
+fn cached_records_that_begin_below_the_horizon_or_below_an_image_give_exact_pages() {
+    for (deltas_above_the_horizon, compacts) in [(0, false), (0, true), (2, false), (2, true)] {
+        for later_deltas in [0, 2] {
+            simulate(async {
+                let mut tenant = Missing::new().await;
+                tenant.add_cached_deltas(3).await;
+                let horizon = Lsn(tenant.checked.tip().0 - 20);
+                tenant.add_cached_deltas(deltas_above_the_horizon).await;
+                tenant.checked.tenant.raise_horizon(horizon, WAIT).await.unwrap();
+                if compacts {
+                    tenant.checked.compact().await;
+                }
+                tenant.add_cached_deltas(later_deltas).await;
+                tenant.layers_read_at(horizon).await;
+                tenant.layers_read_at(tenant.checked.tip()).await;
+                assert_eq!(tenant.hits() > 0, !compacts || later_deltas > 0);
+            });
+        }
+    }
+}
+
+/// The read keeps its view, in which the newest image is older than the one that the items now rest on.
+#[test]
+fn a_read_that_began_before_a_compaction_and_several_retirements_is_exact() {
+    simulate(async {
+        let mut tenant = Missing::new().await;
+        tenant.add_cached_deltas(2).await;
+        tenant.checked.touch(CHANGED).await;
+        let (handle, lsn) = (tenant.checked.tenant.clone(), tenant.checked.tip());
+        let mut contents = [0xa5; _];
+        let mut pages = [(PageNo(7), &mut contents, false)];
+        let unfinished = handle.begin_read(lsn, &mut pages).unwrap().expect("it is a miss");
+        let mut waiting = Box::pin(read(&handle, &[PageNo(8)], lsn));
+        assert!(poll!(&mut waiting).is_pending());
+
+        for compacts in [false, true, false] {
+            tenant.miss().await;
+            tenant.checked.touch(CHANGED).await;
+            tenant.checked.flush().await;
+            if compacts {
+                tenant.checked.compact().await;
+            }
+            settle().await;
+        }
+        handle.finish_read(unfinished, &mut pages, WAIT).await.unwrap();
+        assert!(contents[..] == tenant.checked.model.page(PageNo(7), lsn));
+        assert!(waiting.await.unwrap()[0] == tenant.checked.model.page(PageNo(8), lsn));
+        tenant.layers_read_at(tenant.checked.tip()).await;
+    });
+}
+
+#[test]
+fn a_tenant_that_comes_back_uses_no_records_from_before_it_left() {
+    simulate(async {
+        let mut tenant = Missing::new().await;
+        tenant.add_cached_deltas(2).await;
+        let neighbour = tenant.server.neighbour();
+        tenant.checked.reattach(&neighbour).await;
+        tenant.checked.touch(CHANGED).await;
+        tenant.checked.flush().await;
+        tenant.checked.reattach(&tenant.server).await;
+        tenant.add_cached_deltas(2).await;
+        tenant.layers_read_at(tenant.checked.tip()).await;
+        assert_eq!(tenant.hits(), CHANGED.end);
+    });
+}
+
+/// Items are evicted, outgrow their limit, and meet bases, long records and chains that are cut.
+#[test]
+fn every_read_is_exact_with_a_cache_far_smaller_than_the_pages() {
+    const PAGES: u64 = 200;
+    for (seed, cache_bytes) in [(1, 100 << 10), (2, 200 << 10), (3, 500 << 10)] {
+        simulate(async {
+            let setup = Setup::roomy().with(|config| config.cache_memory_bytes = cache_bytes);
+            let server = Server::new(setup.layers_of(256 << 10));
+            let mut checked = Checked::create(&server, "a").await;
+            let mut random = fastrand::Rng::with_seed(seed);
+            checked.fill((0..PAGES).filter(|page| page % 10 != 0)).await;
+            for _ in 0..80 {
+                let mut change = || match (PageNo(random.u64(..PAGES)), random.u8(..100)) {
+                    (page, 0) => {
+                        (page, Change::Shift { offset: 9, data: vec![page.0 as u8; 3000] })
+                    }
+                    (page, 1..10) => (page, any_change(&mut random)),
+                    (page, 10..40) => (PageNo(page.0 % 2), delta(&mut random)),
+                    (page, _) => (page, delta(&mut random)),
+                };
+                checked.append(Vec::from_iter((0..60).map(|_| vec![change(), change()]))).await;
+                let Lsn(tip) = checked.tip();
+                let horizon = checked.tenant.progress().horizon.0;
+                for behind in [0, 0, 50, 1000].repeat(10) {
+                    let lsn = Lsn(tip.saturating_sub(random.u64(..=behind)).max(horizon));
+                    checked.try_check(PageNo(random.u64(..PAGES)), lsn).await.unwrap();
+                }
+                match random.u8(..24) {
+                    0 => checked.tenant.evict().await,
+                    1 => checked.compact().await,
+                    2 => checked.tenant.raise_horizon(Lsn(tip - 30), WAIT).await.unwrap(),
+                    3..8 => checked.flush().await,
+                    8..12 => {}
+                    _ => drop((checked.flush().await, settle().await)),
+                }
+            }
+            checked.check_at(checked.tip()).await;
+            let hits = server.metric("record_cache_hits_total");
+            assert!(hits > 500, "{hits}");
+            assert_eq!(server.metric("wrong_cached_pages_total"), 0);
+        });
+    }
+}

@@ -1,0 +1,73 @@
+//! A tenant that was saved in version 1 of the layer format is read, written to and compacted.
+//!
+//! `version-1/` is the bucket that [`write_old_history`] left when it was run at commit d3eb61b, the
+//! last to write that version. A `+` in a file's name stands for a `/` in its key.
+
+use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo};
+
+use crate::checked::{Checked, WAIT};
+use crate::server::{Server, Setup, settle, simulate};
+
+const PAGES: u64 = 12;
+
+/// An image stratum, and above it deltas with bases and small records. The last pages never change again.
+async fn write_old_history(server: &Server) -> Checked {
+    let mut checked = Checked::create(server, "a").await;
+    for round in 0..4 {
+        let entry = |page| {
+            let lsn = 1 + round * PAGES + page;
+            let change = match round == 0 || page == round {
+                true => Change::Image { data: [lsn as u8, 0, 0, 9].repeat(PAGE_BYTES / 4) },
+                false => Change::Shift { offset: page as u16, data: vec![lsn as u8; 3] },
+            };
+            Entry { lsn: Lsn(lsn), changes: vec![(PageNo(page), change)] }
+        };
+        let pages = if round == 0 { 0..PAGES } else { 0..PAGES - 4 };
+        checked.try_append_at(pages.map(entry).collect(), WAIT).await.unwrap();
+        checked.flush().await;
+        if round == 0 {
+            checked.compact().await;
+        }
+    }
+    checked
+}
+
+/// The tenant, attached to a bucket that has only the stored objects.
+async fn attach_old_tenant(server: &Server) -> Checked {
+    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/tenant/version-1");
+    for file in std::fs::read_dir(directory).unwrap().map(Result::unwrap) {
+        let key = file.file_name().to_str().unwrap().replace('+', "/");
+        let object = std::fs::read(file.path()).unwrap();
+        assert!(!key.starts_with("objects/") || object.ends_with(b"\x01\0\0\0TIDELAYR"), "{key}");
+        server.bucket.plant(&key, object);
+    }
+    write_old_history(&Server::new(Setup::manual())).await.successor(server).await
+}
+
+#[test]
+fn every_position_stays_exact_while_old_layers_are_cached_merged_and_made_into_images() {
+    for (makes_images, collects) in [(false, false), (true, false), (true, true)] {
+        simulate(async {
+            let mut server = Server::new(Setup::roomy());
+            let mut checked = attach_old_tenant(&server).await;
+            checked.check_at(checked.tip()).await;
+            checked.check_history().await;
+            for _ in 0..if makes_images { 1 } else { 12 } {
+                checked.touch((0..4).cycle().take(50)).await;
+                checked.flush().await;
+                settle().await;
+            }
+            if collects {
+                checked.tenant.raise_horizon(checked.tip(), WAIT).await.unwrap();
+            }
+            if makes_images {
+                checked.compact().await;
+            }
+            assert!(server.metric("compactions_total") > 0);
+            checked.check_history().await;
+            server.wipe();
+            checked.reattach(&server).await;
+            checked.check_history().await;
+        });
+    }
+}
