@@ -36,6 +36,8 @@ pub struct Options {
     pub scale: f64,
     /// How many connections to each server carry the reads. `None`: two for each of its cores.
     pub connections: Option<usize>,
+    /// Whether the timed reads ask for packed pages.
+    pub packed_pages: bool,
     /// Where to leave the figures by second, and the logs and last metrics of a cluster of its own.
     pub diagnostics_dir: Option<PathBuf>,
 }
@@ -179,7 +181,8 @@ fn launch_options(
 async fn deal(run: &Arc<Run>, cores: &Cores, options: &Options) -> Result<Readers, Error> {
     run.progress.stage("starting", 1);
     let (run, cpus, connections) = (run.clone(), cores.readers.clone(), options.connections);
-    blocking(move || Readers::deal(&run.plan, &cpus, connections)).await
+    let packed_pages = options.packed_pages;
+    blocking(move || Readers::deal(&run.plan, &cpus, connections, packed_pages)).await
 }
 
 async fn perform(

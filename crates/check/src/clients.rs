@@ -406,6 +406,10 @@ impl Actor {
                 Ok(route) => {
                     let door = &self.stage.door;
                     let line = Direct::on(&door.network, route, door.token_for(holder));
+                    // It draws from a copy, so that a seed's other choices stay as they were.
+                    if self.rng.clone().bool() {
+                        line.accept_packed_pages();
+                    }
                     let mut line = line.waiting(DEADLINE / 10);
                     line.patience = DEADLINE;
                     return Some(line);

@@ -43,6 +43,11 @@ impl Direct {
         Direct { wait, ..self.clone() }
     }
 
+    /// Asks for packed pages from now on, for this line and its clones.
+    pub fn accept_packed_pages(&self) {
+        self.connection.accept_packed_pages();
+    }
+
     /// Reads pages.
     pub async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Pages, Error> {
         match self.ask(Operation::Read { lsn, pages: pages.to_vec() }).await? {

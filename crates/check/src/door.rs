@@ -24,9 +24,13 @@ pub struct Door {
 }
 
 impl Door {
+    /// A client with an odd seed asks for packed pages, and one with an even seed does not.
     pub(crate) fn client(&self, seed: u64) -> Result<Client, Error> {
         let (network, credentials) = (self.network.clone(), self.credentials.clone());
-        Client::new(&self.url, ClientOptions { seed, network, credentials, ..Default::default() })
+        let packed_pages = seed % 2 == 1;
+        let options =
+            ClientOptions { seed, packed_pages, network, credentials, ..Default::default() };
+        Client::new(&self.url, options)
     }
 
     /// A token with which to read and write a tenant, if one is needed.

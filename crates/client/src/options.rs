@@ -14,6 +14,9 @@ pub struct ClientOptions {
     pub work_deadline: Duration,
     /// Which connections carry reads. The default is two for each server.
     pub read_connections: ReadConnections,
+    /// Whether it asks servers for packed pages, which take about half the bytes on the wire. The client
+    /// unpacks them, so its user gets plain pages either way. The default is `true`.
+    pub packed_pages: bool,
     /// How many further connections to each server carry log, and as many again long appends.
     /// The default is one.
     pub log_connections: usize,
@@ -32,6 +35,7 @@ impl Default for ClientOptions {
             deadline: Duration::from_secs(10),
             work_deadline: Duration::from_secs(120),
             read_connections: ReadConnections::PerServer(2),
+            packed_pages: true,
             log_connections: 1,
             seed: 0,
             network: Network::default(),

@@ -59,6 +59,7 @@ impl Lane {
 pub(crate) struct Pools {
     network: Network,
     reads: ReadConnections,
+    packed_pages: bool,
     log_connections: usize,
     pools: Mutex<HashMap<String, Weak<Pool>>>,
     retry_budgets: Mutex<HashMap<String, Weak<RetryBudget>>>,
@@ -66,10 +67,11 @@ pub(crate) struct Pools {
 
 impl Pools {
     pub fn new(options: &ClientOptions) -> Self {
-        let ClientOptions { read_connections: reads, log_connections, .. } = *options;
+        let ClientOptions { read_connections: reads, packed_pages, log_connections, .. } = *options;
         Pools {
             network: options.network.clone(),
             reads,
+            packed_pages,
             log_connections,
             pools: Mutex::default(),
             retry_budgets: Mutex::default(),
@@ -108,8 +110,9 @@ impl Pools {
         }
         let slots = (0..size.max(1)).map(|_| Mutex::default()).collect();
         let (network, address) = (self.network.clone(), address.clone());
+        let packed_pages = self.packed_pages && matches!(lane, Lane::Read | Lane::Flood);
         let (is_opened, turn) = Default::default();
-        let pool = Arc::new(Pool { network, address, slots, is_opened, turn });
+        let pool = Arc::new(Pool { network, address, packed_pages, slots, is_opened, turn });
         pools.insert(key, Arc::downgrade(&pool));
         pool
     }
@@ -131,6 +134,7 @@ impl Pools {
 pub(crate) struct Pool {
     network: Network,
     address: String,
+    packed_pages: bool,
     slots: Box<[Mutex<Slot>]>,
     is_opened: AtomicBool,
     /// Held during a pause while the server is lost. Each request that waits for it has a clone.
@@ -173,9 +177,17 @@ impl Pool {
             }
             shortest.1
         });
-        let chosen = self.slots[index].lock().connection(&self.network, &self.address);
+        let chosen = self.slots[index].lock().connection(|| self.open());
         // While that one is being replaced, another may serve, which saves the request a retry.
         chosen.or_else(|error| self.open_connection().ok_or(error))
+    }
+
+    fn open(&self) -> Connection {
+        let connection = Connection::open_on(&self.network, &self.address);
+        if self.packed_pages {
+            connection.accept_packed_pages();
+        }
+        connection
     }
 
     /// Any connection that is open now.
@@ -217,8 +229,7 @@ impl Slot {
 
     fn connection(
         &mut self,
-        network: &Network,
-        address: &str,
+        open: impl FnOnce() -> Connection,
     ) -> Result<Connection, ConnectionError> {
         if let Some(connection) = &self.connection {
             match connection.health() {
@@ -234,7 +245,7 @@ impl Slot {
                 }
             }
         }
-        let connection = self.connection.insert(Connection::open_on(network, address));
+        let connection = self.connection.insert(open());
         self.suspicion.clone().map_or_else(|| Ok(connection.clone()), Err)
     }
 }

@@ -39,8 +39,8 @@ impl From<Lsn> for Position {
 /// One page that was read.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PageRead {
-    /// Its 8,192 bytes. They point into a receive buffer, commonly of 512 KiB, and keep all of it
-    /// alive: copy a page that is to be kept for long.
+    /// Its 8,192 bytes. They keep the other pages of their request alive. Unless they arrived packed,
+    /// they point into a receive buffer, commonly of 512 KiB: copy a page that is to be kept for long.
     pub bytes: Bytes,
     /// Whether the server had to wait for the object store.
     pub waited_on_store: bool,

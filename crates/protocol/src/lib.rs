@@ -4,6 +4,7 @@ pub mod control;
 pub mod http;
 #[cfg(feature = "serving")]
 pub mod openapi;
+mod pages;
 pub mod peers;
 #[cfg(feature = "serving")]
 pub mod serving;

@@ -6,10 +6,11 @@
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tidewell_types::{
-    Cursor, Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Malformed, Mark, PAGE_BYTES,
-    PageNo, TenantName,
+    Cursor, Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Malformed, Mark, PageNo,
+    TenantName,
 };
 
+pub use crate::pages::Pages;
 use crate::token::Token;
 
 /// Opens a connection in each direction: a magic word and the protocol's version.
@@ -23,7 +24,7 @@ pub const MAX_READ_PAGES: usize = 256;
 /// The id of a refusal that answers no request: the server is closing the connection.
 pub const CONNECTION_ID: u64 = 0;
 
-const HEADER_BYTES: usize = 9;
+pub(crate) const HEADER_BYTES: usize = 9;
 
 mod kind {
     pub const PING: u8 = 1;
@@ -33,6 +34,7 @@ mod kind {
     pub const WATCH: u8 = 5;
     pub const TOKEN: u8 = 6;
     pub const CHECKED_APPEND: u8 = 7;
+    pub const ACCEPT_PACKED_PAGES: u8 = 8;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
@@ -98,6 +100,9 @@ pub enum Request {
     Ping,
     /// Adds what a token allows to the rights of this connection, before any later request.
     Token(Token),
+    /// Lets the server send packed pages in answer to this connection's later reads. A server that
+    /// predates them refuses this as `invalid`, and goes on sending plain pages.
+    AcceptPackedPages,
     /// Asks something of one tenant.
     Tenant {
         /// Which tenant.
@@ -155,52 +160,10 @@ pub struct Marks {
     pub horizon: Lsn,
 }
 
-/// The answer to a read: for each page asked for, in order, a byte of flags and the page.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Pages {
-    /// The generation of the attachment that answered.
-    pub generation: Generation,
-    slots: Bytes,
-}
-
-impl Pages {
-    /// The bytes that each page takes in an answer.
-    pub const SLOT_BYTES: usize = 1 + PAGE_BYTES;
-    /// The flag of a page whose read had to wait for the object store.
-    pub const WAITED_ON_STORE: u8 = 1;
-    /// The flag of a page at a position that the answering server has not made durable.
-    pub const NOT_DURABLE: u8 = 2;
-
-    /// Wraps a whole number of slots.
-    pub fn new(generation: Generation, slots: Bytes) -> Result<Self, Malformed> {
-        if !slots.len().is_multiple_of(Self::SLOT_BYTES) {
-            return Err(Malformed("an answer ends in the middle of a page"));
-        }
-        Ok(Pages { generation, slots })
-    }
-
-    /// The size of the whole frame that carries this answer.
-    pub fn frame_bytes(&self) -> usize {
-        size_of::<u32>() + HEADER_BYTES + size_of::<Generation>() + self.slots.len()
-    }
-
-    /// Whether every later owner will answer the same, even if this one has been replaced.
-    pub fn is_durable(&self) -> bool {
-        self.slots.first().is_none_or(|flags| flags & Self::NOT_DURABLE == 0)
-    }
-
-    /// Each page, and whether its read had to wait for the object store.
-    pub fn iter(&self) -> impl ExactSizeIterator<Item = (Bytes, bool)> + '_ {
-        self.slots
-            .chunks_exact(Self::SLOT_BYTES)
-            .map(|slot| (self.slots.slice_ref(&slot[1..]), slot[0] & Self::WAITED_ON_STORE != 0))
-    }
-}
-
 /// A server's response.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
-    /// Answers [`Request::Ping`] and [`Request::Token`].
+    /// Answers [`Request::Ping`], [`Request::Token`] and [`Request::AcceptPackedPages`].
     Pong,
     /// Answers [`Operation::Read`].
     Pages(Pages),
@@ -221,6 +184,9 @@ impl Request {
         let (target, wait_ms, operation) = match self {
             Request::Tenant { target, wait_ms, operation } => (target, wait_ms, operation),
             Request::Ping => return put_frame(out, kind::PING, id, 0, |_| {}),
+            Request::AcceptPackedPages => {
+                return put_frame(out, kind::ACCEPT_PACKED_PAGES, id, 0, |_| {});
+            }
             Request::Token(token) => {
                 let text = token.expose().as_bytes();
                 return put_frame(out, kind::TOKEN, id, 0, |out| out.put_slice(text));
@@ -261,6 +227,9 @@ impl Request {
         if frame.kind == kind::PING {
             return fields.finish().map(|()| Request::Ping);
         }
+        if frame.kind == kind::ACCEPT_PACKED_PAGES {
+            return fields.finish().map(|()| Request::AcceptPackedPages);
+        }
         if frame.kind == kind::TOKEN {
             let token = str::from_utf8(&frame.body).ok().and_then(|text| text.parse().ok());
             return token.map(Request::Token).ok_or(Malformed("its body is not a token"));
@@ -296,8 +265,8 @@ impl Response {
     pub fn encode(self, id: u64, out: &mut BytesMut) -> Bytes {
         match self {
             Response::Pong => put_frame(out, kind::PONG, id, 0, |_| {}),
-            Response::Pages(Pages { generation, slots }) => {
-                put_frame(out, kind::PAGES, id, slots.len(), |out| out.put_u64_le(generation.0));
+            Response::Pages(Pages { generation, slots, .. }) => {
+                Response::encode_start_of_pages(id, generation, slots.len(), out);
                 return slots;
             }
             Response::Marks(marks) => put_frame(out, kind::MARKS, id, 0, |out| marks.put(out)),
@@ -309,6 +278,17 @@ impl Response {
             }),
         }
         Bytes::new()
+    }
+
+    /// Appends the start of a frame of [`Pages`], which `slots_bytes` of slots must follow. It is for a
+    /// server, which has no need to unpack its own answer.
+    pub fn encode_start_of_pages(
+        id: u64,
+        generation: Generation,
+        slots_bytes: usize,
+        out: &mut BytesMut,
+    ) {
+        put_frame(out, kind::PAGES, id, slots_bytes, |out| out.put_u64_le(generation.0));
     }
 
     /// Reads a response.

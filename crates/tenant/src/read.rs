@@ -11,6 +11,7 @@
 //! needs, and a read that finds everything in memory yields only when its [`TimeSlice`] is spent. The
 //! exception is a chain that could not be cut. Its blocks are loaded and applied a window at a time.
 
+mod packed;
 mod trace;
 
 use std::cell::{Cell, RefCell};
@@ -22,10 +23,13 @@ use foldhash::quality::FixedState;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use smallvec::SmallVec;
-use tidewell_cache::{CachedIndex, CachedRecords, Error, LayerGuard, PageCache, PageChain};
+use tidewell_cache::{
+    CachedIndex, CachedPage, CachedRecords, Error, LayerGuard, PageCache, PageChain,
+};
 use tidewell_layer::{Block, Chain, Layer, Version};
 use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo};
 
+pub use self::packed::copy_cached;
 pub use self::trace::{Contribution, Trace, trace_page};
 use crate::memtable::{LongChain, Memtable, MemtableChain, PrefetchStep};
 use crate::shared::context::Context;
@@ -113,13 +117,25 @@ pub fn read_cached(
     slice: &TimeSlice,
 ) -> Option<ReadStats> {
     let (context, watermark) = (&*attachment.context, attachment.watermark.get());
-    let lot = FixedState::default().hash_one((page, lsn));
+    let lot = refresh_lot(page, lsn);
     let stats = read_and_refresh(&*context.redo, view, page, lsn, (watermark, lot), out, slice)?;
+    sample_hit(context, view, page, lsn, slice);
+    Some(stats)
+}
+
+fn refresh_lot(page: PageNo, lsn: Lsn) -> u64 {
+    FixedState::default().hash_one((page, lsn))
+}
+
+fn least_records_for_refresh(lot: u64, found: &CachedPage) -> u64 {
+    lot % REFRESH_COST_RECORDS[usize::from(found.is_slow_to_pack)]
+}
+
+fn sample_hit(context: &Context, view: &View, page: PageNo, lsn: Lsn, slice: &TimeSlice) {
     thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
     if READS.replace((READS.get() + 1) % HIT_SAMPLE) == 0 {
         Read::new(context, page, lsn, slice).record_use_of_files(view);
     }
-    Some(stats)
 }
 
 /// The part of [`read_cached`] that uses the page cache. It may refresh the cached page on the way,
@@ -137,7 +153,7 @@ pub fn read_and_refresh(
     let pages = view.page_cache.as_ref()?;
     let found = pages.read(redo, page, lsn, out)?;
     let up_to = watermark.min(view.held_at.unwrap_or(lsn)).min(lsn);
-    let least_records = lot % REFRESH_COST_RECORDS[usize::from(found.is_slow_to_pack)];
+    let least_records = least_records_for_refresh(lot, &found);
     let refresh = Refresh { up_to, least_records, pages };
     bring_forward(redo, view, page, found.changed_at..lsn, Some(refresh), out, slice)
 }

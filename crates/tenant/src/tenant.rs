@@ -18,7 +18,7 @@ use crate::gc::retention;
 use crate::gc::sweep;
 use crate::heat;
 use crate::ingest;
-use crate::read::{Trace, prefetch_reads, read_cached, read_from_layers, trace_page};
+use crate::read::{Trace, copy_cached, prefetch_reads, read_cached, read_from_layers, trace_page};
 use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::{Attachment, Progress};
@@ -163,7 +163,7 @@ impl Tenant {
         if !self.0.has_ingested(lsn) {
             Box::pin(self.wait_for_log(lsn, wait)).await?;
         }
-        match self.begin_read(lsn, pages)? {
+        match self.begin_read(lsn, pages, &mut [])? {
             None => Ok(()),
             Some(unfinished) => Box::pin(self.finish_read(unfinished, pages, wait)).await,
         }
@@ -171,10 +171,13 @@ impl Tenant {
 
     /// The part of [`Tenant::read`] that never waits, which for most reads is all of it. It builds the
     /// pages that are cached, for one time slice. `lsn` must have been [ingested](Tenant::has_ingested).
+    ///
+    /// A page that has a flag in `is_packed` may be left as a packed page, and its flag is then set.
     pub fn begin_read(
         &self,
         lsn: Lsn,
         pages: &mut [(PageNo, &mut Page, bool)],
+        is_packed: &mut [bool],
     ) -> Result<Option<UnfinishedRead>, Error> {
         let attachment = &*self.0;
         assert!(attachment.has_ingested(lsn), "a read must wait for its position");
@@ -184,7 +187,7 @@ impl Tenant {
         attachment.watermark.record_read(lsn);
         heat::record_read(attachment, &view.index, lsn, pages.iter().map(|page| page.0));
         let (slice, mut missing) = (TimeSlice::default(), SmallVec::new());
-        let tried = self.read_cached_pages(&view, lsn, pages, 0, &mut missing, &slice);
+        let tried = self.read_cached_pages(&view, lsn, (pages, is_packed), 0, &mut missing, &slice);
         if missing.is_empty() && tried == pages.len() {
             return Ok(None);
         }
@@ -203,7 +206,7 @@ impl Tenant {
         slice.charge(records);
         while tried < pages.len() {
             slice.yield_if_spent().await;
-            tried = self.read_cached_pages(view, lsn, pages, tried, &mut missing, slice);
+            tried = self.read_cached_pages(view, lsn, (pages, &mut []), tried, &mut missing, slice);
         }
         let read = async {
             if let [only] = missing[..] {
@@ -223,7 +226,7 @@ impl Tenant {
         &self,
         view: &View,
         lsn: Lsn,
-        pages: &mut [(PageNo, &mut Page, bool)],
+        (pages, is_packed): (&mut [(PageNo, &mut Page, bool)], &mut [bool]),
         first: usize,
         missing: &mut Places,
         slice: &TimeSlice,
@@ -236,7 +239,10 @@ impl Tenant {
                 prefetch_reads(view, pages[at..].iter().take(PAGES_AT_ONCE).map(|page| page.0));
             }
             let (page, out, _) = &mut pages[at];
-            match read_cached(&self.0, view, *page, lsn, out, slice) {
+            let copied = is_packed.get_mut(at).and_then(|is_packed| {
+                copy_cached(&self.0, view, *page, lsn, out, slice).inspect(|_| *is_packed = true)
+            });
+            match copied.or_else(|| read_cached(&self.0, view, *page, lsn, out, slice)) {
                 Some(stats) => self.0.context.metrics.reads.record_read(&stats, None),
                 None => missing.push(at),
             }

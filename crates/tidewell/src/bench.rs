@@ -33,6 +33,9 @@ pub struct Args {
     /// Spread the reads over this many connections a server, up to one for each tenant
     #[arg(long, value_name = "N")]
     connections: Option<NonZeroUsize>,
+    /// Read as a client that does not ask for packed pages
+    #[arg(long)]
+    plain_pages: bool,
     /// Multiply every rate of reads and of log by this; thresholds stay as they are
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = positive)]
     scale: f64,
@@ -128,6 +131,7 @@ pub fn run(args: Args) -> Result<()> {
         seed: args.seed,
         scale: args.scale,
         connections: args.connections.map(NonZeroUsize::get),
+        packed_pages: !args.plain_pages,
         diagnostics_dir: args.diagnostics,
     };
     crate::allocator::keep_freed_memory();

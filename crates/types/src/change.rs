@@ -4,6 +4,9 @@ use bytes::Bytes;
 
 use crate::{Cursor, InvalidRecord, PAGE_BYTES, Page, Redo};
 
+/// The byte that precedes the page in the record of an image.
+pub const IMAGE_KIND: u8 = IMAGE;
+
 const IMAGE: u8 = 0;
 const PATCH: u8 = 1;
 const ADD: u8 = 2;

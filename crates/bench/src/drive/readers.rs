@@ -41,7 +41,10 @@ const QUERIES_A_TURN: usize = 32;
 const CONNECTIONS_A_CORE: usize = 2;
 
 /// The threads' work, before they have started.
-pub struct Readers(Vec<Share>);
+pub struct Readers {
+    shares: Vec<Share>,
+    packed_pages: bool,
+}
 
 struct Share {
     sheet: Sheet,
@@ -60,7 +63,12 @@ pub(super) struct Connected {
 impl Readers {
     /// Deals the queries to a thread for each element of `cpus`, or to fewer if there are to be
     /// fewer `connections` to a server.
-    pub fn deal(plan: &Plan, cpus: &[Vec<usize>], connections: Option<usize>) -> Readers {
+    pub fn deal(
+        plan: &Plan,
+        cpus: &[Vec<usize>],
+        connections: Option<usize>,
+        packed_pages: bool,
+    ) -> Readers {
         let mut tenants_on = vec![0; plan.workload.cluster.servers];
         plan.tenants.iter().for_each(|tenant| tenants_on[tenant.first_server] += 1);
         let one_each = connections >= tenants_on.into_iter().max();
@@ -85,18 +93,19 @@ impl Readers {
             };
             Share { sheet, cpus: cpus[thread].clone(), connections }
         };
-        Readers((0..threads).into_par_iter().map(share).collect())
+        Readers { shares: (0..threads).into_par_iter().map(share).collect(), packed_pages }
     }
 
     pub(super) async fn connect(self, run: &Arc<Run>, reach: &Reach) -> Result<Connected, Error> {
         let (go, ended) = (watch::Sender::new(false), Arc::<AtomicU64>::default());
         let (mut all_ready, mut all_done) = (Vec::new(), Vec::new());
-        for (number, share) in self.0.into_iter().enumerate() {
+        for (number, share) in self.shares.into_iter().enumerate() {
             let ((ready, is_ready), (done, is_done)) = (oneshot::channel(), oneshot::channel());
             all_ready.push(is_ready);
             all_done.push(is_done);
             let options = ClientOptions {
                 read_connections: share.connections,
+                packed_pages: self.packed_pages,
                 seed: run.plan.seed.named("readers").at(number as u64).0,
                 ..ClientOptions::default()
             };

@@ -10,7 +10,9 @@
 use std::sync::Arc;
 
 use tidewell_memory::sync::RwLock;
-use tidewell_types::{Cursor, Lsn, Page, PageNo, Record, Redo, pack, was_slow_to_pack};
+use tidewell_types::{
+    Cursor, Lsn, PackedPageWriter, Page, PageNo, Record, Redo, pack, was_slow_to_pack,
+};
 
 use crate::memory::cache::{MemoryCache, Owner};
 use crate::memory::slab::{CELL_BYTES, MAX_ITEM_BYTES, Place, with_item_buffer};
@@ -47,6 +49,8 @@ pub struct CachedPage {
     pub changed_at: Lsn,
     /// Whether it would be slow to pack again.
     pub is_slow_to_pack: bool,
+    /// Whether records follow its base.
+    pub has_records: bool,
 }
 
 impl PageCache {
@@ -110,6 +114,23 @@ impl PageCache {
         place.item().filter(|(label, _)| label.lsn <= lsn)?;
         place.record_hit();
         restore(place, redo, out)
+    }
+
+    /// As [`PageCache::read`], but it copies the base and the records as they are, if they fit.
+    pub fn copy(&self, page: PageNo, lsn: Lsn, out: &mut PackedPageWriter) -> Option<CachedPage> {
+        let mut place = self.place(page);
+        let (label, _) = place.item().filter(|(label, _)| label.lsn <= lsn)?;
+        with_item_buffer(|buffer| {
+            let (base, records) = place.copy_to(buffer)?.split_at(label.first_bytes.into());
+            place.record_hit();
+            drop(place);
+            out.push(Record::PackedBase(base)).and_then(|()| out.extend(records)).ok()?;
+            Some(CachedPage {
+                changed_at: label.lsn,
+                is_slow_to_pack: was_slow_to_pack(base),
+                has_records: !records.is_empty(),
+            })
+        })
     }
 
     /// As [`PageCache::read`] at any position, without counting that as a use. Returns the position
@@ -193,7 +214,11 @@ fn restore(mut place: Place, redo: &dyn Redo, out: &mut Page) -> Option<CachedPa
         while let Ok(length) = records.u16() {
             redo.apply(records.take(length.into()).expect(INTACT), out).expect(INTACT);
         }
-        Some(CachedPage { changed_at: label.lsn, is_slow_to_pack: was_slow_to_pack(base) })
+        Some(CachedPage {
+            changed_at: label.lsn,
+            is_slow_to_pack: was_slow_to_pack(base),
+            has_records: false,
+        })
     })
 }
 

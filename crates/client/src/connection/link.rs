@@ -26,9 +26,10 @@ use crate::fair_queue::{Origin, QueueKey};
 
 const OUTBOX_BYTES: usize = 4 << 20;
 /// Ids that no call has, because their serial number is 0: the ping that asks whether the server is
-/// alive, and the window's probe.
+/// alive, the window's probe, and the request for packed pages.
 pub(super) const PING_ID: u64 = 1;
 const PROBE_ID: u64 = 2;
+const PACKED_PAGES_ID: u64 = 3;
 /// Finding overdue calls visits every call. So it is not done more often than this, nor again
 /// before a microsecond for each call has passed.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
@@ -231,6 +232,15 @@ impl Link {
         drop(state);
         driver.into_iter().for_each(Waker::wake);
         Ok(Some(Ticket { link: self, key: Some(key) }))
+    }
+
+    /// Queues the request for packed pages. Nothing waits for its response, since reads work either way.
+    pub fn accept_packed_pages(&self) {
+        let mut state = self.state.lock();
+        Request::AcceptPackedPages.encode(PACKED_PAGES_ID, &mut state.outbox);
+        let driver = state.driver.take();
+        drop(state);
+        driver.into_iter().for_each(Waker::wake);
     }
 
     /// Waits until the outbox is not full.

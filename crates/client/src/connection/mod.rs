@@ -67,6 +67,12 @@ impl Connection {
         Connection(Arc::new(CloseOnDrop(link)))
     }
 
+    /// Lets the server answer later reads with packed pages, which the connection unpacks. A server
+    /// that predates packed pages goes on sending plain ones.
+    pub fn accept_packed_pages(&self) {
+        self.0.0.accept_packed_pages();
+    }
+
     /// Sends a request and waits for its response, which may be a refusal.
     ///
     /// If the future is dropped the request may still be sent, and its response is thrown away.

@@ -3,7 +3,9 @@
 
 use std::cell::RefCell;
 
+use bytes::Bytes;
 use tidewell_protocol::wire::Pages;
+use tidewell_types::{IMAGE_KIND, PackedPageWriter, pack_quickly, packed_page_bytes};
 
 /// Answers of up to this many pages are reused.
 const MOST_PAGES: usize = 16;
@@ -24,6 +26,38 @@ impl Buffer {
     pub fn slots(&mut self) -> &mut [[u8; Pages::SLOT_BYTES]] {
         self.0.as_chunks_mut().0
     }
+
+    /// Closes the gaps that packed pages leave in their slots, and returns the answer.
+    pub fn into_answer(mut self) -> Bytes {
+        let mut end = 0;
+        for at in 0..self.slots().len() {
+            let [flags, page @ ..] = &self.slots()[at];
+            let is_packed = flags & Pages::PACKED != 0;
+            let bytes = if is_packed { 1 + packed_page_bytes(page) } else { Pages::SLOT_BYTES };
+            let start = at * Pages::SLOT_BYTES;
+            if start != end {
+                self.0.copy_within(start..start + bytes, end);
+            }
+            end += bytes;
+        }
+        let mut answer = Bytes::from_owner(self);
+        answer.truncate(end);
+        answer
+    }
+}
+
+/// Leaves the runs of zeros out of a slot's plain page, and tells whether that made it shorter. LZ4
+/// would cost more than the rest of the read. The slot's flags are overwritten.
+pub fn pack_slot(slot: &mut [u8; Pages::SLOT_BYTES]) -> bool {
+    thread_local!(static PACKED: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+    // A page behind this byte is the record of its image.
+    slot[0] = IMAGE_KIND;
+    PACKED.with_borrow_mut(|base| {
+        base.clear();
+        pack_quickly(slot, base);
+        let [_, page @ ..] = slot;
+        PackedPageWriter::write_base(base, page).is_ok()
+    })
 }
 
 impl AsRef<[u8]> for Buffer {

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
 use tidewell_tenant::{Progress, Tenant, UnfinishedRead};
-use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
+use tidewell_types::{Error, ErrorCode, Generation, Lsn, Page, PageNo};
 use tokio::time::Instant;
 
 use crate::admission::budget::Reservation;
 use crate::server::{Server, ServerRef};
-use crate::wire::buffer::Buffer;
+use crate::wire::buffer::{Buffer, pack_slot};
 
 /// A request for pages that has not begun.
 pub struct Read {
@@ -22,6 +22,21 @@ pub struct Read {
     pub wait_until: Instant,
     /// The memory for its answer, if that was reserved when it was admitted.
     pub reserved: Option<Reservation>,
+    /// Whether its client has asked for packed pages.
+    pub may_pack: bool,
+}
+
+/// The pages of a read that has begun.
+pub struct Begun {
+    buffer: Buffer,
+    /// Which pages the tenant has left packed. It is empty unless the read may pack.
+    is_packed: SmallVec<[bool; 16]>,
+}
+
+/// The answer to a read, as it goes on the wire.
+pub struct Answer {
+    pub generation: Generation,
+    pub slots: Bytes,
 }
 
 impl Read {
@@ -42,34 +57,39 @@ impl Read {
     }
 
     /// Builds the pages that need no waiting, in the very buffer that is sent.
-    pub fn begin(&self, tenant: &Tenant) -> Result<(Buffer, Option<UnfinishedRead>), Error> {
+    pub fn begin(&self, tenant: &Tenant) -> Result<(Begun, Option<UnfinishedRead>), Error> {
         let mut buffer = Buffer::of_slots(self.pages.len());
-        let unfinished = tenant.begin_read(self.lsn, &mut self.pages_in(&mut buffer))?;
-        Ok((buffer, unfinished))
+        let mut is_packed = smallvec![false; if self.may_pack { self.pages.len() } else { 0 }];
+        let unfinished =
+            tenant.begin_read(self.lsn, &mut self.pages_in(&mut buffer), &mut is_packed)?;
+        Ok((Begun { buffer, is_packed }, unfinished))
     }
 
     /// Builds the other pages.
     pub async fn finish(
         &self,
         tenant: &Tenant,
-        mut buffer: Buffer,
+        mut begun: Begun,
         unfinished: UnfinishedRead,
-    ) -> Result<Pages, Error> {
-        let mut pages = self.pages_in(&mut buffer);
+    ) -> Result<Answer, Error> {
+        let mut pages = self.pages_in(&mut begun.buffer);
         let wait = self.wait_until.saturating_duration_since(Instant::now());
         tenant.finish_read(unfinished, &mut pages, wait).await?;
         let waited_on_store = SmallVec::<[_; 16]>::from_iter(pages.into_iter().map(|page| page.2));
-        Ok(self.answer(tenant, buffer, &waited_on_store))
+        Ok(self.answer(tenant, begun, &waited_on_store))
     }
 
-    /// Sets the flags of a buffer whose pages are all built. `waited_on_store` is empty if none did.
-    pub fn answer(&self, tenant: &Tenant, mut buffer: Buffer, waited_on_store: &[bool]) -> Pages {
-        let durability = if tenant.is_durable(self.lsn) { 0 } else { Pages::NOT_DURABLE };
-        for (at, [flag, ..]) in buffer.slots().iter_mut().enumerate() {
-            let has_waited = waited_on_store.get(at) == Some(&true);
-            *flag = durability | if has_waited { Pages::WAITED_ON_STORE } else { 0 };
+    /// Sets the flags of pages that are all built. `waited_on_store` is empty if none did.
+    pub fn answer(&self, tenant: &Tenant, mut begun: Begun, waited_on_store: &[bool]) -> Answer {
+        let flag = |is_set, flag| if is_set { flag } else { 0 };
+        let durability = flag(!tenant.is_durable(self.lsn), Pages::NOT_DURABLE);
+        for (at, slot) in begun.buffer.slots().iter_mut().enumerate() {
+            let is_packed = self.may_pack && (begun.is_packed[at] || pack_slot(slot));
+            slot[0] = durability
+                | flag(waited_on_store.get(at) == Some(&true), Pages::WAITED_ON_STORE)
+                | flag(is_packed, Pages::PACKED);
         }
-        Pages::new(tenant.generation(), Bytes::from_owner(buffer)).expect("they are whole slots")
+        Answer { generation: tenant.generation(), slots: begun.buffer.into_answer() }
     }
 
     fn pages_in<'a>(&self, buffer: &'a mut Buffer) -> SmallVec<[(PageNo, &'a mut Page, bool); 8]> {

@@ -10,6 +10,8 @@ use tidewell_net::Stream;
 use tidewell_protocol::wire::Response;
 use tokio::io::AsyncWrite;
 
+use crate::wire::handler::Answer;
+
 /// A connection builds no more answers, and reads no more requests, while this much is unsent.
 pub const FULL_BYTES: usize = 128 << 10;
 const PIECES_PER_WRITE: usize = 128;
@@ -31,10 +33,23 @@ impl Outbox {
     }
 
     pub fn push(&mut self, id: u64, response: Response) {
+        let pages = response.encode(id, self.room_for_header());
+        self.push_header_and(pages);
+    }
+
+    pub fn push_pages(&mut self, id: u64, Answer { generation, slots }: Answer) {
+        Response::encode_start_of_pages(id, generation, slots.len(), self.room_for_header());
+        self.push_header_and(slots);
+    }
+
+    fn room_for_header(&mut self) -> &mut BytesMut {
         if self.headers.capacity() < 128 {
             self.headers.reserve(2048);
         }
-        let pages = response.encode(id, &mut self.headers);
+        &mut self.headers
+    }
+
+    fn push_header_and(&mut self, pages: Bytes) {
         for piece in [self.headers.split().freeze(), pages] {
             if !piece.is_empty() {
                 self.bytes += piece.len();

@@ -31,7 +31,7 @@ use crate::admission::budget::{Reservation, WaitKind};
 use crate::admission::caller::Caller;
 use crate::admission::read_queue::{Next, ReadQueue};
 use crate::server::ServerRef;
-use crate::wire::handler::{Read, answer_log_request, refusal};
+use crate::wire::handler::{Answer, Read, answer_log_request, refusal};
 use crate::wire::outbox::{self, Outbox};
 
 /// A turn ends after this many steps, or when the outbox is full. Running, resuming or refusing a
@@ -49,7 +49,8 @@ const FUTURE_BYTES: usize = 2 << 10;
 
 /// How the wait of a read ends.
 enum Resumed {
-    Answered(Response),
+    Answered(Answer),
+    Refused(Error),
     /// Its tenant is attached and its position is ingested, so it goes back into the queue.
     Ready(Read),
 }
@@ -90,6 +91,8 @@ pub struct Requests {
     pub outbox: Outbox,
     /// Whether the connection runs on a thread that answers reads.
     pub is_among_reads: bool,
+    /// Whether the client has asked for packed pages.
+    may_pack: bool,
     queue: ReadQueue<(u64, Read, Reservation)>,
     waiting_reads: FuturesUnordered<BoxFuture<'static, (u64, Resumed)>>,
     log_tasks: JoinSet<(u64, Response, Reservation)>,
@@ -103,6 +106,7 @@ impl Requests {
             caller,
             outbox: Outbox::default(),
             is_among_reads: false,
+            may_pack: false,
             queue: ReadQueue::default(),
             waiting_reads: FuturesUnordered::new(),
             log_tasks: JoinSet::new(),
@@ -140,6 +144,10 @@ impl Requests {
                 self.admit_operation(id, target, wait, operation, now)
             }
             Ok(Request::Ping) => return self.outbox.push(id, Response::Pong),
+            Ok(Request::AcceptPackedPages) => {
+                self.may_pack = true;
+                return self.outbox.push(id, Response::Pong);
+            }
             Ok(Request::Token(token)) => (self.caller.present(&self.server.admission, &token))
                 .map(|()| self.outbox.push(id, Response::Pong)),
             Err(why) => Err(Error::invalid(format!("the request is malformed: {why}"))),
@@ -199,7 +207,8 @@ impl Requests {
             reserved =
                 Some(self.reserve(WaitKind::ActiveRead, &target.tenant, active_bytes(&pages)));
         }
-        let read = Read { target, lsn, pages, wait_until: now + wait, reserved };
+        let (wait_until, may_pack) = (now + wait, self.may_pack);
+        let read = Read { target, lsn, pages, wait_until, reserved, may_pack };
         if self.queue.is_empty() && !self.is_turn_over() {
             return self.run(id, read);
         }
@@ -238,9 +247,9 @@ impl Requests {
         {
             return Err(self.no_room(WaitKind::ActiveRead));
         }
-        let (buffer, unfinished) = read.begin(&tenant)?;
+        let (begun, unfinished) = read.begin(&tenant)?;
         let Some(unfinished) = unfinished else {
-            self.outbox.push(id, Response::Pages(read.answer(&tenant, buffer, &[])));
+            self.outbox.push_pages(id, read.answer(&tenant, begun, &[]));
             return Ok(());
         };
         let bytes = if read.reserved.is_some() { 0 } else { active_bytes(&read.pages) };
@@ -248,8 +257,8 @@ impl Requests {
         let steps = self.steps.clone();
         self.waiting_reads.push(Box::pin(async move {
             let _reservation = reservation;
-            let answer = steps.limit(pin!(read.finish(&tenant, buffer, unfinished))).await;
-            (id, Resumed::Answered(answer.map_or_else(refusal, Response::Pages)))
+            let answer = steps.limit(pin!(read.finish(&tenant, begun, unfinished))).await;
+            (id, answer.map_or_else(Resumed::Refused, Resumed::Answered))
         }));
         Ok(())
     }
@@ -261,7 +270,7 @@ impl Requests {
         let ready = self.steps.clone().limit(Box::pin(read.wait_until_ready(self.server.clone())));
         self.waiting_reads.push(Box::pin(async move {
             let _reservation = reservation;
-            (id, ready.await.map_or_else(|it| Resumed::Answered(refusal(it)), Resumed::Ready))
+            (id, ready.await.map_or_else(Resumed::Refused, Resumed::Ready))
         }));
         Ok(())
     }
@@ -272,7 +281,8 @@ impl Requests {
             return false;
         };
         match resumed {
-            Resumed::Answered(response) => self.outbox.push(id, response),
+            Resumed::Answered(answer) => self.outbox.push_pages(id, answer),
+            Resumed::Refused(error) => self.outbox.push(id, refusal(error)),
             Resumed::Ready(read) => self.enqueue(id, read, now),
         }
         true

@@ -40,6 +40,8 @@ pub struct User {
     pub client: Client,
     pub network: Network,
     controllers: Vec<String>,
+    /// Whether it asks for packed pages, as half of all users do.
+    packed_pages: bool,
 }
 
 /// A user who has found one incarnation of a tenant.
@@ -121,13 +123,12 @@ impl User {
     pub fn new(life: &Life, plan: &Plan, deadline: Duration) -> User {
         let (network, mut controllers) = (network_of(life), controller_urls(plan));
         controllers.rotate_left(dice::index(0..plan.controllers.into()));
-        let options = ClientOptions {
-            seed: dice::number(..),
-            network: network.clone(),
-            ..Default::default()
-        };
+        let seed = dice::number(..);
+        let packed_pages = seed % 2 == 1;
+        let options =
+            ClientOptions { seed, packed_pages, network: network.clone(), ..Default::default() };
         let client = Client::new(&controllers.join(","), options).expect("the URLs are valid");
-        User { client: client.with_deadline(deadline), network, controllers }
+        User { client: client.with_deadline(deadline), network, controllers, packed_pages }
     }
 
     pub async fn find(&self, name: &TenantName) -> Option<(Tenant, Id)> {

@@ -70,7 +70,11 @@ pub struct Line {
 
 impl Line {
     pub fn open(job: &Job, route: Route) -> Line {
-        Line { connection: Connection::open_on(&job.user.network, &route.address), route }
+        let connection = Connection::open_on(&job.user.network, &route.address);
+        if job.user.packed_pages {
+            connection.accept_packed_pages();
+        }
+        Line { connection, route }
     }
 
     /// `None` if the connection has failed, or the server is silent.

@@ -163,7 +163,8 @@ fn a_read_that_began_before_a_compaction_and_several_retirements_is_exact() {
         let (handle, lsn) = (tenant.checked.tenant.clone(), tenant.checked.tip());
         let mut contents = [0xa5; _];
         let mut pages = [(PageNo(7), &mut contents, false)];
-        let unfinished = handle.begin_read(lsn, &mut pages).unwrap().expect("it is a miss");
+        let unfinished =
+            handle.begin_read(lsn, &mut pages, &mut []).unwrap().expect("it is a miss");
         let mut waiting = Box::pin(read(&handle, &[PageNo(8)], lsn));
         assert!(poll!(&mut waiting).is_pending());
 

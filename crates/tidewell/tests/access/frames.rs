@@ -17,7 +17,7 @@ enum Right {
 /// A new kind of request does not compile until it is named here. Add it to `samples` as well.
 fn needed_for(request: &Request) -> Right {
     match request {
-        Request::Ping | Request::Token(_) => Right::None,
+        Request::Ping | Request::Token(_) | Request::AcceptPackedPages => Right::None,
         Request::Tenant { operation, .. } => match operation {
             Operation::Read { .. } | Operation::Watch { .. } => Right::Read,
             Operation::Append { .. } | Operation::Flush { .. } => Right::Write,
@@ -35,7 +35,8 @@ async fn samples(rig: &Rig) -> Vec<Request> {
     entry(&shop, tip.lsn.0 + 2).encode(&mut more).unwrap();
     let middle = scan_log(tip, &entries, |_| Ok(())).unwrap();
     let end = scan_log(middle, &more, |_| Ok(())).unwrap();
-    let mut samples = vec![Request::Ping, Request::Token(rig.token(Scope::Write(name("other"))))];
+    let token = Request::Token(rig.token(Scope::Write(name("other"))));
+    let mut samples = vec![Request::Ping, token, Request::AcceptPackedPages];
     for operation in [
         Operation::Read { lsn: tip.lsn, pages: vec![PageNo(0)] },
         Operation::Watch { durable_above: Lsn(0) },

@@ -96,7 +96,9 @@ fn rows_are_checked_and_their_traffic_is_counted() {
         cluster = { cores = 1, disk_mb = 200, memory_mb = 400, timeout_ms = 60000 }
         group = [{ name = 'a', tenants = 5, content = 'rows', mix = { patch = 1 }, batch = 4 }]
         phase = [{ name = 'p', seconds = 1, reads = { a = 1000 }, ingest = { a = 1 } }]";
-    let finished = Bench::new(workload).run();
+    let mut bench = Bench::new(workload);
+    bench.command.arg("--plain-pages");
+    let finished = bench.run();
     assert_eq!(finished.failures(), [""; 0]);
     let figure = |key: &str| finished.figure(&format!("phase.p.{key}"));
     let bytes = |key: &str| (figure(key) * 1e6).round();
@@ -104,6 +106,21 @@ fn rows_are_checked_and_their_traffic_is_counted() {
     assert_eq!(bytes("answer_mb"), figure("reads_ok") / 4.0 * (21.0 + 4.0 * 8193.0));
     assert_eq!(bytes("ingest_mb"), figure("log_records") * 124.0);
     assert!(finished.report.get("phase.p.disk_reads").is_some());
+}
+
+#[test]
+fn packed_pages_are_checked_and_counted_as_they_are_on_the_wire() {
+    for content in ["noise", "rows"] {
+        let finished = Bench::new(&format!(
+            "cluster = {{ cores = 1, disk_mb = 200, memory_mb = 400, timeout_ms = 60000 }}
+            group = [{{ name = 'a', content = '{content}', batch = 4 }}]
+            phase = [{{ name = 'p', seconds = 1, reads = {{ a = 1000 }}, ingest = {{ a = 0.02 }} }}]"
+        ))
+        .run();
+        assert_eq!(finished.failures(), [""; 0]);
+        let bytes = finished.figure("run.answer_mb") * 1e6 / finished.figure("run.reads_ok");
+        assert!((4000.0..5500.0).contains(&bytes), "{content}: {bytes}");
+    }
 }
 
 #[test]
