@@ -469,7 +469,7 @@ impl<'a> Read<'a> {
         let mut apply = |Version { lsn, record, .. }: Version| {
             (records, changed_at) = (records + 1, Some(lsn));
             slice.charge(1);
-            self.to_cache.iter_mut().for_each(|chain| chain.push(record));
+            self.to_cache.iter_mut().for_each(|chain| chain.push(lsn, record));
             record.apply(redo, out)
         };
         for step in self.steps.iter_mut().rev() {

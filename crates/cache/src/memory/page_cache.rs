@@ -1,11 +1,12 @@
 //! The materialized pages of one attachment, as they are kept in memory.
 //!
 //! ```text
-//! item = packed_base (length:u16 record{length})*
+//! item = packed_base [first_lsn:u64 (length:u16 record{length})+]
 //! ```
 //!
 //! Packing is the dearest step in a page's life, so it is seldom repeated. The base is copied as it
 //! is from a memtable or a layer, and later records are noted after it until they are too many.
+//! `first_lsn` is the position of the first of those records.
 
 use std::sync::Arc;
 
@@ -15,11 +16,12 @@ use tidewell_types::{
 };
 
 use crate::memory::cache::{MemoryCache, Owner};
-use crate::memory::slab::{CELL_BYTES, MAX_ITEM_BYTES, Place, with_item_buffer};
+use crate::memory::slab::{CELL_BYTES, Label, MAX_ITEM_BYTES, Place, with_item_buffer};
 
 /// The records that may follow a base, if it was quick to pack and if it was slow. Beyond that, their
 /// memory and applying them at every read cost more than packing the page anew.
 const MOST_RECORD_BYTES: [usize; 2] = [CELL_BYTES, 2 * CELL_BYTES];
+const LSN_BYTES: usize = size_of::<Lsn>();
 const INTACT: &str = "it has passed its checksum";
 
 /// The materialized pages of one attachment. Any of them may be forgotten at any time.
@@ -49,8 +51,8 @@ pub struct CachedPage {
     pub changed_at: Lsn,
     /// Whether it would be slow to pack again.
     pub is_slow_to_pack: bool,
-    /// Whether records follow its base.
-    pub has_records: bool,
+    /// The position of the first record after its base, if there is one.
+    pub first_record_lsn: Option<Lsn>,
 }
 
 impl PageCache {
@@ -121,15 +123,11 @@ impl PageCache {
         let mut place = self.place(page);
         let (label, _) = place.item().filter(|(label, _)| label.lsn <= lsn)?;
         with_item_buffer(|buffer| {
-            let (base, records) = place.copy_to(buffer)?.split_at(label.first_bytes.into());
+            let (found, base, records) = split_item(label, place.copy_to(buffer)?);
             place.record_hit();
             drop(place);
             out.push(Record::PackedBase(base)).and_then(|()| out.extend(records)).ok()?;
-            Some(CachedPage {
-                changed_at: label.lsn,
-                is_slow_to_pack: was_slow_to_pack(base),
-                has_records: !records.is_empty(),
-            })
+            Some(found)
         })
     }
 
@@ -180,17 +178,17 @@ impl PageCache {
     #[must_use]
     pub fn extend(&self, page: PageNo, after: Lsn, changed_at: Lsn, records: &PageChain) -> bool {
         let place = self.place(page);
-        let fits = place.item().is_some_and(|(label, bytes)| {
+        let more = place.item().and_then(|(label, bytes)| {
             let base_bytes = usize::from(label.first_bytes);
+            // An item has the position of its first record only.
+            let more = records.bytes.get(if bytes > base_bytes { LSN_BYTES } else { 0 }..)?;
             let is_slow = || was_slow_to_pack(&[place.byte(base_bytes - 1)]);
-            label.lsn == after
+            let fits = label.lsn == after
                 && !records.is_overlong
-                && may_follow(base_bytes, bytes + records.bytes.len(), is_slow)
+                && may_follow(base_bytes, bytes + more.len(), is_slow);
+            fits.then_some(more)
         });
-        if fits {
-            place.append(changed_at, &records.bytes);
-        }
-        fits
+        more.map(|more| place.append(changed_at, more)).is_some()
     }
 
     fn place(&self, page: PageNo) -> Place<'_> {
@@ -207,19 +205,23 @@ fn may_follow(base_bytes: usize, bytes: usize, is_slow_to_pack: impl FnOnce() ->
 fn restore(mut place: Place, redo: &dyn Redo, out: &mut Page) -> Option<CachedPage> {
     let (label, _) = place.item()?;
     with_item_buffer(|buffer| {
-        let (base, records) = place.copy_to(buffer)?.split_at(label.first_bytes.into());
+        let (found, base, records) = split_item(label, place.copy_to(buffer)?);
         drop(place);
         Record::PackedBase(base).apply(redo, out).expect(INTACT);
         let mut records = Cursor::new(records);
         while let Ok(length) = records.u16() {
             redo.apply(records.take(length.into()).expect(INTACT), out).expect(INTACT);
         }
-        Some(CachedPage {
-            changed_at: label.lsn,
-            is_slow_to_pack: was_slow_to_pack(base),
-            has_records: false,
-        })
+        Some(found)
     })
+}
+
+/// What an item says of its page, its base, and its records with their lengths.
+fn split_item(label: Label, item: &[u8]) -> (CachedPage, &[u8], &[u8]) {
+    let (base, rest) = item.split_at(label.first_bytes.into());
+    let mut rest = Cursor::new(rest);
+    let (first_record_lsn, is_slow_to_pack) = (rest.u64().ok().map(Lsn), was_slow_to_pack(base));
+    (CachedPage { changed_at: label.lsn, is_slow_to_pack, first_record_lsn }, base, rest.rest())
 }
 
 impl PageChain {
@@ -237,7 +239,7 @@ impl PageChain {
     }
 
     /// Adds the page's next record, which has been checked.
-    pub fn push(&mut self, record: Record) {
+    pub fn push(&mut self, lsn: Lsn, record: Record) {
         let most_bytes = self.base_bytes + MOST_RECORD_BYTES[1];
         match record {
             Record::PackedBase(base) => {
@@ -247,6 +249,9 @@ impl PageChain {
                 self.base_bytes = base.len();
             }
             Record::Plain(record) if self.bytes.len() + 2 + record.len() <= most_bytes => {
+                if self.bytes.len() == self.base_bytes {
+                    self.bytes.extend_from_slice(&lsn.0.to_le_bytes());
+                }
                 self.bytes.extend_from_slice(&(record.len() as u16).to_le_bytes());
                 self.bytes.extend_from_slice(record);
             }

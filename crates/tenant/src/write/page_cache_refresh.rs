@@ -169,7 +169,7 @@ fn advance(
     let Some(MemtableChain { versions, has_base }) = chain_after(cached_at) else { return 0 };
     let changed_at = versions.last().expect("a chain is not empty").lsn;
     copy.clear();
-    layer.for_each(page, &versions, |version| copy.push(version.record));
+    layer.for_each(page, &versions, |version| copy.push(version.lsn, version.record));
     if copy.is_whole() {
         pages.replace(page, changed_at, copy);
     } else if has_base {
