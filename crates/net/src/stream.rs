@@ -123,7 +123,11 @@ impl AsyncWrite for Stream {
         context: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        forward!(self.poll_write_vectored(context, slices))
+        // One slice goes out by `send`, which skips the file system's layer that `writev` goes through.
+        match slices {
+            [only] => self.poll_write(context, only),
+            _ => forward!(self.poll_write_vectored(context, slices)),
+        }
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -13,11 +13,13 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
+use crate::stream::Stream;
+
 /// `rustls` asks for 4 KB at a time, which would take several system calls for each page.
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
-/// The socket is missing only while it moves between runtimes.
-type Transport = BufReader<Either<TcpStream, Empty>>;
+/// Over a [`Stream::Tcp`], which is missing only while it moves between runtimes.
+type Transport = BufReader<Either<Stream, Empty>>;
 
 /// A connection on which hands have been shaken.
 #[derive(Debug)]
@@ -66,16 +68,16 @@ impl Session {
 
     pub(crate) fn take_socket(&mut self) -> io::Result<TcpStream> {
         match std::mem::replace(self.0.get_mut().0.get_mut(), Either::Right(empty())) {
-            Either::Left(socket) => Ok(socket),
-            Either::Right(_) => Err(io::ErrorKind::NotConnected.into()),
+            Either::Left(Stream::Tcp(socket)) => Ok(socket),
+            _ => Err(io::ErrorKind::NotConnected.into()),
         }
     }
 
     pub(crate) fn put_socket(&mut self, socket: TcpStream) {
-        *self.0.get_mut().0.get_mut() = Either::Left(socket);
+        *self.0.get_mut().0.get_mut() = Either::Left(Stream::Tcp(socket));
     }
 }
 
 fn transport(socket: TcpStream) -> Transport {
-    BufReader::with_capacity(READ_AHEAD_BYTES, Either::Left(socket))
+    BufReader::with_capacity(READ_AHEAD_BYTES, Either::Left(Stream::Tcp(socket)))
 }

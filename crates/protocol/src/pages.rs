@@ -8,10 +8,10 @@
 //! A server sends packed pages only on a connection that has asked for them. They are unpacked when the
 //! answer is decoded, so [`Pages`] always gives plain pages.
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use tidewell_types::{Cursor, Generation, Malformed, PAGE_BYTES, SyntheticRedo, unpack_page};
 
-use crate::wire::{HEADER_BYTES, MAX_READ_PAGES};
+use crate::wire::{HEADER_BYTES, MAX_READ_PAGES, kind};
 
 /// The answer to a read: for each page asked for, in order, a byte of flags and the page.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub struct Pages {
 }
 
 impl Pages {
+    /// The bytes of an answer's frame that precede its slots.
+    pub const FRAME_START_BYTES: usize = size_of::<u32>() + HEADER_BYTES + size_of::<Generation>();
     /// The bytes that a plain page takes in an answer. A server sends no packed page that takes more.
     pub const SLOT_BYTES: usize = 1 + PAGE_BYTES;
     /// The flag of a page whose read had to wait for the object store.
@@ -46,9 +48,25 @@ impl Pages {
         Ok(Pages { generation, slots, unpacked: None })
     }
 
+    /// What precedes `slots_bytes` of slots in the answer to request `id`. A server puts this in front of
+    /// the slots that it has built, and so has no need to make a `Pages` of them.
+    pub fn frame_start(
+        id: u64,
+        generation: Generation,
+        slots_bytes: usize,
+    ) -> [u8; Self::FRAME_START_BYTES] {
+        let mut start = [0; Self::FRAME_START_BYTES];
+        let mut out = &mut start[..];
+        out.put_u32_le((Self::FRAME_START_BYTES - size_of::<u32>() + slots_bytes) as u32);
+        out.put_u8(kind::PAGES);
+        out.put_u64_le(id);
+        out.put_u64_le(generation.0);
+        start
+    }
+
     /// The size of the whole frame that carries this answer.
     pub fn frame_bytes(&self) -> usize {
-        size_of::<u32>() + HEADER_BYTES + size_of::<Generation>() + self.slots.len()
+        Self::FRAME_START_BYTES + self.slots.len()
     }
 
     /// Whether every later owner will answer the same, even if this one has been replaced.
@@ -78,7 +96,7 @@ fn unpack(slots: &[u8]) -> Result<Bytes, Malformed> {
     Ok(plain.into())
 }
 
-/// A packed page can be 12 bytes long, so the count is limited before any memory is taken for it.
+/// A packed page can be a few bytes long, so the count is limited before any memory is taken for it.
 fn count(slots: &[u8]) -> Result<usize, Malformed> {
     let mut fields = Cursor::new(slots);
     for count in 0..=MAX_READ_PAGES {

@@ -26,7 +26,7 @@ pub const CONNECTION_ID: u64 = 0;
 
 pub(crate) const HEADER_BYTES: usize = 9;
 
-mod kind {
+pub(crate) mod kind {
     pub const PING: u8 = 1;
     pub const READ: u8 = 2;
     pub const APPEND: u8 = 3;
@@ -183,13 +183,13 @@ impl Request {
     pub fn encode(&self, id: u64, out: &mut BytesMut) {
         let (target, wait_ms, operation) = match self {
             Request::Tenant { target, wait_ms, operation } => (target, wait_ms, operation),
-            Request::Ping => return put_frame(out, kind::PING, id, 0, |_| {}),
+            Request::Ping => return put_frame(out, kind::PING, id, |_| {}),
             Request::AcceptPackedPages => {
-                return put_frame(out, kind::ACCEPT_PACKED_PAGES, id, 0, |_| {});
+                return put_frame(out, kind::ACCEPT_PACKED_PAGES, id, |_| {});
             }
             Request::Token(token) => {
                 let text = token.expose().as_bytes();
-                return put_frame(out, kind::TOKEN, id, 0, |out| out.put_slice(text));
+                return put_frame(out, kind::TOKEN, id, |out| out.put_slice(text));
             }
         };
         let kind = match operation {
@@ -199,7 +199,7 @@ impl Request {
             Operation::Flush { .. } => kind::FLUSH,
             Operation::Watch { .. } => kind::WATCH,
         };
-        put_frame(out, kind, id, 0, |out| {
+        put_frame(out, kind, id, |out| {
             out.put_u8(target.tenant.as_str().len() as u8);
             out.put_slice(target.tenant.as_str().as_bytes());
             out.put_u64_le(target.incarnation.0);
@@ -264,13 +264,13 @@ impl Response {
     #[must_use]
     pub fn encode(self, id: u64, out: &mut BytesMut) -> Bytes {
         match self {
-            Response::Pong => put_frame(out, kind::PONG, id, 0, |_| {}),
+            Response::Pong => put_frame(out, kind::PONG, id, |_| {}),
             Response::Pages(Pages { generation, slots, .. }) => {
-                Response::encode_start_of_pages(id, generation, slots.len(), out);
+                out.put_slice(&Pages::frame_start(id, generation, slots.len()));
                 return slots;
             }
-            Response::Marks(marks) => put_frame(out, kind::MARKS, id, 0, |out| marks.put(out)),
-            Response::Refused { error, marks } => put_frame(out, kind::REFUSED, id, 0, |out| {
+            Response::Marks(marks) => put_frame(out, kind::MARKS, id, |out| marks.put(out)),
+            Response::Refused { error, marks } => put_frame(out, kind::REFUSED, id, |out| {
                 out.put_u8(error.code as u8);
                 out.put_u8(marks.is_some().into());
                 marks.inspect(|marks| marks.put(out));
@@ -278,17 +278,6 @@ impl Response {
             }),
         }
         Bytes::new()
-    }
-
-    /// Appends the start of a frame of [`Pages`], which `slots_bytes` of slots must follow. It is for a
-    /// server, which has no need to unpack its own answer.
-    pub fn encode_start_of_pages(
-        id: u64,
-        generation: Generation,
-        slots_bytes: usize,
-        out: &mut BytesMut,
-    ) {
-        put_frame(out, kind::PAGES, id, slots_bytes, |out| out.put_u64_le(generation.0));
     }
 
     /// Reads a response.
@@ -334,20 +323,14 @@ impl Marks {
     }
 }
 
-/// Writes a frame whose body is what `body` appends and then `trailing` bytes sent separately.
-fn put_frame(
-    out: &mut BytesMut,
-    kind: u8,
-    id: u64,
-    trailing: usize,
-    body: impl FnOnce(&mut BytesMut),
-) {
+/// Writes a frame whose body is what `body` appends.
+fn put_frame(out: &mut BytesMut, kind: u8, id: u64, body: impl FnOnce(&mut BytesMut)) {
     let start = out.len();
     out.put_u32_le(0);
     out.put_u8(kind);
     out.put_u64_le(id);
     body(out);
-    let length = (out.len() - start - 4 + trailing) as u32;
+    let length = (out.len() - start - 4) as u32;
     out[start..start + 4].copy_from_slice(&length.to_le_bytes());
 }
 

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use tidewell_protocol::wire::Pages;
-use tidewell_types::{IMAGE_KIND, PackedPageWriter, pack_quickly, packed_page_bytes};
+use tidewell_types::{Generation, IMAGE_KIND, PackedPageWriter, pack_quickly, packed_page_bytes};
 
 /// Answers of up to this many pages are reused.
 const MOST_PAGES: usize = 16;
@@ -14,35 +14,40 @@ const SPARE_PAGES: usize = 48;
 
 thread_local!(static SPARE: RefCell<[Vec<Vec<u8>>; MOST_PAGES + 1]> = RefCell::default());
 
-/// Slots that may hold an earlier answer, so every byte must be written before it is sent.
+/// Room for the frame of an answer. It may hold an earlier answer, so every byte that is sent must have
+/// been written.
 pub struct Buffer(Vec<u8>);
 
 impl Buffer {
     pub fn of_slots(pages: usize) -> Buffer {
         let spare = SPARE.with_borrow_mut(|spare| spare.get_mut(pages)?.pop());
-        Buffer(spare.unwrap_or_else(|| vec![0; pages * Pages::SLOT_BYTES]))
+        Buffer(
+            spare.unwrap_or_else(|| vec![0; Pages::FRAME_START_BYTES + pages * Pages::SLOT_BYTES]),
+        )
     }
 
     pub fn slots(&mut self) -> &mut [[u8; Pages::SLOT_BYTES]] {
-        self.0.as_chunks_mut().0
+        self.0[Pages::FRAME_START_BYTES..].as_chunks_mut().0
     }
 
-    /// Closes the gaps that packed pages leave in their slots, and returns the answer.
-    pub fn into_answer(mut self) -> Bytes {
-        let mut end = 0;
+    /// Closes the gaps that packed pages leave in their slots, and returns the frame that answers `id`.
+    pub fn into_frame(mut self, id: u64, generation: Generation) -> Bytes {
+        let mut end = Pages::FRAME_START_BYTES;
         for at in 0..self.slots().len() {
             let [flags, page @ ..] = &self.slots()[at];
             let is_packed = flags & Pages::PACKED != 0;
             let bytes = if is_packed { 1 + packed_page_bytes(page) } else { Pages::SLOT_BYTES };
-            let start = at * Pages::SLOT_BYTES;
+            let start = Pages::FRAME_START_BYTES + at * Pages::SLOT_BYTES;
             if start != end {
                 self.0.copy_within(start..start + bytes, end);
             }
             end += bytes;
         }
-        let mut answer = Bytes::from_owner(self);
-        answer.truncate(end);
-        answer
+        let start = Pages::frame_start(id, generation, end - Pages::FRAME_START_BYTES);
+        self.0[..start.len()].copy_from_slice(&start);
+        let mut frame = Bytes::from_owner(self);
+        frame.truncate(end);
+        frame
     }
 }
 

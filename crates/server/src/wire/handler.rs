@@ -6,7 +6,7 @@ use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
 use tidewell_tenant::{Progress, Tenant, UnfinishedRead};
-use tidewell_types::{Error, ErrorCode, Generation, Lsn, Page, PageNo};
+use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
 use tokio::time::Instant;
 
 use crate::admission::budget::Reservation;
@@ -31,12 +31,6 @@ pub struct Begun {
     buffer: Buffer,
     /// Which pages the tenant has left packed. It is empty unless the read may pack.
     is_packed: SmallVec<[bool; 16]>,
-}
-
-/// The answer to a read, as it goes on the wire.
-pub struct Answer {
-    pub generation: Generation,
-    pub slots: Bytes,
 }
 
 impl Read {
@@ -68,19 +62,26 @@ impl Read {
     /// Builds the other pages.
     pub async fn finish(
         &self,
+        id: u64,
         tenant: &Tenant,
         mut begun: Begun,
         unfinished: UnfinishedRead,
-    ) -> Result<Answer, Error> {
+    ) -> Result<Bytes, Error> {
         let mut pages = self.pages_in(&mut begun.buffer);
         let wait = self.wait_until.saturating_duration_since(Instant::now());
         tenant.finish_read(unfinished, &mut pages, wait).await?;
         let waited_on_store = SmallVec::<[_; 16]>::from_iter(pages.into_iter().map(|page| page.2));
-        Ok(self.answer(tenant, begun, &waited_on_store))
+        Ok(self.answer(id, tenant, begun, &waited_on_store))
     }
 
-    /// Sets the flags of pages that are all built. `waited_on_store` is empty if none did.
-    pub fn answer(&self, tenant: &Tenant, mut begun: Begun, waited_on_store: &[bool]) -> Answer {
+    /// The frame that answers `id`, once all pages are built. `waited_on_store` is empty if none did.
+    pub fn answer(
+        &self,
+        id: u64,
+        tenant: &Tenant,
+        mut begun: Begun,
+        waited_on_store: &[bool],
+    ) -> Bytes {
         let flag = |is_set, flag| if is_set { flag } else { 0 };
         let durability = flag(!tenant.is_durable(self.lsn), Pages::NOT_DURABLE);
         for (at, slot) in begun.buffer.slots().iter_mut().enumerate() {
@@ -89,7 +90,7 @@ impl Read {
                 | flag(waited_on_store.get(at) == Some(&true), Pages::WAITED_ON_STORE)
                 | flag(is_packed, Pages::PACKED);
         }
-        Answer { generation: tenant.generation(), slots: begun.buffer.into_answer() }
+        begun.buffer.into_frame(id, tenant.generation())
     }
 
     fn pages_in<'a>(&self, buffer: &'a mut Buffer) -> SmallVec<[(PageNo, &'a mut Page, bool); 8]> {

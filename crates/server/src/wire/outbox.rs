@@ -6,15 +6,14 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
+use smallvec::SmallVec;
 use tidewell_net::Stream;
 use tidewell_protocol::wire::Response;
 use tokio::io::AsyncWrite;
 
-use crate::wire::handler::Answer;
-
 /// A connection builds no more answers, and reads no more requests, while this much is unsent.
 pub const FULL_BYTES: usize = 128 << 10;
-const PIECES_PER_WRITE: usize = 128;
+const PIECES_PER_WRITE: usize = 64;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -33,28 +32,19 @@ impl Outbox {
     }
 
     pub fn push(&mut self, id: u64, response: Response) {
-        let pages = response.encode(id, self.room_for_header());
-        self.push_header_and(pages);
-    }
-
-    pub fn push_pages(&mut self, id: u64, Answer { generation, slots }: Answer) {
-        Response::encode_start_of_pages(id, generation, slots.len(), self.room_for_header());
-        self.push_header_and(slots);
-    }
-
-    fn room_for_header(&mut self) -> &mut BytesMut {
         if self.headers.capacity() < 128 {
             self.headers.reserve(2048);
         }
-        &mut self.headers
+        let pages = response.encode(id, &mut self.headers);
+        for piece in [self.headers.split().freeze(), pages] {
+            self.push_encoded(piece);
+        }
     }
 
-    fn push_header_and(&mut self, pages: Bytes) {
-        for piece in [self.headers.split().freeze(), pages] {
-            if !piece.is_empty() {
-                self.bytes += piece.len();
-                self.pieces.push_back(piece);
-            }
+    pub fn push_encoded(&mut self, piece: Bytes) {
+        if !piece.is_empty() {
+            self.bytes += piece.len();
+            self.pieces.push_back(piece);
         }
     }
 
@@ -65,12 +55,11 @@ impl Outbox {
         context: &mut Context,
     ) -> Poll<io::Result<()>> {
         while !self.pieces.is_empty() {
-            let mut slices = [IoSlice::new(&[]); PIECES_PER_WRITE];
-            for (slice, piece) in slices.iter_mut().zip(&self.pieces) {
-                *slice = IoSlice::new(piece);
-            }
-            let slices = &slices[..self.pieces.len().min(PIECES_PER_WRITE)];
-            self.advance(ready!(Pin::new(&mut *stream).poll_write_vectored(context, slices))?);
+            let slices = self.pieces.iter().take(PIECES_PER_WRITE).map(|piece| IoSlice::new(piece));
+            let slices = SmallVec::<[_; PIECES_PER_WRITE]>::from_iter(slices);
+            let written = ready!(Pin::new(&mut *stream).poll_write_vectored(context, &slices))?;
+            drop(slices);
+            self.advance(written);
         }
         Pin::new(stream).poll_flush(context)
     }

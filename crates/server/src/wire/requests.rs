@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -31,7 +32,7 @@ use crate::admission::budget::{Reservation, WaitKind};
 use crate::admission::caller::Caller;
 use crate::admission::read_queue::{Next, ReadQueue};
 use crate::server::ServerRef;
-use crate::wire::handler::{Answer, Read, answer_log_request, refusal};
+use crate::wire::handler::{Read, answer_log_request, refusal};
 use crate::wire::outbox::{self, Outbox};
 
 /// A turn ends after this many steps, or when the outbox is full. Running, resuming or refusing a
@@ -49,7 +50,8 @@ const FUTURE_BYTES: usize = 2 << 10;
 
 /// How the wait of a read ends.
 enum Resumed {
-    Answered(Answer),
+    /// With the whole frame.
+    Answered(Bytes),
     Refused(Error),
     /// Its tenant is attached and its position is ingested, so it goes back into the queue.
     Ready(Read),
@@ -249,7 +251,7 @@ impl Requests {
         }
         let (begun, unfinished) = read.begin(&tenant)?;
         let Some(unfinished) = unfinished else {
-            self.outbox.push_pages(id, read.answer(&tenant, begun, &[]));
+            self.outbox.push_encoded(read.answer(id, &tenant, begun, &[]));
             return Ok(());
         };
         let bytes = if read.reserved.is_some() { 0 } else { active_bytes(&read.pages) };
@@ -257,7 +259,7 @@ impl Requests {
         let steps = self.steps.clone();
         self.waiting_reads.push(Box::pin(async move {
             let _reservation = reservation;
-            let answer = steps.limit(pin!(read.finish(&tenant, begun, unfinished))).await;
+            let answer = steps.limit(pin!(read.finish(id, &tenant, begun, unfinished))).await;
             (id, answer.map_or_else(Resumed::Refused, Resumed::Answered))
         }));
         Ok(())
@@ -281,7 +283,7 @@ impl Requests {
             return false;
         };
         match resumed {
-            Resumed::Answered(answer) => self.outbox.push_pages(id, answer),
+            Resumed::Answered(frame) => self.outbox.push_encoded(frame),
             Resumed::Refused(error) => self.outbox.push(id, refusal(error)),
             Resumed::Ready(read) => self.enqueue(id, read, now),
         }
