@@ -40,10 +40,12 @@ pub const BINARY_PORT: Target = Target {
         let frames: Vec<_> = wire::requests("t").iter().map(wire::encode_request).collect();
         let (small, large) = frames.split_at(frames.len() - 1);
         let prying: Vec<_> = wire::requests(BYSTANDER).iter().map(wire::encode_request).collect();
+        let accept_packed = wire::encode_request(&Request::AcceptPackedPages);
         vec![
             small.concat(),
             [&large[0][..], &small[2]].concat(),
             [&small[1..2], &prying[1..5]].concat().concat(),
+            [&accept_packed[..], &small[1], &small[2], &small[2]].concat(),
         ]
     },
 };

@@ -8,8 +8,9 @@ use std::fmt::Debug;
 use bytes::{Bytes, BytesMut};
 use tidewell_protocol::wire::{Frame, Marks, Operation, Pages, Request, Response, Target as To};
 use tidewell_types::{
-    Change, Entry, Error, Generation, Incarnation, Lsn, Malformed, Mark, PAGE_BYTES, PageNo, Redo,
-    SyntheticRedo, scan_log,
+    Change, Entry, Error, Generation, Incarnation, Lsn, Malformed, Mark, PAGE_BYTES,
+    PackedPageWriter, PageNo, Record, Redo, SyntheticRedo, pack, pack_quickly, packed_page_bytes,
+    scan_log,
 };
 
 use crate::Target;
@@ -19,7 +20,11 @@ pub const REQUESTS: Target = Target {
     run: |stream| decode_all(stream, Request::decode, encode_request, redo),
     seeds: || {
         let token = Request::Token("a.b-c.d_e".parse().unwrap());
-        requests("t").iter().chain([&token]).map(encode_request).collect()
+        requests("t")
+            .iter()
+            .chain([&token, &Request::AcceptPackedPages])
+            .map(encode_request)
+            .collect()
     },
 };
 
@@ -137,11 +142,32 @@ pub fn requests(tenant: &str) -> Vec<Request> {
     [Request::Ping].into_iter().chain(operations.map(ask)).collect()
 }
 
+/// A base that only lacks its zeros and one that took LZ4, each with a change of every small kind.
+fn packed_slots() -> Vec<u8> {
+    let (mut slots, mut page) = (Vec::new(), [0; PAGE_BYTES]);
+    page[100..420].copy_from_slice(&b"a row of text.  ".repeat(20));
+    for pack in [pack_quickly, pack] {
+        let (mut base, mut packed) = (Vec::new(), [0; PAGE_BYTES]);
+        pack(&SyntheticRedo.base_of(&page), &mut base);
+        let mut writer = PackedPageWriter::new(&mut packed);
+        writer.push(Record::PackedBase(&base)).unwrap();
+        scan_log(Mark::default(), &entry(10), |it| {
+            writer.push(Record::Plain(it.record)).map_err(|_| Error::invalid("it does not fit"))
+        })
+        .unwrap();
+        writer.finish();
+        slots.push(Pages::PACKED);
+        slots.extend_from_slice(&packed[..packed_page_bytes(&packed)]);
+    }
+    slots
+}
+
 fn responses() -> Vec<Response> {
     let slot = Bytes::from(vec![Pages::NOT_DURABLE; Pages::SLOT_BYTES]);
     vec![
         Response::Pong,
         Response::Pages(Pages::new(Generation(1), slot).unwrap()),
+        Response::Pages(Pages::new(Generation(1), packed_slots().into()).unwrap()),
         Response::Marks(Marks::default()),
         Response::Refused { error: Error::invalid("no"), marks: None },
         Response::Refused { error: Error::moved("no"), marks: Some(Marks::default()) },

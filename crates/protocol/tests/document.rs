@@ -84,6 +84,7 @@ fn the_requests_are_as_shown() {
     for (name, id, request) in [
         ("ping", 1, Request::Ping),
         ("token", 6, Request::Token("ey.J9.x".parse().unwrap())),
+        ("accept-packed-pages", 7, Request::AcceptPackedPages),
         ("append", 2, append(None)),
         ("checked-append", 2, append(Some(ends().0.digest))),
         ("read", 3, ask(5000, Operation::Read { lsn: Lsn(20), pages: vec![PageNo(7), PageNo(9)] })),
@@ -121,6 +122,17 @@ fn the_responses_are_as_shown() {
         assert_eq!([&start[..], &rest].concat(), hex(name), "{name}");
         assert_eq!(Response::decode(&frame(name)), Ok(response), "{name}");
     }
+}
+
+#[test]
+fn the_packed_pages_are_as_shown_and_unpack_to_the_plain_ones() {
+    let [Ok(Response::Pages(packed)), Ok(Response::Pages(plain))] =
+        ["packed-pages", "pages"].map(|name| Response::decode(&frame(name)))
+    else {
+        panic!("they are not both pages");
+    };
+    assert!(packed.iter().eq(plain.iter()));
+    assert_eq!(packed.frame_bytes(), hex("packed-pages").len());
 }
 
 #[test]

@@ -8,8 +8,8 @@ use tidewell_protocol::wire::{
     Frame, MAX_FRAME_BYTES, MAX_READ_PAGES, Marks, Operation, Pages, Request, Response, Target,
 };
 use tidewell_types::{
-    Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PageNo, Redo, SyntheticRedo,
-    scan_log,
+    Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PAGE_BYTES, PackedPageWriter,
+    PageNo, Record, Redo, SyntheticRedo, pack, packed_page_bytes, scan_log,
 };
 
 fn mark() -> impl Strategy<Value = Mark> {
@@ -45,12 +45,30 @@ fn request() -> impl Strategy<Value = Request> {
     let of_tenant = ("[a-z0-9][a-z0-9_-]{0,62}", any::<(u64, u64, u32)>(), operation)
         .prop_map(|(tenant, numbers, operation)| ask(&tenant, numbers, operation));
     let token = "[A-Za-z0-9._-]{1,300}".prop_map(|text| Request::Token(text.parse().unwrap()));
-    prop_oneof![1 => Just(Request::Ping), 1 => token, 8 => of_tenant]
+    prop_oneof![1 => Just(Request::Ping), 1 => Just(Request::AcceptPackedPages), 1 => token, 8 => of_tenant]
+}
+
+/// A page of bytes that are all `fill`, which is also its flags.
+fn slot(fill: u8) -> Vec<u8> {
+    match fill & Pages::PACKED {
+        0 => vec![fill; Pages::SLOT_BYTES],
+        _ => packed_slot(fill, &SyntheticRedo.base_of(&[fill; PAGE_BYTES]), &[&[1, 9, 0, fill]]),
+    }
+}
+
+fn packed_slot(flags: u8, base: &[u8], records: &[&[u8]]) -> Vec<u8> {
+    let (mut packed, mut page) = (Vec::new(), [0; PAGE_BYTES]);
+    pack(base, &mut packed);
+    let mut writer = PackedPageWriter::new(&mut page);
+    writer.push(Record::PackedBase(&packed)).unwrap();
+    records.iter().for_each(|record| writer.push(Record::Plain(record)).unwrap());
+    writer.finish();
+    [&[flags], &page[..packed_page_bytes(&page)]].concat()
 }
 
 fn response() -> impl Strategy<Value = Response> {
     let pages = (any::<u64>(), vec(any::<u8>(), 0..4)).prop_map(|(generation, fills)| {
-        let slots = fills.into_iter().flat_map(|fill| [fill; Pages::SLOT_BYTES]).collect();
+        let slots = fills.into_iter().flat_map(slot).collect();
         Response::Pages(Pages::new(Generation(generation), slots).unwrap())
     });
     let codes: Vec<_> = (0..=u8::MAX).filter_map(ErrorCode::from_wire).collect();
@@ -129,7 +147,7 @@ proptest! {
     fn garbage_never_panics(garbage in vec(any::<u8>(), 9..200)) {
         let mut buffer = BytesMut::from(&garbage[..]);
         while let Ok(Some(_)) = Frame::split_from(&mut buffer) {}
-        for kind in [1, 2, 3, 4, 5, 7, 0x81, 0x82, 0x83, 0xff, garbage[0]] {
+        for kind in [1, 2, 3, 4, 5, 7, 8, 0x81, 0x82, 0x83, 0xff, garbage[0]] {
             decode_every_way(&[&[kind], &garbage[1..]].concat());
         }
     }
@@ -173,4 +191,29 @@ fn a_read_asks_for_1_to_256_pages_of_a_tenant_with_a_valid_name() {
     let mut escaping = read(1);
     escaping[14..17].copy_from_slice(b"../");
     assert!(!is_accepted(&escaping));
+}
+
+fn pages_of(slots: Vec<u8>) -> Option<Vec<Vec<u8>>> {
+    let pages = Pages::new(Generation(1), slots.into()).ok()?;
+    Some(pages.iter().map(|(page, _)| page.to_vec()).collect())
+}
+
+#[test]
+fn packed_and_plain_pages_mix_in_any_order_up_to_256() {
+    for fills in [&[4, 1, 5][..], &[1, 4, 2], &[1, 2, 4], &[4; MAX_READ_PAGES]] {
+        let pages = pages_of(fills.iter().copied().flat_map(slot).collect());
+        assert!(pages == Some(fills.iter().map(|&fill| vec![fill; PAGE_BYTES]).collect()));
+    }
+    assert!(pages_of(slot(4).repeat(MAX_READ_PAGES + 1)).is_none());
+}
+
+#[test]
+fn a_packed_page_that_does_not_give_a_whole_page_is_refused() {
+    let (image, patch) = (SyntheticRedo.base_of(&[0; PAGE_BYTES]), [1, 0, 0, 7]);
+    let whole = packed_slot(Pages::PACKED, &image, &[&patch]);
+    assert!(pages_of(whole.clone()).is_some());
+    assert!((1..whole.len()).all(|bytes| pages_of(whole[..bytes].to_vec()).is_none()));
+    for (base, record) in [(&patch[..], patch), (&image[1..], patch), (&image, [1, 0, 32, 7])] {
+        assert!(pages_of(packed_slot(Pages::PACKED, base, &[&record])).is_none());
+    }
 }

@@ -88,7 +88,8 @@ pub fn frame(id: u64, response: Response) -> BytesMut {
     frame
 }
 
-/// Answers pings by itself. Dropping it closes its sockets, as a crash would.
+/// Answers pings by itself, and refuses packed pages as a server does that predates them.
+/// Dropping it closes its sockets, as a crash would.
 pub struct Server {
     pub address: String,
     asked: mpsc::UnboundedReceiver<Asked>,
@@ -146,16 +147,21 @@ async fn converse(mut socket: TcpStream, connection: usize, mut wiring: Wiring) 
         wiring.frozen.wait_for(|frozen| !frozen).await.ok()?;
         while let Some(received) = Frame::split_from(&mut buffer).unwrap() {
             let (id, socket) = (received.id, sender.clone());
-            if let Request::Tenant { target, wait_ms, operation } =
-                Request::decode(&received).unwrap()
-            {
-                wiring
-                    .asked
-                    .send(Asked { target, wait_ms, operation, connection, id, socket })
-                    .ok()?;
-            } else {
-                socket.send(frame(id, Response::Pong).freeze()).ok()?;
-                wiring.pings.send_modify(|count| *count += 1);
+            match Request::decode(&received).unwrap() {
+                Request::Tenant { target, wait_ms, operation } => {
+                    let asked = Asked { target, wait_ms, operation, connection, id, socket };
+                    wiring.asked.send(asked).ok()?;
+                }
+                Request::AcceptPackedPages => {
+                    let error = Error::invalid("the request is malformed");
+                    socket
+                        .send(frame(id, Response::Refused { error, marks: None }).freeze())
+                        .ok()?;
+                }
+                Request::Ping | Request::Token(_) => {
+                    socket.send(frame(id, Response::Pong).freeze()).ok()?;
+                    wiring.pings.send_modify(|count| *count += 1);
+                }
             }
         }
         buffer.reserve(64 << 10);

@@ -13,6 +13,7 @@ mod limits;
 mod memory;
 mod model;
 mod overload;
+mod packed;
 mod preemption;
 mod random;
 mod reads;

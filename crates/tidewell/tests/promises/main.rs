@@ -12,6 +12,7 @@ mod horizon;
 mod http;
 mod names;
 mod outage;
+mod packed;
 mod positions;
 mod rig;
 mod warming;
