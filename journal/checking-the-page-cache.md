@@ -59,6 +59,24 @@ caught the four races in 11 runs of 12, needed sleeps planted at each suspected 
 The first four are the review's. Neither test found anything wrong in the real code, and nor did the model checker
 with three preemptions instead of two.
 
+## The record cache
+
+The record cache is kept current by the same pass as the page cache, and a page that is built from it can become an
+image too. A review of it, of packed bases and of the memtable's in-place reads found no wrong answer. It added tests of
+whole tenants, a model in which two layers retire beside readers and an eviction, and three planted bugs:
+
+| Planted bug | Caught by |
+|---|---|
+| `records-apart-from-their-label` | the model checker, and none of 3 runs of the stress test |
+| `records-not-kept-current` | the simulation within 3 s, 2 tests of tenants, and the history check |
+| `records-skip-a-base` | the simulation within 1 s, 15 tests of tenants, and the history check |
+
+Of 2,000 fresh seeds of the simulation, all passed, and 1,306 used cached records, in 47,725 reads.
+
+The model checker still catches the six earlier races. The stress test now caught only `floor-not-checked-again`, in 3
+runs of 3. It missed `floor-unlocked-early` and `extend-a-refreshed-page` in all 3, on a far busier machine than before.
+We did not find out whether the machine or the rarer refreshing of pages is the reason.
+
 ## A wrong guess
 
 We also planted a directory entry that gets its value before its page number, so that for a moment it seems to be
