@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -49,6 +50,7 @@ impl DecodeLimiter {
         let _share = allowance.acquire_many(plain_bytes.min(LARGE_BYTES) as u32).await;
         // The share is held across a yield, so the next to get it runs after the other tasks.
         tokio::task::yield_now().await;
+        PROCESS_MEMORY.wait_for_room().await;
         if plain_bytes <= INLINE_BYTES {
             return Ok(decode());
         }

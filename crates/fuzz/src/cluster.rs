@@ -94,6 +94,7 @@ impl Cluster {
             tenants: config.tenants(1, BOOT),
             open_files: 1024,
             resident_bytes: || None,
+            start_reclaimer: Box::new(|_, _| Ok(())),
         };
         let server = tidewell_server::serve(config, environment, |_| {}, never);
         tokio::spawn(async { panic!("the server stopped: {:?}", server.await) });

@@ -8,50 +8,40 @@
 //! the highest is given back first, which keeps the holes together.
 //!
 //! Every tenant's appends take the pool's lock, so no memory is touched while that lock is held. The
-//! pool maps its own addresses, because the allocator would clear a reused slab of 32 MiB at once.
+//! pool maps its own addresses, because the allocator would clear a reused slab at once.
 
 use std::alloc::{Layout, handle_alloc_error};
-use std::collections::BTreeMap;
-use std::ops::{Deref, DerefMut};
+use std::collections::BTreeSet;
+use std::ops::{Deref, DerefMut, Range};
+use std::ptr::{null_mut, with_exposed_provenance_mut};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munmap};
 
+use crate::account::PROCESS_MEMORY;
 use crate::sync::AtomicU64;
 
 /// The size of a chunk from the pool. It is a whole number of the system's pages.
 pub const CHUNK_BYTES: usize = 64 << 10;
 /// The pool grows by doubling, up to this many chunks at a time.
-const LARGEST_GROWTH: usize = 512;
-/// One call of [`ChunkPool::keep_spare`] changes this many, in a few milliseconds, or half of a large excess.
-const CHANGES_PER_CALL: usize = 128;
+const LARGEST_GROWTH: usize = 1024;
+/// One call of [`ChunkPool::keep_spare`] changes at most this many, which takes a few milliseconds.
+const CHANGES_PER_CALL: usize = 256;
 /// Linux mends a huge page that has holes by mapping them again. That memory looks like another part's,
 /// for which ever more chunks would be given back. So with each, this many earlier ones go again.
 const REPEATS_PER_CHUNK: usize = 8;
 
-/// The bytes of a chunk. They live as long as the pool, which every [`Chunk`] keeps alive.
-type ChunkBytes = &'static mut [u8];
-type ByAddress = BTreeMap<usize, ChunkBytes>;
-
+/// The addresses of the chunks that nobody has. Each chunk is in one of the sets or has one owner.
 #[derive(Default)]
 struct Free {
     /// These take memory.
-    warm: ByAddress,
+    warm: BTreeSet<usize>,
     /// These are only addresses.
-    cold: ByAddress,
+    cold: BTreeSet<usize>,
     /// The last of those to have been given back again.
     repeated: usize,
-    made: usize,
-    /// This comes last, so that it is dropped after the chunks that lie in it.
-    slabs: Vec<Slab>,
-}
-
-/// Addresses that have been mapped for chunks. They take no memory until they are touched.
-struct Slab {
-    start: AtomicPtr<u8>,
-    bytes: usize,
+    mappings: Vec<Range<usize>>,
 }
 
 /// A pool of chunks. It never refuses one: its users keep to their budgets. Clones are one pool.
@@ -60,7 +50,7 @@ pub struct ChunkPool(Arc<Mutex<Free>>);
 
 /// Bytes with no defined contents, which return to their pool when they are dropped.
 pub struct Chunk {
-    bytes: ChunkBytes,
+    address: usize,
     pool: ChunkPool,
 }
 
@@ -68,16 +58,24 @@ pub struct Chunk {
 pub struct Words(Backing);
 
 enum Backing {
-    Pooled { start: AtomicPtr<AtomicU64>, _chunk: Chunk },
+    Pooled(Chunk),
     Small(Box<[AtomicU64]>),
 }
 
 impl ChunkPool {
-    /// A chunk of [`CHUNK_BYTES`].
+    /// A chunk of [`CHUNK_BYTES`]. One that takes new memory is charged to [`PROCESS_MEMORY`] first.
     pub fn take(&self) -> Chunk {
-        let mut free = self.0.lock();
-        let bytes = free.warm.pop_first().map_or_else(|| free.take_cold(), |(_, chunk)| chunk);
-        Chunk { bytes, pool: self.clone() }
+        let warm = self.0.lock().warm.pop_first();
+        let address = warm.unwrap_or_else(|| {
+            PROCESS_MEMORY.charge(CHUNK_BYTES);
+            self.0.lock().take_cold()
+        });
+        Chunk { address, pool: self.clone() }
+    }
+
+    /// A chunk for a user that can do without, unless that takes new memory while memory is short.
+    pub fn try_take(&self) -> Option<Chunk> {
+        (!PROCESS_MEMORY.is_short() || self.spare_bytes() > 0).then(|| self.take())
     }
 
     /// The memory that free chunks take.
@@ -87,104 +85,104 @@ impl ChunkPool {
 
     /// Moves the memory of free chunks towards the range from `least_bytes` to `most_bytes`.
     pub fn keep_spare(&self, least_bytes: u64, most_bytes: u64) {
-        let excess = self.spare_bytes().saturating_sub(most_bytes) as usize / CHUNK_BYTES;
-        for change in 0..CHANGES_PER_CALL.max(excess / 2) {
-            let mut free = self.0.lock();
-            let spare = (free.warm.len() * CHUNK_BYTES) as u64;
-            if spare > most_bytes
-                && let Some((_, chunk)) = free.warm.pop_last()
-            {
-                let repeats = (0..if change < CHANGES_PER_CALL { REPEATS_PER_CHUNK } else { 0 })
-                    .map_while(|_| free.take_next_repeat());
-                let mut chunks = Vec::from_iter(repeats.chain([chunk]));
-                drop(free);
-                chunks.iter_mut().for_each(|chunk| advise(chunk, Advice::LinuxDontNeed));
-                self.0.lock().cold.extend(chunks.into_iter().map(with_address));
-            } else if spare + CHUNK_BYTES as u64 <= least_bytes.min(most_bytes) {
-                let chunk = free.take_cold();
-                drop(free);
-                chunk.fill(1);
-                self.0.lock().warm.extend([with_address(chunk)]);
-            } else {
-                break;
-            }
+        let spare_bytes = self.spare_bytes();
+        let excess = spare_bytes.saturating_sub(most_bytes).div_ceil(CHUNK_BYTES as u64);
+        self.give_back(CHANGES_PER_CALL.min(excess as usize));
+        let lacking =
+            least_bytes.min(most_bytes).saturating_sub(spare_bytes) as usize / CHUNK_BYTES;
+        for _ in 0..CHANGES_PER_CALL.min(lacking) {
+            PROCESS_MEMORY.charge(CHUNK_BYTES);
+            let address = self.0.lock().take_cold();
+            Chunk { address, pool: self.clone() }.fill(1);
         }
+    }
+
+    /// Gives the memory of up to `count` free chunks back to the system.
+    fn give_back(&self, count: usize) {
+        let mut free = self.0.lock();
+        let repeats = REPEATS_PER_CHUNK * count.min(CHANGES_PER_CALL / REPEATS_PER_CHUNK);
+        let mut addresses = Vec::from_iter((0..repeats).map_while(|_| free.take_next_repeat()));
+        addresses.extend((0..count).map_while(|_| free.warm.pop_last()));
+        drop(free);
+        addresses.sort_unstable();
+        // Each call interrupts every core of the process, so neighbours go together.
+        for run in addresses.chunk_by(|low, high| low + CHUNK_BYTES == *high) {
+            advise(run[0]..run[0] + run.len() * CHUNK_BYTES, Advice::LinuxDontNeed);
+        }
+        self.0.lock().cold.extend(addresses);
     }
 }
 
 impl Free {
-    fn take_cold(&mut self) -> ChunkBytes {
+    fn take_cold(&mut self) -> usize {
         if self.cold.is_empty() {
-            let count = self.made.clamp(1, LARGEST_GROWTH);
-            let (slab, chunks) = Slab::map(count);
-            advise(chunks, Advice::LinuxHugepage);
-            self.cold.extend(chunks.chunks_mut(CHUNK_BYTES).map(with_address));
-            self.slabs.push(slab);
-            self.made += count;
+            let mapped_bytes: usize = self.mappings.iter().map(Range::len).sum();
+            let mapping = map(mapped_bytes.clamp(CHUNK_BYTES, LARGEST_GROWTH * CHUNK_BYTES));
+            advise(mapping.clone(), Advice::LinuxHugepage);
+            self.cold.extend(mapping.clone().step_by(CHUNK_BYTES));
+            self.mappings.push(mapping);
         }
-        self.cold.pop_first().expect("it has just grown").1
+        self.cold.pop_first().expect("it has just grown")
     }
 
-    fn take_next_repeat(&mut self) -> Option<ChunkBytes> {
-        self.repeated = *self.cold.range(self.repeated + 1..).chain(&self.cold).next()?.0;
-        self.cold.remove(&self.repeated)
-    }
-}
-
-#[expect(unsafe_code, reason = "the allocator cannot promise memory that has not been touched")]
-impl Slab {
-    /// Maps room for `count` chunks. Their bytes must not be used after the slab is dropped.
-    fn map(count: usize) -> (Slab, ChunkBytes) {
-        let bytes = (count + 1) * CHUNK_BYTES;
-        let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the system chooses the address, so the mapping replaces nothing.
-        let mapped =
-            unsafe { mmap_anonymous(std::ptr::null_mut(), bytes, access, MapFlags::PRIVATE) };
-        let Ok(start) = mapped.map(|start| start.cast::<u8>()) else {
-            handle_alloc_error(Layout::array::<u8>(bytes).expect("a slab is small"));
-        };
-        // SAFETY: the mapping reads as zeros, and nothing else refers to it.
-        let whole = unsafe { std::slice::from_raw_parts_mut(start, bytes) };
-        let aligned = &mut whole[start.addr().wrapping_neg() % CHUNK_BYTES..];
-        (Slab { start: AtomicPtr::new(start), bytes }, &mut aligned[..count * CHUNK_BYTES])
+    fn take_next_repeat(&mut self) -> Option<usize> {
+        self.repeated = *self.cold.range(self.repeated + 1..).chain(&self.cold).next()?;
+        self.cold.take(&self.repeated)
     }
 }
 
-#[expect(unsafe_code, reason = "a mapping can only be removed through the system")]
-impl Drop for Slab {
-    fn drop(&mut self) {
-        // SAFETY: only the pool's own drop gets here, and by then no chunk is left.
-        let _ = unsafe { munmap(self.start.get_mut().cast(), self.bytes) };
-    }
+#[expect(unsafe_code, reason = "the pool takes its addresses from the system")]
+fn map(bytes: usize) -> Range<usize> {
+    let access = ProtFlags::READ | ProtFlags::WRITE;
+    // SAFETY: the system chooses addresses that nothing uses.
+    let start = unsafe { mmap_anonymous(null_mut(), bytes, access, MapFlags::PRIVATE) };
+    let start = start.unwrap_or_else(|_| handle_alloc_error(Layout::new::<[u8; CHUNK_BYTES]>()));
+    let start = start.expose_provenance();
+    start..start + bytes
 }
 
-fn with_address(chunk: ChunkBytes) -> (usize, ChunkBytes) {
-    (chunk.as_ptr().addr(), chunk)
-}
-
-#[expect(unsafe_code, reason = "only the system can take back or remap part of an allocation")]
-fn advise(chunks: &mut [u8], advice: Advice) {
+#[expect(unsafe_code, reason = "only the system can take back or remap part of a mapping")]
+fn advise(chunks: Range<usize>, advice: Advice) {
     // SAFETY: they are whole pages that nothing else refers to, and at most they become zeros.
-    let _ = unsafe { madvise(chunks.as_mut_ptr().cast(), chunks.len(), advice) };
+    let _ = unsafe { madvise(with_exposed_provenance_mut(chunks.start), chunks.len(), advice) };
+}
+
+impl Drop for Free {
+    #[expect(unsafe_code, reason = "the pool returns its addresses to the system")]
+    fn drop(&mut self) {
+        for mapping in &self.mappings {
+            // SAFETY: every chunk keeps its pool alive, so none is left.
+            let _ = unsafe { munmap(with_exposed_provenance_mut(mapping.start), mapping.len()) };
+        }
+    }
 }
 
 impl Drop for Chunk {
     fn drop(&mut self) {
-        self.pool.0.lock().warm.extend([with_address(std::mem::take(&mut self.bytes))]);
+        self.pool.0.lock().warm.insert(self.address);
     }
 }
 
 impl Deref for Chunk {
     type Target = [u8];
 
+    #[inline]
+    #[expect(unsafe_code, reason = "a chunk is part of a mapping")]
     fn deref(&self) -> &[u8] {
-        self.bytes
+        // SAFETY: the bytes are mapped, initialised, and belong to this chunk alone.
+        unsafe {
+            std::slice::from_raw_parts(with_exposed_provenance_mut(self.address), CHUNK_BYTES)
+        }
     }
 }
 
 impl DerefMut for Chunk {
+    #[inline]
+    #[expect(unsafe_code, reason = "a chunk is part of a mapping")]
     fn deref_mut(&mut self) -> &mut [u8] {
-        self.bytes
+        let start = with_exposed_provenance_mut(self.address);
+        // SAFETY: the bytes are mapped, initialised, and belong to this chunk alone.
+        unsafe { std::slice::from_raw_parts_mut(start, CHUNK_BYTES) }
     }
 }
 
@@ -196,12 +194,12 @@ impl Words {
 }
 
 impl From<Chunk> for Words {
-    fn from(mut chunk: Chunk) -> Words {
+    fn from(chunk: Chunk) -> Words {
         // The model checker's atomics are not plain words, so they cannot lie in a chunk.
         if cfg!(feature = "loom") {
             return Words::small(CHUNK_BYTES / size_of::<u64>());
         }
-        Words(Backing::Pooled { start: AtomicPtr::new(chunk.as_mut_ptr().cast()), _chunk: chunk })
+        Words(Backing::Pooled(chunk))
     }
 }
 
@@ -215,11 +213,11 @@ impl Deref for Words {
     )]
     fn deref(&self) -> &[AtomicU64] {
         match &self.0 {
-            // SAFETY: a chunk is initialised, aligned to its size, and does not move with its handle.
-            // The pointer came from the only reference to it, and nothing else uses it until the drop.
-            Backing::Pooled { start, .. } => unsafe {
+            // SAFETY: a chunk is initialised, aligned to a page, and does not move with its handle.
+            // Nothing else uses its bytes until the drop.
+            Backing::Pooled(chunk) => unsafe {
                 std::slice::from_raw_parts(
-                    start.load(Relaxed),
+                    with_exposed_provenance_mut(chunk.address),
                     CHUNK_BYTES / size_of::<AtomicU64>(),
                 )
             },
@@ -230,6 +228,8 @@ impl Deref for Words {
 
 #[cfg(test)]
 mod tests {
+    use std::mem::ManuallyDrop;
+
     use super::*;
 
     #[test]
@@ -269,8 +269,10 @@ mod tests {
         let pool = ChunkPool::default();
         drop(Vec::from_iter((0..32).map(|_| pool.take())));
         pool.keep_spare(0, 8 * CHUNK_BYTES as u64);
-        pool.0.lock().cold.values_mut().for_each(|chunk| chunk.fill(1));
+        let given_back = Vec::from_iter(pool.0.lock().cold.iter().copied());
+        let peek = |&address| ManuallyDrop::new(Chunk { address, pool: pool.clone() });
+        given_back.iter().for_each(|address| peek(address).fill(1));
         pool.keep_spare(0, 4 * CHUNK_BYTES as u64);
-        assert!(pool.0.lock().cold.values().all(|chunk| chunk[0] == 0));
+        assert!(given_back.iter().all(|address| peek(address)[0] == 0));
     }
 }

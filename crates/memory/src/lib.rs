@@ -2,12 +2,15 @@
 //!
 //! Memtables and the cache draw fixed-size chunks from one [`ChunkPool`], so that memory moves
 //! between them without fragmentation. A [`Meter`] counts the bytes that some kind of work holds.
+//! The [`MemoryAccount`] keeps the whole process within its budget.
 
+mod account;
 mod chunk_pool;
 mod cpu_prefetch;
 mod meter;
 pub mod sync;
 
+pub use account::{MemoryAccount, PROCESS_MEMORY};
 pub use chunk_pool::{CHUNK_BYTES, Chunk, ChunkPool, Words};
 pub use cpu_prefetch::{prefetch_memory, prefetch_memory_at};
 pub use meter::{Charge, Meter};

@@ -55,9 +55,10 @@ pub struct Config {
     /// The age by which log is durable, unless the store is failing
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     pub max_undurable_seconds: u32,
-    /// The most log that is not yet durable, in MB; beyond it, ingest is held back
-    #[arg(long, default_value_t = 3900, value_parser = clap::value_parser!(u32).range(1..))]
-    pub max_undurable_mb: u32,
+    /// The most log that is not yet durable, in MB; beyond it, ingest is held back [default: half
+    /// of --memory-mb less 100, and at least 3900]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_undurable_mb: Option<u32>,
     /// Into how many requests the download of a layer for a crowd of readers is divided
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(1..))]
     pub download_parts: u16,
@@ -78,6 +79,13 @@ impl Config {
         u64::from(self.memory_mb) * MB
     }
 
+    /// The default keeps a server of 8 GB below 4 GB of undurable log, with room for the appends
+    /// that are in progress. A larger server can hold its log through a longer outage of the store.
+    pub(crate) fn max_undurable_bytes(&self) -> u64 {
+        let default_mb = self.memory_mb.max(8000) / 2 - 100;
+        u64::from(self.max_undurable_mb.unwrap_or(default_mb)) * MB
+    }
+
     /// The size of each budget for requests that wait.
     pub fn waiting_bytes(&self) -> u64 {
         (self.memory_bytes() / 16).clamp(16 * MB, 128 * MB)
@@ -95,7 +103,7 @@ impl Config {
     /// The limits for tenants, given this many background threads.
     pub fn tenants(&self, threads: usize, seed: u64) -> tidewell_tenant::Config {
         let defaults = tidewell_tenant::Config::for_memory(self.memory_bytes(), threads, seed);
-        let max_undurable_bytes = u64::from(self.max_undurable_mb) * MB;
+        let max_undurable_bytes = self.max_undurable_bytes();
         tidewell_tenant::Config {
             max_undurable_age: Duration::from_secs(self.max_undurable_seconds.into()),
             max_undurable_bytes,

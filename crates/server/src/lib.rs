@@ -13,4 +13,5 @@ mod wire;
 
 pub use config::Config;
 pub use run::{Environment, StartError, run, serve};
+pub use runtime::reclaimer::StartReclaimer;
 pub use runtime::threads::Threads;

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tidewell_access::serving::{Budget, ServerKeys};
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_tenant::Host;
 
 use crate::admission::budget::{WaitBudgets, WaitKind};
@@ -21,7 +23,7 @@ pub fn register_limits(config: &Config, registry: &mut Registry) {
     for (name, help, value) in [
         ("memory_budget_bytes", "The memory that it may use", bytes(config.memory_mb)),
         ("disk_budget_bytes", "The disk that it may use", bytes(config.disk_mb)),
-        ("undurable_limit_bytes", "The most undurable log", bytes(config.max_undurable_mb)),
+        ("undurable_limit_bytes", "The most undurable log", config.max_undurable_bytes() as i64),
         (
             "durable_lag_limit_seconds",
             "The most lag that it aims for",
@@ -84,11 +86,25 @@ impl Collector for Gauges {
                 "Compactions that wait for their turn.",
                 usage.waiting_compactions,
             ),
+            (
+                "other_memory_bytes",
+                "Memory that is neither log nor cache.",
+                usage.other_memory_bytes,
+            ),
+            ("spare_chunk_bytes", "Memory that is kept ready for either.", usage.spare_chunk_bytes),
+            (
+                "memory_cut_percent",
+                "How far budgets are cut for want of memory.",
+                PROCESS_MEMORY.cut_percent(),
+            ),
             ("resident_bytes", "Memory that the process takes.", self.4().unwrap_or(0)),
         ] {
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value as i64).encode(gauge)?;
         }
+        let help = "Times that an append, flush, compaction or download waited for memory.";
+        let counter = encoder.encode_descriptor("memory_waits", help, None, MetricType::Counter)?;
+        ConstCounter::new(PROCESS_MEMORY.waits()).encode(counter)?;
         if let Some(seconds) = self.3.token_seconds_left() {
             let (name, help) = ("token_seconds_left", "How much longer its own token is good.");
             let gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;

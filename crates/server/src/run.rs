@@ -29,7 +29,7 @@ use crate::config::Config;
 use crate::heartbeat::HeartbeatLoop;
 use crate::http::router;
 use crate::metrics::{Gauges, register_limits, register_refusals};
-use crate::runtime::memory_watchdog::{resident_bytes, watch_memory};
+use crate::runtime::reclaimer::{Reclaimer, StartReclaimer, resident_bytes};
 use crate::runtime::threads::Threads;
 use crate::server::Server;
 use crate::wire::connection::accept_connections;
@@ -92,11 +92,17 @@ pub struct Environment {
     pub open_files: u64,
     /// Tells how much memory it takes.
     pub resident_bytes: fn() -> Option<u64>,
+    /// What keeps that within its budget.
+    pub start_reclaimer: StartReclaimer,
 }
 
 /// Runs a server until `shutdown`. `on_ready` gets its base URL once it listens.
+///
+/// The global allocator must charge [`tidewell_memory::PROCESS_MEMORY`], and `trim_heap` must make it give
+/// its free memory back to the system.
 pub fn run(
     config: Config,
+    trim_heap: fn(),
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
@@ -111,7 +117,7 @@ pub fn run(
     let (threads, running) =
         Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
     let served = own.block_on(async {
-        let environment = this_machine(&config, threads, open_files)?;
+        let environment = this_machine(&config, threads, open_files, trim_heap)?;
         serve(config, environment, on_ready, shutdown).await
     });
     own.shutdown_background();
@@ -123,6 +129,7 @@ fn this_machine(
     config: &Config,
     threads: Threads,
     open_files: u64,
+    trim_heap: fn(),
 ) -> Result<Environment, StartError> {
     let (keys, network) = ServerKeys::open(
         &config.access,
@@ -137,17 +144,24 @@ fn this_machine(
     options.link_bytes_per_second = config.link_bytes_per_second();
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
     let layers = config.layers_directory();
+    let budget_bytes = config.memory_bytes();
+    // The cache may have whatever the reclaimer finds to be free.
+    let mut tenants = config.tenants(threads.background.metrics().num_workers(), boot);
+    tenants.cache_memory_bytes = budget_bytes;
     Ok(Environment {
         boot,
         network,
         keys,
         files: LocalFiles::under(&layers).map_err(|why| StartError::Directory(layers, why))?,
         store: Store::open(&config.store, options)?,
-        tenants: config.tenants(threads.background.metrics().num_workers(), boot),
+        tenants,
         waiting_bytes: config.waiting_bytes(),
         threads,
         open_files,
         resident_bytes,
+        start_reclaimer: Box::new(move |host, arriving| {
+            Reclaimer { host, budget_bytes, arriving, trim_heap }.start()
+        }),
     })
 }
 
@@ -158,7 +172,7 @@ pub async fn serve(
     on_ready: impl FnOnce(&str),
     shutdown: CancellationToken,
 ) -> Result<(), StartError> {
-    let Environment { boot, threads, network, keys, store, open_files, resident_bytes, .. } =
+    let Environment { boot, threads, network, keys, store, open_files, start_reclaimer, .. } =
         &environment;
     let Threads { ingest, background, .. } = threads;
     let binary = listen(network, config.listen, ingest).await?;
@@ -192,11 +206,8 @@ pub async fn serve(
     };
     threads.http.spawn(middleware.serve(http, CancellationToken::new()));
     background.spawn(keys.clone().keep_renewing());
-    threads.memory.spawn(watch_memory(
-        server.host.clone(),
-        server.config.memory_bytes(),
-        *resident_bytes,
-    ));
+    start_reclaimer(server.host.clone(), server.admission.arriving.clone())
+        .map_err(StartError::Threads)?;
     on_ready(&identity.url);
 
     let http = network.http(&HttpOptions::default()).map_err(StartError::Http)?;

@@ -10,7 +10,7 @@ use clap::{Args, Command, FromArgMatches};
 use tidewell_access::serving::ServerKeys;
 use tidewell_controller::{Etcd, Timing};
 use tidewell_remote::{Store, StoreOptions};
-use tidewell_server::{Environment, StartError, Threads};
+use tidewell_server::{Environment, StartError, StartReclaimer, Threads};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -147,6 +147,19 @@ fn server_config(id: u8, plan: &Plan) -> tidewell_server::Config {
     }
 }
 
+/// A simulated process has no resident size, so the host is told one that jumps about.
+fn random_reclaimer(budget_bytes: u64) -> StartReclaimer {
+    Box::new(move |host, _| {
+        tokio::spawn(async move {
+            loop {
+                host.fit_process(scale(1 << 24), budget_bytes / 100 * 97);
+                tokio::time::sleep(Duration::from_millis(25)).await;
+            }
+        });
+        Ok(())
+    })
+}
+
 async fn server(
     life: Life,
     config: tidewell_server::Config,
@@ -191,7 +204,8 @@ async fn server(
         tenants,
         waiting_bytes: config.waiting_bytes(),
         open_files: one_of(&[128, 1024]),
-        resident_bytes: || Some(scale(1 << 24)),
+        resident_bytes: || None,
+        start_reclaimer: random_reclaimer(u64::from(config.memory_mb) * 1_000_000),
     };
     match tidewell_server::serve(config, environment, |_| {}, shutdown.clone()).await {
         _ if life.is_over() => {}
@@ -236,6 +250,7 @@ async fn limited_server(
         waiting_bytes,
         open_files: 4096,
         resident_bytes: || None,
+        start_reclaimer: Box::new(|_, _| Ok(())),
     };
     let ended = tidewell_server::serve(config, environment, |_| {}, shutdown).await;
     fail("Recovery", format!("a server ended by itself: {ended:?}"));

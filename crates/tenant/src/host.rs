@@ -5,7 +5,6 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
@@ -17,6 +16,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewell_cache::LayerCache;
 use tidewell_layer::Namespace;
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_remote::{AttachError, Expect, Store, attach};
 use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName, ThrottleCause};
 use tokio::runtime::Handle;
@@ -29,13 +29,13 @@ use crate::compact::policy::Debt;
 use crate::heat;
 use crate::shared::config::Config;
 use crate::shared::context::Context;
-use crate::shared::memory_split::MemorySplit;
+use crate::shared::memory_split::{Fit, MemorySplit};
 use crate::state::attachment::Attachment;
 use crate::state::log::ActiveMemtable;
 use crate::tenant::Tenant;
 use crate::write::flush::flush_for_memory;
 
-/// How often memory is divided anew while there is log in it.
+/// How often memory is divided anew while the log grows or shrinks, or the disk is read.
 const BALANCE_PERIOD: Duration = Duration::from_millis(20);
 /// A tenant whose index cannot be read answers `corrupt` for this long, and is then tried again.
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(30);
@@ -85,6 +85,10 @@ pub struct Usage {
     pub cache_memory_bytes: u64,
     /// The part of that which holds block indexes.
     pub block_index_bytes: u64,
+    /// Free chunks that are kept ready for the log and the cache.
+    pub spare_chunk_bytes: u64,
+    /// What the process took beside the log, the cache and those, when it was last measured.
+    pub other_memory_bytes: u64,
     /// Flushed layers that wait to be written to the disk.
     pub unwritten_bytes: u64,
     /// Disk that is used or reserved.
@@ -123,7 +127,7 @@ pub struct Host {
     /// For attaches that a request waits for. If all of those began at once, each one's write would
     /// queue behind every read, and none would be done until nearly all were.
     hurried_turns: Semaphore,
-    withheld_bytes: AtomicU64,
+    memory_split: Mutex<MemorySplit>,
     losses: Mutex<HashMap<TenantName, Loss>>,
     stopped: CancellationToken,
 }
@@ -140,7 +144,7 @@ impl Host {
         urgent: &Handle,
     ) -> Arc<Host> {
         let host = Arc::new(Host {
-            withheld_bytes: AtomicU64::new(0),
+            memory_split: Mutex::new(MemorySplit::new(&config)),
             attach_turns: Semaphore::new(config.concurrent_attaches),
             hurried_turns: Semaphore::new(config.concurrent_attaches),
             context: Arc::new(Context::new(config, store, cache, redo, background.clone())),
@@ -339,18 +343,16 @@ impl Host {
         self.context.cache.started_empty()
     }
 
-    /// Makes the cache give way if a process that takes `resident_bytes` has too much else.
-    pub fn fit_process(&self, resident_bytes: u64, aim_bytes: u64) {
-        let Context { config, cache, .. } = &*self.context;
-        let shared = self.context.log_memory_bytes()
-            + cache.cache_taken_bytes()
-            + cache.chunks().spare_bytes();
-        let others = resident_bytes.saturating_sub(shared);
-        let excess = (others + config.shared_memory_bytes).saturating_sub(aim_bytes);
-        self.withheld_bytes.store(excess, Ordering::Relaxed);
-        if resident_bytes > aim_bytes {
+    /// Gives the cache what a process that takes `resident_bytes` leaves of `aim_bytes`. One call
+    /// frees at most a few milliseconds' worth, and the host goes on by itself if more is needed.
+    pub fn fit_process(&self, resident_bytes: u64, aim_bytes: u64) -> Fit {
+        let mut split = self.memory_split.lock();
+        split.record_measurement(&self.context, resident_bytes, aim_bytes);
+        let fit = split.divide(&self.context);
+        if fit.is_shrinking {
             self.context.memory_wanted.notify_one();
         }
+        fit
     }
 
     /// Stops or resumes starting compactions that nobody asked for.
@@ -381,6 +383,8 @@ impl Host {
             retained_log_bytes: self.context.retained_memory.bytes(),
             cache_memory_bytes: self.context.cache.cache_bytes(),
             block_index_bytes: self.context.cache.index_bytes(),
+            spare_chunk_bytes: self.context.cache.chunks().spare_bytes(),
+            other_memory_bytes: self.memory_split.lock().other_bytes(),
             unwritten_bytes: self.context.cache.unwritten_bytes(),
             disk_bytes: self.context.cache.disk_bytes(),
         }
@@ -474,29 +478,31 @@ impl Host {
 
     /// Keeps the cache within what the log leaves, and flushes when the log takes too much.
     async fn balance_memory(self: Arc<Self>) {
-        let (config, mut balance, mut last) =
-            (&self.context.config, MemorySplit::default(), Instant::now());
+        let (config, mut last, mut last_seen) = (&self.context.config, Instant::now(), None);
         loop {
-            let log_bytes = self.context.log_memory_bytes();
-            let is_settled = balance.divide(
-                &self.context,
-                self.withheld_bytes.load(Ordering::Relaxed),
-                last.elapsed(),
-            );
+            let fit = self.memory_split.lock().divide(&self.context);
             let disk_wait = self.context.metrics.reads.disk_wait();
             let is_saturated = self.context.disk_pressure.update(disk_wait, last.elapsed());
             self.context.cache.set_disk_saturated(is_saturated);
             last = Instant::now();
-            if self.context.layer_memory.bytes() > config.open_memory_target() {
-                self.freeze_largest(config.open_memory_target(), |open| open.layer.memory_bytes());
+            let memory_target = PROCESS_MEMORY.allow(config.open_memory_target());
+            if self.context.layer_memory.bytes() > memory_target {
+                self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
             }
             if self.context.undurable.bytes() > config.open_log_target() {
                 self.freeze_largest(config.open_log_target(), |open| open.undurable[0].bytes());
             }
-            if log_bytes == 0 && is_settled {
+            let seen = Some((self.context.log_memory_bytes(), disk_wait));
+            if fit.is_shrinking {
+                sleep(BALANCE_PERIOD / 20).await;
+                continue;
+            }
+            if std::mem::replace(&mut last_seen, seen) == seen
+                && !self.context.disk_pressure.is_high()
+            {
                 let _ = timeout(100 * BALANCE_PERIOD, self.context.memory_wanted.notified()).await;
             }
-            sleep(if is_settled { BALANCE_PERIOD } else { BALANCE_PERIOD / 20 }).await;
+            sleep(BALANCE_PERIOD).await;
         }
     }
 

@@ -9,6 +9,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_types::{
     Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Redo, ThrottleCause,
 };
@@ -105,6 +106,7 @@ async fn parse(
     let (mut scanner, mut batches) = (LogScanner::new(previous, entries), Vec::new());
     let mut expected_bytes = BATCH_BYTES;
     loop {
+        PROCESS_MEMORY.wait_for_room().await;
         let bytes_before = scanner.bytes_left();
         let mut batch = ParsedBatch::for_log(expected_bytes.min(bytes_before));
         while batch.len() < BATCH_RECORDS
@@ -144,6 +146,7 @@ async fn insert_in_slices(
 ) -> Result<Vec<(PageNo, Lsn)>, Error> {
     let mut long_chains = Vec::new();
     for batch in batches {
+        PROCESS_MEMORY.wait_for_room().await;
         attachment.check_live()?;
         layer.reserve_pages(batch.len()).await;
         long_chains.extend(layer.insert(&batch));
@@ -163,6 +166,7 @@ fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, log_bytes: usize) 
     attachment.publish_ingested(reached);
     attachment.context.metrics.ingested_bytes.inc_by(log_bytes as u64);
     attachment.traffic.record_log(log_bytes);
+    attachment.context.memory_wanted.notify_one();
     if is_full || log.is_freeze_due {
         flush::freeze(attachment, &mut log);
     }
@@ -186,7 +190,6 @@ fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut Active
             Arc::new(Memtable::new(ingested.lsn, carry_over, chunks, &context.layer_memory));
         attachment.view.rcu(|view| view.with_open(layer.clone()));
         attachment.wake.flush_timer.notify_one();
-        context.memory_wanted.notify_one();
         ActiveMemtable {
             layer,
             undurable: [context.undurable.charge(0), attachment.undurable.charge(0)],

@@ -24,6 +24,7 @@ mod write;
 pub use host::{AttachFailure, Host, Loss, Usage};
 pub use read::{Contribution, Trace};
 pub use shared::config::Config;
+pub use shared::memory_split::Fit;
 pub use state::attachment::Progress;
 pub use state::layer_report::LayerReport;
 pub use state::traffic::Traffic;

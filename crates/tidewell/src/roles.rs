@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tidewell_emulator::{Emulator, StartError};
 use tidewell_net::acquire_when_released;
 
@@ -12,8 +12,13 @@ use crate::signals::shutdown_token;
 
 pub fn server(config: tidewell_server::Config) -> Result<()> {
     abort_on_panic();
-    crate::allocator::fit_to(config.memory_mb).context("cannot start threads")?;
-    Ok(tidewell_server::run(config, announce_ready, shutdown_token()?)?)
+    crate::allocator::fit_to(config.memory_mb);
+    Ok(tidewell_server::run(
+        config,
+        crate::allocator::trim_heap,
+        announce_ready,
+        shutdown_token()?,
+    )?)
 }
 
 pub async fn controller(config: tidewell_controller::Config) -> Result<()> {

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use tidewell_layer::{Layer, LayerId};
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_remote::{Priority, Store};
 use tidewell_types::Malformed;
 use tokio::runtime::Handle;
@@ -233,7 +234,8 @@ impl Fetcher {
     fn download_if_deserved(self: &Arc<Self>, layer: &Arc<Layer>, extent: &Extent, whole: bool) {
         let urgent = whole || extent.bytes() <= SMALL_BYTES;
         // Warming leaves half of the buffers to downloads that readers wait for.
-        if !urgent && self.buffers.available_permits() < self.buffer_bytes / 2 {
+        let used_bytes = self.buffer_bytes - self.buffers.available_permits();
+        if !urgent && used_bytes as u64 > PROCESS_MEMORY.allow(self.buffer_bytes as u64) / 2 {
             return;
         }
         let Ok(buffer) = self.buffers.clone().try_acquire_many_owned(extent.bytes() as u32) else {
@@ -273,6 +275,7 @@ impl Fetcher {
                 Some(buffer) => Some(buffer),
                 None => self.buffers.clone().acquire_many_owned(bytes as u32).await.ok(),
             };
+            PROCESS_MEMORY.wait_for_room().await;
             let data = match small {
                 true => self.store.read(&layer.object, range.clone(), priority).await,
                 false => stream.next(bytes as usize).await,

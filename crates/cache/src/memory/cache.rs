@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::fast::FixedState;
 use prometheus_client::metrics::counter::Counter;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
+use quick_cache::sync::Cache;
+use quick_cache::{Lifecycle, OptionsBuilder, Weighter};
 use tidewell_layer::{Block, LayerId, Table};
 use tidewell_types::Lsn;
 
@@ -60,8 +60,20 @@ impl Weighter<LayerId, Arc<CachedIndex>> for ByBytes {
     }
 }
 
+/// Evicting a table that is in use would free nothing, and the next read would load a second copy.
+#[derive(Clone)]
+struct KeepWhileUsed;
+
+impl Lifecycle<LayerId, Arc<CachedIndex>> for KeepWhileUsed {
+    type RequestState = ();
+
+    fn is_pinned(&self, _: &LayerId, table: &Arc<CachedIndex>) -> bool {
+        Arc::strong_count(table) > 1
+    }
+}
+
 pub struct MemoryCache {
-    tables: Cache<LayerId, Arc<CachedIndex>, ByBytes, FixedState>,
+    tables: Cache<LayerId, Arc<CachedIndex>, ByBytes, FixedState, KeepWhileUsed>,
     items: SlabCache,
     serials: AtomicU64,
 }
@@ -75,9 +87,8 @@ impl MemoryCache {
             .estimated_items_capacity((limit_bytes >> 14).max(64) as usize)
             .build()
             .expect("every required option is set");
-        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
         let memory = MemoryCache {
-            tables: Cache::with_options(options, ByBytes, hasher, lifecycle),
+            tables: Cache::with_options(options, ByBytes, FixedState::default(), KeepWhileUsed),
             items: SlabCache::new(chunks, limit_bytes),
             serials: AtomicU64::new(0),
         };
@@ -118,7 +129,9 @@ impl MemoryCache {
 
     pub fn insert_table(&self, layer: LayerId, table: Table) -> Arc<CachedIndex> {
         let table = Arc::new(CachedIndex { table, owner: self.new_owner() });
-        self.tables.insert(layer, table.clone());
+        if ByBytes.weight(&layer, &table) <= self.tables.capacity() {
+            self.tables.insert(layer, table.clone());
+        }
         table
     }
 
@@ -164,5 +177,22 @@ impl MemoryCache {
 
     pub fn prefetch_item(&self, owner: &Owner, number: u64) {
         self.items.prefetch_item(&owner.0, number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_that_is_in_use_stays_cached_and_counted_however_small_the_limit() {
+        let (cache, layer) = (MemoryCache::new(ChunkPool::default(), 1 << 20), LayerId([1; 16]));
+        let in_use = cache.insert_table(layer, Table::default());
+        cache.set_limit(0);
+        assert!(cache.table(layer).is_some_and(|found| Arc::ptr_eq(&found, &in_use)));
+        assert!(cache.taken_bytes() > 0);
+        drop(in_use);
+        cache.set_limit(0);
+        assert_eq!(cache.taken_bytes(), 0);
     }
 }

@@ -44,6 +44,9 @@ const SAMPLE: usize = 12;
 const USES_PER_REPORT: u32 = 16;
 /// Items that are worth this many times what is being evicted would outlast a loss of half the memory.
 const SAFE_WORTH: f32 = 5.0;
+/// Shedding scans all of a shard's entries, so a shard gives up this share of its chunks at once.
+/// That holds its lock for about 0.1 ms.
+const SHED_SHARE: usize = 16;
 const SHARDS_ASKED: usize = 16;
 
 /// Lends the thread's buffer for copies of items.
@@ -124,6 +127,8 @@ pub struct SlabCache {
     taken_chunks: AtomicUsize,
     pool: ChunkPool,
     limit_chunks: AtomicUsize,
+    /// The shards shed chunks in turn.
+    next_to_shed: AtomicUsize,
     /// An epoch is about half as many uses as there is room for pages.
     uses_per_epoch: u64,
     clock: Clock,
@@ -155,6 +160,7 @@ impl SlabCache {
             taken_chunks: AtomicUsize::new(0),
             pool,
             limit_chunks: AtomicUsize::new(0),
+            next_to_shed: AtomicUsize::new(0),
             uses_per_epoch: (most_bytes >> 13).max(64),
             clock: Clock::default(),
             damaged_items: Counter::default(),
@@ -166,14 +172,23 @@ impl SlabCache {
     /// Evicts what no longer fits, and gives its chunks back to the pool.
     pub fn set_limit(&self, bytes: u64) {
         let chunks = (bytes / (CHUNK_BYTES + ENTRY_BYTES_PER_CHUNK) as u64) as usize;
-        let before = self.limit_chunks.swap(chunks, Relaxed);
-        for (number, Guarded(shard)) in self.shards.iter().enumerate() {
-            // A chunk at a time, so that readers get their turn.
-            while self.share(chunks, number) < self.share(before, number)
-                && shard.lock().shed_above(self.quota(number), self.now())
-            {
-                self.taken_chunks.fetch_sub(1, Relaxed);
+        self.limit_chunks.store(chunks, Relaxed);
+        // Another caller may raise the limit meanwhile.
+        while let limit = self.limit_chunks.load(Relaxed)
+            && let excess @ 1.. = self.taken_chunks.load(Relaxed).saturating_sub(limit)
+        {
+            let shard = &self.shards[self.next_to_shed.fetch_add(1, Relaxed) % self.shards.len()].0;
+            let held = shard.lock().chunks.len();
+            if held * self.shards.len() <= limit {
+                continue;
             }
+            let count = held.div_ceil(SHED_SHARE).min(excess);
+            // Evicting takes longest, so readers get the lock after each chunk's worth of it.
+            (1..count).for_each(|chunks| shard.lock().evict_for(chunks, self.now()));
+            let mut shard = shard.lock();
+            let shed = shard.shed(count, self.now());
+            self.taken_chunks.fetch_sub(shed.len(), Relaxed);
+            drop(shard);
         }
     }
 
@@ -228,12 +243,22 @@ impl SlabCache {
         group.record_hit(self.now());
     }
 
-    fn quota(&self, shard_number: usize) -> usize {
-        self.share(self.limit_chunks.load(Relaxed), shard_number)
+    /// Whether a shard that has `held` chunks is below its share, and the cache below its limit.
+    fn may_grow(&self, held: usize) -> bool {
+        let limit = self.limit_chunks.load(Relaxed);
+        held < MAX_SHARD_CHUNKS
+            && held * self.shards.len() < limit
+            && self.taken_chunks.load(Relaxed) < limit
     }
 
-    fn share(&self, chunks: usize, shard_number: usize) -> usize {
-        ((chunks + shard_number) / self.shards.len()).min(MAX_SHARD_CHUNKS)
+    /// Another chunk for that shard, if it may grow.
+    fn take_chunk(&self, held: usize) -> Option<Chunk> {
+        let limit = self.may_grow(held).then(|| self.limit_chunks.load(Relaxed))?;
+        let one_more = |taken| (taken < limit).then_some(taken + 1);
+        self.taken_chunks.fetch_update(Relaxed, Relaxed, one_more).ok()?;
+        let chunk = self.pool.try_take();
+        self.taken_chunks.fetch_sub(chunk.is_none().into(), Relaxed);
+        chunk
     }
 
     /// The item's shard, and its hash there.
@@ -341,7 +366,7 @@ impl Place<'_> {
     /// a guess, so one that seems worse than the victim still has a chance, which falls steeply.
     pub fn admit(mut self, bytes: usize) -> bool {
         let (cells, now) = (bytes.div_ceil(CELL_BYTES), self.cache.now());
-        let is_full = self.shard.chunks.len() >= self.cache.quota(self.shard_number);
+        let is_full = !self.cache.may_grow(self.shard.chunks.len());
         if self.index.is_some() || !is_full || self.shard.free.len() >= cells {
             return true;
         }
@@ -361,9 +386,8 @@ impl Place<'_> {
 
     fn make_room(&mut self, cells: usize) -> bool {
         while self.shard.free.len() < cells {
-            if self.shard.chunks.len() < self.cache.quota(self.shard_number) {
-                self.shard.add_chunk(self.cache.pool.take());
-                self.cache.taken_chunks.fetch_add(1, Relaxed);
+            if let Some(chunk) = self.cache.take_chunk(self.shard.chunks.len()) {
+                self.shard.add_chunk(chunk);
             } else if !self.shard.evict_one(self.cache.now()) {
                 return false;
             }
@@ -449,24 +473,27 @@ impl Shard {
         self.remove(victim.index);
     }
 
-    /// Gives up its last chunk if it has more than `quota`, and says whether it did.
-    fn shed_above(&mut self, quota: usize, now: Epoch) -> bool {
-        if self.chunks.len() <= quota {
-            return false;
-        }
-        while self.free.len() < CELLS_PER_CHUNK && self.evict_one(now) {}
-        let last = self.chunks.pop().expect("it has more than none");
+    /// Evicts items until as many cells are free as `chunks` have.
+    fn evict_for(&mut self, chunks: usize, now: Epoch) {
+        while self.free.len() < chunks * CELLS_PER_CHUNK && self.evict_one(now) {}
+    }
+
+    /// Gives up its last `count` chunks, and moves the cells in them that are still in use.
+    fn shed(&mut self, count: usize, now: Epoch) -> Vec<Chunk> {
+        self.evict_for(count, now);
+        let shed = self.chunks.split_off(self.chunks.len().saturating_sub(count));
         let end = self.chunks.len() * CELLS_PER_CHUNK;
         self.free.retain(|&cell| usize::from(cell) < end);
         for entry in self.entries.iter_mut() {
             let count = entry.cell_count();
             for cell in entry.cells[..count].iter_mut().filter(|cell| usize::from(**cell) >= end) {
-                let moved = last.as_chunks().0[usize::from(*cell) - end];
-                *cell = self.free.pop().expect("as many cells were free as the chunk has");
-                *cell_mut(&mut self.chunks, *cell) = moved;
+                let at = usize::from(*cell) - end;
+                *cell = self.free.pop().expect("as many cells were free as the chunks have");
+                *cell_mut(&mut self.chunks, *cell) =
+                    shed[at / CELLS_PER_CHUNK].as_chunks().0[at % CELLS_PER_CHUNK];
             }
         }
-        true
+        shed
     }
 }
 

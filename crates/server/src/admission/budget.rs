@@ -6,7 +6,7 @@
 //! few waiting requests always finds room, and no list of active holders has to be kept. A holder
 //! with none is admitted even to a full budget, up to a quarter beyond it.
 
-use tidewell_memory::{Charge, Meter};
+use tidewell_memory::{Charge, Meter, PROCESS_MEMORY};
 
 /// What a request is waiting for. Each kind has its own budget, so that none can crowd out another.
 /// For example, reads that wait for log must leave room for the appends that bring it.
@@ -74,7 +74,8 @@ impl WaitBudgets {
     /// Whether a holder may start another wait. Its bytes are looked up only if they can matter.
     pub fn has_room(&self, kind: WaitKind, held_bytes: impl FnOnce() -> u64) -> bool {
         let used_bytes = self.used.bytes(kind);
-        used_bytes < self.limit_bytes / 2 || admits(held_bytes(), used_bytes, self.limit_bytes)
+        let limit_bytes = PROCESS_MEMORY.allow(self.limit_bytes);
+        used_bytes < limit_bytes / 2 || admits(held_bytes(), used_bytes, limit_bytes)
     }
 
     pub fn reserve(&self, kind: WaitKind, holder: &Holdings, bytes: usize) -> Reservation {

@@ -2,5 +2,5 @@
 
 pub mod affinity;
 pub mod balancer;
-pub mod memory_watchdog;
+pub mod reclaimer;
 pub mod threads;

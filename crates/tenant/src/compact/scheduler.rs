@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tidewell_memory::PROCESS_MEMORY;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -90,7 +91,8 @@ impl CompactionScheduler {
     fn try_start(&self, rank: Rank, bytes: u64) -> bool {
         let mut state = self.state.lock();
         let may_start = state.waiting.keys().next() == Some(&rank)
-            && state.used_bytes + bytes <= self.memory_bytes;
+            && (state.used_bytes == 0
+                || state.used_bytes + bytes <= PROCESS_MEMORY.allow(self.memory_bytes));
         state.used_bytes += if may_start { bytes } else { 0 };
         may_start
     }

@@ -12,9 +12,10 @@ const LEAST_CUT_BYTES: u64 = 16 << 20;
 /// Limits and targets. [`Config::for_memory`] gives the defaults.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Memory for the log and the cache together.
+    /// An estimate of the memory that the rest of the process leaves to the log and the cache. The
+    /// cache goes by [`Host::fit_process`](crate::Host::fit_process) instead, once that is called.
     pub shared_memory_bytes: u64,
-    /// The most of it that cached tables, blocks and pages may take.
+    /// The most that cached tables, blocks and pages may take.
     pub cache_memory_bytes: u64,
     /// Ingest is held back while the log takes more memory than this.
     pub log_memory_bytes: u64,
@@ -90,12 +91,6 @@ impl Config {
     /// so without this bound one append could take all the log's memory. Merges make the other cuts.
     pub(crate) fn most_cut_bytes(&self) -> u64 {
         (self.log_memory_bytes / 4).max(LEAST_CUT_BYTES)
-    }
-
-    /// The cache never gives way below this. With less, block indexes no longer fit, every read loads
-    /// its own, and that takes more memory than it saved.
-    pub(crate) fn least_cache_bytes(&self) -> u64 {
-        self.shared_memory_bytes.saturating_sub(self.log_memory_bytes) / 2
     }
 
     /// A quarter of the age that is allowed is left for the upload and the commit.

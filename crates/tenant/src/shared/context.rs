@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
-use tidewell_memory::Meter;
+use tidewell_memory::{Meter, PROCESS_MEMORY};
 use tidewell_remote::{Deleter, Store};
 use tidewell_types::Redo;
 use tokio::runtime::Handle;
@@ -38,7 +38,7 @@ pub struct Context {
     pub retained_memory: Meter,
     /// Log that has been acknowledged and is not durable.
     pub undurable: Meter,
-    /// Tells the host that a tenant has opened a layer, or that the process takes too much.
+    /// Tells the host that the log has grown, or that the cache has to shrink.
     pub memory_wanted: Notify,
 
     // No job holds one of these while it waits for another, so none can deadlock.
@@ -97,6 +97,11 @@ impl Context {
         self.needed_log_memory_bytes() + self.retained_memory.bytes()
     }
 
+    /// The limit on that, which is lower while the process is out of memory.
+    pub fn log_limit_bytes(&self) -> u64 {
+        PROCESS_MEMORY.allow(self.config.log_memory_bytes)
+    }
+
     /// Whether flushes in progress have used up a quarter of the room that is kept for them. This
     /// must come before back-pressure does, or a busy tenant would be slowed for compaction's sake.
     pub fn flushes_are_behind(&self) -> bool {
@@ -106,19 +111,21 @@ impl Context {
 
     /// Lets other tasks have the thread, and readers the core. Work that computes calls this every few
     /// hundred microseconds, since the kernel would leave a reader waiting until its next tick.
+    /// The work also pauses here while memory is short.
     pub async fn give_way(&self) {
         // Yielding the core costs the background some of its share, which flushes may need.
         if !self.flushes_are_behind() && !self.disk_pressure.is_high() {
             std::thread::yield_now();
         }
         tokio::task::yield_now().await;
+        PROCESS_MEMORY.wait_for_room().await;
     }
 
     /// Whether there is memory for a snapshot of this size, of which `taken_bytes` exist already.
     /// The memory for compactions covers a small one. A large one needs room in that for log.
     pub fn can_afford_snapshot(&self, bytes: u64, taken_bytes: u64) -> bool {
         bytes <= self.config.compaction_memory_bytes / 2
-            || self.log_memory_bytes() + bytes - taken_bytes <= self.config.log_memory_bytes / 8 * 7
+            || self.log_memory_bytes() + bytes - taken_bytes <= self.log_limit_bytes() / 8 * 7
     }
 
     /// A number from 0 up to 1.

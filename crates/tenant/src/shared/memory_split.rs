@@ -1,49 +1,91 @@
-//! Divides memory between the log and the cache. The log takes what it needs, up to its own limit,
-//! and the cache gets the rest.
+//! Divides memory between the cache and everything else. The log and the rest of the process take
+//! what they need, up to their own limits, and the cache gets what is left.
 
 use std::time::Duration;
+
+use tokio::time::Instant;
 
 use crate::shared::config::Config;
 use crate::shared::context::Context;
 
-/// What the log and the rest of the process have needed stays free for it about this long. Flushes come in waves, and each wave
-/// would otherwise evict what the cache had just read from the disk.
+/// What the log and the rest of the process have needed stays free for about this long. Flushes
+/// come in waves, and each wave would otherwise evict what the cache had just read from the disk.
 const MEMORY_OF_NEED: Duration = Duration::from_secs(20);
-/// Memory that is made ready before the log or the cache asks for it, as a share of the whole.
+/// Free chunks that are kept ready for the log, as a share of the memory.
 const READY_SHARE: u64 = 128;
-/// Free chunks may pass the whole by this share before any is given back to the system.
-const LEEWAY_SHARE: u64 = 128;
+/// The cache keeps this share of the memory whatever else is needed. With less, block indexes no
+/// longer fit, every read loads its own, and that takes more memory than it saved.
+const FLOOR_SHARE: u64 = 32;
 /// The cache shrinks by at most this much before memory goes back to the system.
-const LARGEST_STEP_BYTES: u64 = 64 << 20;
+const LARGEST_STEP_BYTES: u64 = 16 << 20;
 
-#[derive(Default)]
+/// How far one step of the division has come.
+#[derive(Clone, Copy, Debug)]
+pub struct Fit {
+    /// The cache has more to give up, which takes further steps.
+    pub is_shrinking: bool,
+    /// Rises from 0 to 1 as the room for the cache falls from three times its floor to the floor.
+    /// Work that has been admitted goes on growing, so admission must tighten while some is left.
+    pub shortage: f64,
+}
+
 pub struct MemorySplit {
+    /// What the process should take at most, and what it takes beside the log, the cache and the
+    /// free chunks. Until the process has been measured, the configuration's estimate is used.
+    aim_bytes: u64,
+    other_bytes: u64,
+    /// The recent peak of all that is not cache.
     need_bytes: u64,
+    divided_at: Instant,
 }
 
 impl MemorySplit {
-    /// Divides what is left once `withheld_bytes` are kept from both. It was last done `elapsed` ago.
-    /// False while there is still memory to give back to the system, which takes several calls.
-    pub fn divide(&mut self, context: &Context, withheld_bytes: u64, elapsed: Duration) -> bool {
-        let Context { config, cache, .. } = context;
-        let (whole, log) = (config.shared_memory_bytes, context.log_memory_bytes());
-        let limit = self.cache_limit(config, log, withheld_bytes, elapsed);
-        // Eviction takes a while, and frees nothing for the system until the chunks are given back.
-        let step = limit.max(cache.cache_taken_bytes().saturating_sub(LARGEST_STEP_BYTES));
-        cache.set_cache_limit(step);
-        let free = whole.saturating_sub(withheld_bytes + log + cache.cache_taken_bytes());
-        let ready = if log == 0 { 0 } else { whole / READY_SHARE };
-        let most = free + whole / LEEWAY_SHARE;
-        cache.chunks().keep_spare(ready, most);
-        step == limit && cache.chunks().spare_bytes() <= most
+    pub fn new(config: &Config) -> MemorySplit {
+        let (aim_bytes, divided_at) = (config.shared_memory_bytes, Instant::now());
+        MemorySplit { aim_bytes, other_bytes: 0, need_bytes: 0, divided_at }
     }
 
-    fn cache_limit(&mut self, config: &Config, log: u64, withheld: u64, elapsed: Duration) -> u64 {
+    /// Notes that the process takes `resident_bytes`, and should take at most `aim_bytes`.
+    pub fn record_measurement(&mut self, context: &Context, resident_bytes: u64, aim_bytes: u64) {
+        let cache = context.cache.cache_taken_bytes() + context.cache.chunks().spare_bytes();
+        self.other_bytes = resident_bytes.saturating_sub(context.log_memory_bytes() + cache);
+        self.aim_bytes = aim_bytes;
+    }
+
+    /// What the process took at its last measurement beside the log, the cache and the free chunks.
+    pub fn other_bytes(&self) -> u64 {
+        self.other_bytes
+    }
+
+    /// Moves the cache's limit and the number of free chunks one step towards what they should be.
+    pub fn divide(&mut self, context: &Context) -> Fit {
+        let (Context { config, cache, .. }, log) = (context, context.log_memory_bytes());
+        let elapsed = std::mem::replace(&mut self.divided_at, Instant::now()).elapsed();
+        let limit = self.cache_limit(config, log, elapsed);
+        let taken = cache.cache_taken_bytes();
+        let step = limit.max(taken.saturating_sub(LARGEST_STEP_BYTES));
+        cache.set_cache_limit(step);
+        // Block indexes that reads are using cannot be evicted.
+        let has_more = step > limit && cache.cache_taken_bytes() < taken;
+
+        let used = self.other_bytes + context.log_memory_bytes() + cache.cache_taken_bytes();
+        let most_spare = self.aim_bytes.saturating_sub(used);
+        let least_spare = if log == 0 { 0 } else { self.aim_bytes / READY_SHARE };
+        cache.chunks().keep_spare(least_spare, most_spare);
+        let left = self.aim_bytes.saturating_sub(self.other_bytes + log);
+        let floors = left as f64 / (self.aim_bytes / FLOOR_SHARE) as f64;
+        Fit {
+            is_shrinking: has_more || cache.chunks().spare_bytes() > most_spare,
+            shortage: ((3.0 - floors) / 2.0).clamp(0.0, 1.0),
+        }
+    }
+
+    fn cache_limit(&mut self, config: &Config, log_bytes: u64, elapsed: Duration) -> u64 {
         let forgotten = self.need_bytes as f64 * elapsed.div_duration_f64(MEMORY_OF_NEED);
-        self.need_bytes = self.need_bytes.saturating_sub(forgotten as u64).max(log + withheld);
-        let whole = config.shared_memory_bytes;
-        let left = whole.saturating_sub(whole / READY_SHARE + self.need_bytes);
-        left.max(config.least_cache_bytes()).min(config.cache_memory_bytes)
+        let need_now = log_bytes + self.other_bytes;
+        self.need_bytes = self.need_bytes.saturating_sub(forgotten as u64).max(need_now);
+        let left = self.aim_bytes.saturating_sub(self.aim_bytes / READY_SHARE + self.need_bytes);
+        left.max(self.aim_bytes / FLOOR_SHARE).min(config.cache_memory_bytes)
     }
 }
 
@@ -53,9 +95,9 @@ mod tests {
 
     #[test]
     fn the_cache_gives_way_to_the_log_at_once_and_grows_back_slowly() {
-        let (config, mut balance) =
-            (Config::for_memory(8_000_000_000, 2, 1), MemorySplit::default());
-        let mut limit = |log| balance.cache_limit(&config, log, 0, Duration::from_millis(100));
+        let config = Config::for_memory(8_000_000_000, 2, 1);
+        let mut split = MemorySplit::new(&config);
+        let mut limit = |log| split.cache_limit(&config, log, Duration::from_millis(100));
         let alone = limit(0);
         assert_eq!(limit(2_000_000_000), alone - 2_000_000_000);
         assert!(limit(0) < alone - 1_900_000_000);

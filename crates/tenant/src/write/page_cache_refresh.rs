@@ -78,7 +78,7 @@ fn is_due(attachment: &Attachment, end: Lsn) -> bool {
     watermark.tick(Instant::now(), attachment.progress().ingested.lsn);
     let recent = &view.load().recent;
     let frozen = recent.iter().filter(|layer| layer.end().is_some());
-    let free_bytes = context.config.log_memory_bytes.saturating_sub(context.log_memory_bytes());
+    let free_bytes = context.log_limit_bytes().saturating_sub(context.log_memory_bytes());
     watermark.get() >= end
         || recent.len() > MAX_RECENT
         || frozen.map(|layer| layer.memory_bytes()).sum::<u64>() > free_bytes

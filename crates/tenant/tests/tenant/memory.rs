@@ -68,6 +68,31 @@ fn the_cache_gives_way_to_other_memory_at_once_and_grows_back_afterwards() {
     }
 }
 
+#[test]
+fn the_cache_gives_way_down_to_its_floor_without_waiting_for_a_timer() {
+    simulate(async {
+        let server = small_server();
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..4000).await;
+        checked.flush().await;
+        watch(&server, 0, SHARED, 120 * SECOND).await;
+        checked.check_at(checked.tip()).await;
+        let Server { host, cache, .. } = &server;
+        let taken = || cache.cache_taken_bytes() + cache.chunks().spare_bytes();
+        assert!(taken() > 30 * MB);
+        let fit_beside = |others| {
+            let fits = std::iter::repeat_with(|| host.fit_process(others + taken(), SHARED));
+            fits.take(100).find(|&fit| !fit.is_shrinking).map(|fit| fit.shortage)
+        };
+        assert_eq!(fit_beside(28 * MB), Some(0.0));
+        assert!((16 * MB..=20 * MB).contains(&taken()), "{}", taken());
+        assert_eq!(fit_beside(47 * MB), Some(1.0));
+        assert!((MB..=SHARED / 32).contains(&taken()), "{}", taken());
+        assert_eq!(fit_beside(28 * MB), Some(0.0));
+        checked.check_at(checked.tip()).await;
+    });
+}
+
 const END: u64 = 4800;
 const PAGES: u64 = 1500;
 const HOT_PAGES: u64 = 4;

@@ -138,3 +138,27 @@ fn a_stream_of_misses_does_not_wear_away_items_that_are_read_far_more_often() {
     }
     assert!(useful.items() > 1800 && missing.items() > 0, "{} are left", useful.items());
 }
+
+#[test]
+fn shedding_many_chunks_at_once_keeps_the_other_items_intact_and_the_shards_even() {
+    const MOST: u64 = 4 * SHARD_BYTES;
+    let (cache, group) = (SlabCache::new(ChunkPool::default(), MOST), group(0));
+    let contents =
+        |number: u64| Vec::from_iter((0..500).flat_map(|at| (number + at).to_le_bytes()));
+    (0..10_000).for_each(|number| cache.place(&group, number).put(Lsn(0), &contents(number)));
+    for limit in [MOST / 4 * 3, MOST / 2, MOST / 8] {
+        cache.set_limit(limit);
+        assert!((limit / 16 * 15..=limit).contains(&cache.taken_bytes()));
+        let held = Vec::from_iter(cache.shards.iter().map(|it| it.0.lock().chunks.len()));
+        assert!(held.iter().all(|a| held.iter().all(|b| 4 * a <= 5 * b)), "{held:?}");
+        let mut kept_bytes = 0;
+        for number in 0..10_000 {
+            let mut place = cache.place(&group, number);
+            if place.item().is_some() {
+                assert!(place.copy_to(&mut [0; MAX_ITEM_BYTES]) == Some(&contents(number)));
+                kept_bytes += 4000;
+            }
+        }
+        assert!(kept_bytes > limit / 8 * 7, "{kept_bytes} of {limit}");
+    }
+}
