@@ -118,13 +118,18 @@ impl MemoryAccount {
         self.is_short.load(Relaxed)
     }
 
-    /// Waits while memory is short and the reclaimer can do something about it, which takes
-    /// milliseconds. Work that allocates in bulk calls this before each piece.
+    /// Whether memory is short and the reclaimer can do something about it. That lasts milliseconds,
+    /// during which nothing should grow.
+    pub fn awaits_reclaim(&self) -> bool {
+        self.is_short() && !self.is_exhausted.load(Relaxed)
+    }
+
+    /// Waits while [`MemoryAccount::awaits_reclaim`]. Work that allocates in bulk calls this before
+    /// each piece.
     pub async fn wait_for_room(&self) {
-        let must_wait = || self.is_short() && !self.is_exhausted.load(Relaxed);
-        if must_wait() {
+        if self.awaits_reclaim() {
             self.waits.fetch_add(1, Relaxed);
-            while must_wait() {
+            while self.awaits_reclaim() {
                 // A timer in place would enlarge the future of every caller.
                 Box::pin(tokio::time::sleep(Duration::from_millis(1))).await;
             }

@@ -134,7 +134,6 @@ pub fn run(args: Args) -> Result<()> {
         packed_pages: !args.plain_pages,
         diagnostics_dir: args.diagnostics,
     };
-    crate::allocator::keep_freed_memory();
     let results = tidewell_bench::run(workload, &options)?;
     save_json(args.json.as_deref(), &results.report.to_json())?;
     save(args.html.as_deref(), &results.html)?;

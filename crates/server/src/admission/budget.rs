@@ -5,6 +5,9 @@
 //! One flooding holder can take half of a budget and `n` of them `n / (n + 1)`, so a holder with
 //! few waiting requests always finds room, and no list of active holders has to be kept. A holder
 //! with none is admitted even to a full budget, up to a quarter beyond it.
+//!
+//! A backlog can fill the budgets faster than the cache can give way. So while the process waits for
+//! memory to be reclaimed, only a holder that has nothing waiting is admitted.
 
 use tidewell_memory::{Charge, Meter, PROCESS_MEMORY};
 
@@ -75,6 +78,9 @@ impl WaitBudgets {
     pub fn has_room(&self, kind: WaitKind, held_bytes: impl FnOnce() -> u64) -> bool {
         let used_bytes = self.used.bytes(kind);
         let limit_bytes = PROCESS_MEMORY.allow(self.limit_bytes);
+        if PROCESS_MEMORY.awaits_reclaim() {
+            return held_bytes() == 0 && admits(0, used_bytes, limit_bytes);
+        }
         used_bytes < limit_bytes / 2 || admits(held_bytes(), used_bytes, limit_bytes)
     }
 
