@@ -19,7 +19,7 @@ use futures::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidewell_layer::{Finished, Layer, LayerId, checksum};
-use tidewell_memory::{Charge, Meter};
+use tidewell_memory::{Charge, Meter, PROCESS_MEMORY};
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -246,6 +246,7 @@ impl Staged {
             return Ok(data.clone());
         }
         let lost = OnlyCopyLost(self.layer.object.clone());
+        PROCESS_MEMORY.wait_for_room().await;
         loop {
             let ExtentLocation::Disk(file) = disk_cache.extent_table().location(*key) else {
                 return Err(lost);

@@ -20,6 +20,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_net::{Listener, Stream};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, check_host, check_same_origin};
 use tidewell_types::Error;
@@ -196,6 +197,7 @@ fn metered(body: Body, lease: Arc<Mutex<Lease>>) -> Body {
         // A heartbeat must get through whatever the floods have left.
         if bytes > SMALL_BODY_BYTES {
             lease.lock().grow(part.len() as u64)?;
+            PROCESS_MEMORY.wait_for_room().await;
         }
         Ok(Some((part, (parts, lease, bytes))))
     }))

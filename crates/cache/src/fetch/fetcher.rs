@@ -173,6 +173,7 @@ impl Fetcher {
         self.metrics.ranged_fetches.inc();
         let (store, layer) = (self.store.clone(), layer.clone());
         async move {
+            PROCESS_MEMORY.wait_for_room().await;
             let read = store.read(&layer.object, range, priority).await;
             read.map_err(|error| Error::from_store(&layer.object, error))
         }

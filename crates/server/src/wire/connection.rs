@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use tidewell_access::serving::ConnectionLimiter;
 use tidewell_cache::drive_disk_reads;
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_net::{Listener, Stream};
 use tidewell_protocol::wire::{CONNECTION_ID, Frame, GREETING};
 use tidewell_types::Error;
@@ -125,6 +126,9 @@ impl Connection {
                 Turn::MoveWith(read, thread) => return self.move_to(thread, read).map(Some),
                 Turn::Malformed(error) => return self.refuse(error).await.map(|()| None),
                 Turn::Finished => return Ok(None),
+            }
+            if self.inbox.is_midway() {
+                PROCESS_MEMORY.wait_for_room().await;
             }
         }
     }

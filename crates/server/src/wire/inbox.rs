@@ -5,6 +5,7 @@
 
 use bytes::{Buf, BufMut, BytesMut};
 use tidewell_access::serving::Lease;
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_protocol::wire::Frame;
 use tidewell_types::{Error, Malformed};
 
@@ -77,6 +78,9 @@ impl Inbox {
         if self.lease.is_none() {
             let least = if self.skipping > 0 { SMALL_FRAME_BYTES } else { RECEIVE_BYTES };
             self.received.reserve(self.received.len().max(least));
+        } else {
+            // The buffer of a large frame becomes resident only now, long after it was allocated.
+            PROCESS_MEMORY.charge(MOST_RECEIVE_BYTES);
         }
         (&mut self.received).limit(MOST_RECEIVE_BYTES)
     }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewell_cache::{CachedIndex, Error};
 use tidewell_layer::{Block, Layer, Stratum, Version};
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_types::{Lsn, Malformed, PageNo, Record};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -176,7 +177,10 @@ impl<'a> Input<'a> {
         *next = (start + 1..table.blocks()).find(is_full).unwrap_or(table.blocks());
         let (cache, blocks) = (self.reading.context.cache.clone(), start..*next);
         let (layer, table) = (layer.clone(), table.clone());
-        let load = async move { cache.blocks_for_scan(&layer, &table, blocks).await };
+        let load = async move {
+            PROCESS_MEMORY.wait_for_room().await;
+            cache.blocks_for_scan(&layer, &table, blocks).await
+        };
         self.next_window = Some(AbortOnDropHandle::new(tokio::spawn(load)));
     }
 

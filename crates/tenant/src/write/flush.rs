@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tidewell_cache::{EXTENT_BYTES, Staged};
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_remote::{Edit, Upload, UploadError, Uploaded};
 use tidewell_types::{Error, Lsn, PageNo};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -125,6 +126,7 @@ async fn flush(
 
 async fn write(attachment: &Attachment, layer: &Memtable, end: Lsn) -> Written {
     let _turn = attachment.context.flush_turns.acquire().await;
+    PROCESS_MEMORY.wait_for_room().await;
     let pages = layer.pages().await;
     let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
     output.skip_the_disk_if_cached(pages.iter().map(|&(page, _)| page));
