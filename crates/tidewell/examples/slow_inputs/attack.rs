@@ -10,12 +10,12 @@ use tidewell_client::{Client, ClientOptions};
 use tidewell_local::{Cluster, Node, Options};
 use tidewell_protocol::http::CreateTenant;
 use tidewell_protocol::wire::MAX_READ_PAGES;
-use tidewell_types::{Change, Entry, Lsn, Mark, PAGE_BYTES, TenantSettings};
+use tidewell_types::{Change, Entry, Lsn, Mark, PAGE_BYTES, PageNo, TenantSettings};
 use tokio::time::{sleep, timeout};
 
 use crate::Args;
+use crate::access::Access;
 use crate::bystander::{Bystander, Delay, STALL, Target};
-use crate::line::Line;
 use crate::shape::{Bases, Shape, Transport, borrowed};
 
 const SERVER: Node = Node::Server(0);
@@ -24,6 +24,8 @@ const STEP_LIMIT: Duration = Duration::from_secs(3);
 const CONTROL_TIME: Duration = Duration::from_secs(5);
 /// Long enough for an open layer to be retired and freed.
 const AFTERMATH: Duration = Duration::from_millis(500);
+/// A flush of this many pages makes the most layers that a stratum can have, if layers are tiny.
+const HISTORY_PAGES: u64 = 4096;
 
 pub struct Outcome {
     /// The bystander's worst delay during each step of the attack.
@@ -36,8 +38,12 @@ pub async fn trial(args: &Args, shape: Option<Shape>) -> Result<Outcome> {
     let dir = tempfile::tempdir()?;
     let mut options = Options::new(&args.executable, dir.path(), 1);
     options.servers[0].cpus.clone_from(&args.cores);
+    options.secure = shape.is_some_and(|shape| shape.has_tls);
     let cluster = Cluster::launch(options).await?;
-    let client = Client::new(&cluster.url(), ClientOptions::default())?;
+    let access = Access { network: cluster.network(), credentials: cluster.credentials() };
+    let Access { network, credentials } = access.clone();
+    let client =
+        Client::new(&cluster.url(), ClientOptions { network, credentials, ..Default::default() })?;
     let pid = cluster.pid(SERVER).context("the server has ended")?;
     let url_of = |name| format!("{}/v1/tenants/{name}", cluster.url_of(SERVER));
 
@@ -46,13 +52,16 @@ pub async fn trial(args: &Args, shape: Option<Shape>) -> Result<Outcome> {
         anyhow::Ok(Target { route: tenant.route().await?, url: url_of(name) })
     };
     let readers = args.cores.len();
-    let bystander = Bystander::start(create("warm").await?, create("cold").await?, pid, readers)?;
+    let (warm, cold) = (create("warm").await?, create("cold").await?);
+    let bystander = Bystander::start(access.clone(), warm, cold, pid, readers)?;
     sleep(AFTERMATH).await;
     bystander.take_worst();
     let mut steps = Vec::new();
     let end_step = |name| steps.push((name, bystander.take_worst()));
     let attacked = match shape {
-        Some(shape) => attack(&client, &url_of("attacker"), shape, readers, end_step).await,
+        Some(shape) => {
+            attack(&client, &access, &url_of("attacker"), shape, readers, end_step).await
+        }
         None => {
             sleep(CONTROL_TIME).await;
             Ok(())
@@ -72,6 +81,7 @@ pub async fn trial(args: &Args, shape: Option<Shape>) -> Result<Outcome> {
 
 async fn attack(
     client: &Client,
+    access: &Access,
     url: &str,
     shape: Shape,
     reader_threads: usize,
@@ -80,30 +90,36 @@ async fn attack(
     let tenant = client.create_tenant(&"attacker".parse()?, &CreateTenant::default()).await?;
     let settings = TenantSettings { layer_bytes: Some(shape.layer_bytes), ..Default::default() };
     tenant.set_settings(settings).await?;
-    let (route, http) = (tenant.route().await?, crate::http_client()?);
-    let writer = Line::open(&route);
-    let readers = Vec::from_iter((0..reader_threads).map(|_| Line::open(&route)));
+    let (route, http) = (tenant.route().await?, access.http()?);
+    let writer = access.line(&route).await?;
+    let readers = try_join_all((0..reader_threads).map(|_| access.line(&route))).await?;
     let pages = Vec::from_iter((0..MAX_READ_PAGES as u64).map(|number| shape.page(number)));
     let noise = Vec::from_iter(std::iter::repeat_with(|| fastrand::u8(..)).take(PAGE_BYTES));
     let change = shape.change(&noise);
 
     let first_pages = &pages[..pages.len().min(shape.pages as usize)];
-    let change_first_pages = async |end: Mark, change: Change<&[u8]>| {
-        let changes = first_pages.iter().map(|&page| (page, change.clone())).collect();
+    let change_pages = async |pages: &[PageNo], end: Mark, change: Change<&[u8]>| {
+        let changes = pages.iter().map(|&page| (page, change.clone())).collect();
         let mut entries = Vec::new();
         Entry { lsn: Lsn(end.lsn.0 + 1), changes }.encode(&mut entries)?;
         writer.append(end, entries).await
     };
     let mut end = Mark::default();
+    let history_pages =
+        Vec::from_iter((0..shape.pages.min(HISTORY_PAGES)).map(|at| shape.page(at)));
+    for _ in 0..shape.earlier_flushes {
+        end = change_pages(&history_pages, end, borrowed(&change)).await?;
+        writer.flush(end).await?;
+    }
     if shape.bases != Bases::Nowhere {
-        end = change_first_pages(end, Change::Image { data: &noise }).await?;
+        end = change_pages(first_pages, end, Change::Image { data: &noise }).await?;
     }
     if shape.bases == Bases::InTheStore {
         writer.flush(end).await?;
         tenant.evict().await?;
     }
     for _ in 0..shape.earlier_records {
-        end = change_first_pages(end, borrowed(&change)).await?;
+        end = change_pages(first_pages, end, borrowed(&change)).await?;
     }
     try_join_all(readers.iter().map(|line| line.read(Lsn(0), vec![pages[0]]))).await?;
     end_step("preparation");
@@ -117,7 +133,7 @@ async fn attack(
             }
             Transport::Json => {
                 let body = shape.encode_json(before.lsn, &change);
-                http.post(format!("{url}/log")).body(body).send().await?.error_for_status()?;
+                access.send(&http, http.post(format!("{url}/log")).body(body)).await?;
                 writer.flush(Mark::default()).await
             }
         }

@@ -12,7 +12,7 @@ use tidewell_protocol::http::Route;
 use tidewell_types::{Change, Entry, Lsn, Mark, PageNo};
 use tokio_util::sync::CancellationToken;
 
-use crate::line::Line;
+use crate::access::Access;
 
 const PAUSE: Duration = Duration::from_millis(2);
 /// The client gives up a connection that is silent for much longer than this.
@@ -49,6 +49,7 @@ pub struct Bystander {
 }
 
 struct Stopwatch {
+    access: Access,
     /// The `schedstat` of each thread that the server had when it was idle.
     threads: Vec<File>,
     worst: Mutex<Delay>,
@@ -58,11 +59,17 @@ struct Stopwatch {
 impl Bystander {
     /// It runs on a thread of its own, so that building an attack does not count as a delay.
     /// The tenant `cold` is evicted before each of its reads.
-    pub fn start(warm: Target, cold: Target, server_pid: u32, readers: usize) -> Result<Bystander> {
+    pub fn start(
+        access: Access,
+        warm: Target,
+        cold: Target,
+        server_pid: u32,
+        readers: usize,
+    ) -> Result<Bystander> {
         let tasks = fs::read_dir(format!("/proc/{server_pid}/task"))?.flatten();
         let threads = tasks.flat_map(|task| File::open(task.path().join("schedstat"))).collect();
-        let watch = Stopwatch { threads, worst: Mutex::default(), stop: CancellationToken::new() };
-        let watch = Arc::new(watch);
+        let (worst, stop) = (Mutex::default(), CancellationToken::new());
+        let watch = Arc::new(Stopwatch { access, threads, worst, stop });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let own = watch.clone();
         let thread = std::thread::spawn(move || runtime.block_on(own.run(&warm, &cold, readers)));
@@ -84,13 +91,13 @@ impl Bystander {
 
 impl Stopwatch {
     async fn run(&self, warm: &Target, cold: &Target, readers: usize) -> Result<()> {
-        let Target { route, url } = warm;
+        let (Target { route, url }, access) = (warm, &self.access);
         // The server deals connections to its readers' threads in turn.
         let reads = join_all((0..readers).map(async |_| {
-            let line = Line::open(route);
+            let line = access.line(route).await?;
             self.repeat("read", async || line.read(Lsn(0), vec![PageNo(0)]).await).await
         }));
-        let (writer, mut end) = (Line::open(route), Mark::default());
+        let (writer, mut end) = (access.line(route).await?, Mark::default());
         let appends = self.repeat("append", async || {
             let changes = vec![(PageNo(1), Change::<&[u8]>::Add { offset: 0, value: 1 })];
             let mut entries = Vec::new();
@@ -98,10 +105,12 @@ impl Stopwatch {
             end = writer.append(end, entries).await?;
             Ok(())
         });
-        let (http, url) = (crate::http_client()?, format!("{url}/pages/0?lsn=0"));
-        let http_reads = self.repeat("HTTP read", async || send(http.get(&url)).await);
+        let (http, url) = (access.http()?, format!("{url}/pages/0?lsn=0"));
+        let http_reads =
+            self.repeat("HTTP read", async || access.send(&http, http.get(&url)).await);
         // Other HTTP requests share their threads with flushes, compaction and downloads.
-        let states = self.repeat("HTTP state", async || send(http.get(&warm.url)).await);
+        let states =
+            self.repeat("HTTP state", async || access.send(&http, http.get(&warm.url)).await);
         let (reads, appends, http_reads, states, cold_reads) =
             tokio::join!(reads, appends, http_reads, states, self.read_cold(cold));
         reads.into_iter().chain([appends, http_reads, states, cold_reads]).collect()
@@ -109,12 +118,12 @@ impl Stopwatch {
 
     /// Each of these reads waits for the store, and so for several turns of the background threads.
     async fn read_cold(&self, Target { route, url }: &Target) -> Result<()> {
-        let (line, http) = (Line::open(route), crate::http_client()?);
+        let (line, http) = (self.access.line(route).await?, self.access.http()?);
         let changes = vec![(PageNo(0), Change::<&[u8]>::Add { offset: 0, value: 1 })];
         let mut entries = Vec::new();
         Entry { lsn: Lsn(1), changes }.encode(&mut entries)?;
         line.flush(line.append(Mark::default(), entries).await?).await?;
-        let evict = async || send(http.post(format!("{url}/evict"))).await;
+        let evict = async || self.access.send(&http, http.post(format!("{url}/evict"))).await;
         self.repeat_after(evict, "cold read", async || line.read(Lsn(1), vec![PageNo(0)]).await)
             .await
     }
@@ -164,9 +173,4 @@ impl Stopwatch {
         };
         self.threads.iter().map(|file| Duration::from_nanos(nanos(file).unwrap_or(0))).collect()
     }
-}
-
-async fn send(request: reqwest::RequestBuilder) -> Result<()> {
-    request.send().await?.error_for_status()?.bytes().await?;
-    Ok(())
 }

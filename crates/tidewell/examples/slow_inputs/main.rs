@@ -5,9 +5,9 @@
 //! climbs: it mutates one of the slowest so far. A shape that passes the limit is tried again and
 //! counts with its best run, because a delay that the shape causes comes back and noise does not.
 
+mod access;
 mod attack;
 mod bystander;
-mod line;
 mod shape;
 
 use std::path::PathBuf;
@@ -94,8 +94,4 @@ async fn run(args: &Args, shape: Option<Shape>) -> Result<Delay> {
     }
     println!();
     Ok(worst)
-}
-
-fn http_client() -> Result<reqwest::Client> {
-    Ok(reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?)
 }

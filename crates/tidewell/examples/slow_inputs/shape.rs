@@ -32,6 +32,12 @@ pub struct Shape {
     pub transport: Transport,
     /// The tenant's setting.
     pub layer_bytes: u64,
+    /// How many flushes the tenant's history has before all that. Each changes up to 4,096 pages.
+    #[serde(default)]
+    pub earlier_flushes: u64,
+    /// Whether the server speaks TLS and demands tokens.
+    #[serde(default)]
+    pub has_tls: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +80,8 @@ impl Shape {
             earlier_records: 0,
             transport: Transport::Binary,
             layer_bytes: 64 << 20,
+            earlier_flushes: 0,
+            has_tls: false,
         };
         let one_entry = Shape { changes_per_entry: MOST_RECORDS, ..hot };
         let large = Shape { data_bytes: 8000, compresses: true, ..hot };
@@ -97,7 +105,7 @@ impl Shape {
     /// The same with one to three choices made differently.
     pub fn mutated(mut self, rng: &mut Rng) -> Shape {
         for _ in 0..rng.usize(1..=3) {
-            match rng.u8(..11) {
+            match rng.u8(..13) {
                 0 => self.bytes = vary(rng, self.bytes, 1 << 12, MAX_APPEND_BYTES as u64),
                 1 => self.kind = pick(rng, [Kind::Patch, Kind::Shift, Kind::Add, Kind::Image]),
                 2 => self.data_bytes = vary(rng, self.data_bytes, 0, PAGE_BYTES as u64),
@@ -111,7 +119,9 @@ impl Shape {
                     use Transport::{AmongReads, Binary, Json};
                     self.transport = pick(rng, [Binary, AmongReads, Json]);
                 }
-                _ => self.layer_bytes = vary(rng, self.layer_bytes, 1 << 16, 4 << 30),
+                10 => self.layer_bytes = vary(rng, self.layer_bytes, 1, 4 << 30),
+                11 => self.earlier_flushes = pick(rng, [0, 4, 32]),
+                _ => self.has_tls ^= true,
             }
         }
         self

@@ -1,9 +1,12 @@
-//! One connection of the binary protocol to one tenant, which never retries.
+//! How a trial reaches its server, with or without TLS and tokens. No request is ever retried.
 
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use reqwest::RequestBuilder;
+use tidewell_access::Credentials;
 use tidewell_client::Connection;
+use tidewell_net::{Http, HttpOptions, Network};
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::{Operation, Request, Response, Target};
 use tidewell_types::{Lsn, Mark, PageNo};
@@ -11,18 +14,42 @@ use tokio::time::Instant;
 
 const WAIT: Duration = Duration::from_secs(60);
 
+#[derive(Clone)]
+pub struct Access {
+    pub network: Network,
+    pub credentials: Credentials,
+}
+
+impl Access {
+    pub async fn line(&self, route: &Route) -> Result<Line> {
+        let Route { tenant, incarnation, generation, address, .. } = route.clone();
+        let connection = Connection::open_on(&self.network, &address);
+        if let Some(token) = self.credentials.token(None) {
+            connection.call(&Request::Token(token), Instant::now() + WAIT).await?;
+        }
+        Ok(Line { target: Target { tenant, incarnation, generation }, connection })
+    }
+
+    /// An HTTP client with connections of its own.
+    pub fn http(&self) -> Result<Http> {
+        Ok(self.network.http(&HttpOptions::default())?)
+    }
+
+    /// Sends a request, and waits for all of its answer.
+    pub async fn send(&self, http: &Http, request: RequestBuilder) -> Result<()> {
+        let response = http.send(self.credentials.authorize(request, None)).await?;
+        response.error_for_status()?.bytes().await?;
+        Ok(())
+    }
+}
+
+/// One connection of the binary protocol to one tenant.
 pub struct Line {
     target: Target,
     connection: Connection,
 }
 
 impl Line {
-    pub fn open(route: &Route) -> Line {
-        let Route { tenant, incarnation, generation, address, .. } = route.clone();
-        let connection = Connection::open(&address);
-        Line { target: Target { tenant, incarnation, generation }, connection }
-    }
-
     pub async fn read(&self, lsn: Lsn, pages: Vec<PageNo>) -> Result<()> {
         self.call(Operation::Read { lsn, pages }).await.map(drop)
     }
