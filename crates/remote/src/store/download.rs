@@ -150,7 +150,10 @@ impl Stream {
             }
             let connection = match self.connection.take() {
                 Some(connection) => Ok(connection),
-                None => self.connect(request, store.admit(request).await?).await,
+                None => {
+                    store.0.turns.wait_to_request(request.tenant, bytes as u64).await;
+                    self.connect(request, store.admit(request).await?).await
+                }
             };
             let received = match connection {
                 Ok(connection) => self.receive(connection).await,

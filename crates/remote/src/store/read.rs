@@ -11,7 +11,6 @@ use super::bucket::{Body, Failure};
 use super::client::{Request, Setbacks, Store, Tries};
 use super::link::Lane;
 use super::metrics::Operation;
-use super::turns::REQUEST_BYTES;
 
 /// A larger read is given this much longer for each byte before it counts as slow: 50 MB/s.
 const NANOS_PER_BYTE: u64 = 20;
@@ -85,7 +84,7 @@ impl Store {
             )
             .await
         };
-        self.0.turns.wait(request.tenant, REQUEST_BYTES).await;
+        self.0.turns.wait_to_request(request.tenant, request.bytes).await;
         let result = match priority {
             Priority::Reader => self.send(request, || self.hedged(request, &get)).await,
             Priority::Background => self.send(request, &get).await,

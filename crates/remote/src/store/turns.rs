@@ -26,6 +26,12 @@ impl Default for Turns {
 }
 
 impl Turns {
+    /// Waits for the turn of a request for `reply_bytes`. Those count already, because the connection's
+    /// own task receives up to 400 KB at a time before anybody asks for them.
+    pub(super) async fn wait_to_request(&self, tenant: Option<&TenantName>, reply_bytes: u64) {
+        self.wait(tenant, REQUEST_BYTES.max(reply_bytes as usize)).await;
+    }
+
     /// Waits for a turn in which the tenant's allowance has room for `bytes`.
     pub(super) async fn wait(&self, tenant: Option<&TenantName>, bytes: usize) {
         let _held = self.0[share_of(tenant)].acquire_many(bytes.min(BYTES_PER_TURN) as u32).await;

@@ -151,21 +151,30 @@ async fn a_store_that_takes_no_writes_still_serves_readers() {
     timeout(AT_ONCE, futures::future::try_join_all(reads)).await.unwrap().unwrap();
 }
 
-/// Counts the bucket's log after each turn of the only thread.
 #[tokio::test(start_paused = true)]
 async fn a_burst_of_one_tenants_reads_leaves_the_thread_to_others_after_a_few_requests() {
-    let (bucket, body) = (TestBucket::new(1), noise(100));
+    assert_reads_per_turn(100, 8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_sends_fewer_requests_in_a_turn_if_their_replies_are_large() {
+    assert_reads_per_turn(256 << 10, 2).await;
+}
+
+/// Counts the bucket's log after each turn of the only thread.
+async fn assert_reads_per_turn(bytes: usize, most: usize) {
+    let (bucket, body) = (TestBucket::new(1), noise(bytes));
     let (store, object) = (bucket.store(), plant(&bucket, "burst", &body));
     let mut reads = JoinSet::new();
     for _ in 0..100 {
-        let (store, object) = (store.clone(), object.clone());
-        reads.spawn(async move { store.read(&object, 0..100, Priority::Reader).await.unwrap() });
+        let (store, object, range) = (store.clone(), object.clone(), 0..bytes as u64);
+        reads.spawn(async move { store.read(&object, range, Priority::Reader).await.unwrap() });
     }
     let mut sent = 0;
     while sent < 100 {
         tokio::task::yield_now().await;
         let in_one_turn = bucket.take_log().len();
-        assert!(in_one_turn <= 8, "{in_one_turn} requests in one turn");
+        assert!(in_one_turn <= most, "{in_one_turn} requests in one turn");
         sent += in_one_turn;
     }
     reads.join_all().await;
