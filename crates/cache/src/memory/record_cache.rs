@@ -149,6 +149,14 @@ impl CachedRecords {
 }
 
 impl ItemChanges {
+    /// No item keeps a chain of this many bytes, however well it packs.
+    pub const MAX_CHAIN_BYTES: usize = 2 * MAX_ITEM_BYTES;
+
+    /// Their size.
+    pub fn bytes(&self) -> usize {
+        self.entries.len()
+    }
+
     /// Makes it ready for another item.
     pub fn clear(&mut self) {
         self.entries.clear();
@@ -189,7 +197,8 @@ impl PageRecords {
     fn pack(mut self, end: Lsn) -> Vec<u8> {
         let (mut plain, mut packed) = (Vec::with_capacity(MAX_ITEM_BYTES), Vec::new());
         loop {
-            if self.0.iter().map(|(_, records)| records.len()).sum::<usize>() < 2 * MAX_ITEM_BYTES {
+            let bytes: usize = self.0.iter().map(|(_, records)| records.len()).sum();
+            if bytes < ItemChanges::MAX_CHAIN_BYTES {
                 for (slot, (lsn, records)) in (0..).zip(&self.0) {
                     Entry { slot, lsn: *lsn, record: None }.encode(&mut plain);
                     plain.extend_from_slice(records);

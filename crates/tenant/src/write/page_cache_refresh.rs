@@ -22,7 +22,7 @@ use tidewell_cache::{ItemChanges, PageCache, PageChain, RecordCache};
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo, Redo};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::memtable::{Memtable, MemtableChain, VersionList};
+use crate::memtable::{ChainTooLong, Memtable, MemtableChain, VersionList};
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::read_watermark::WINDOW;
@@ -187,6 +187,7 @@ fn advance(
 /// cache, and returns how many records that is.
 ///
 /// A page with a base is left to the layer's file, where one read finds the base with all that follows.
+/// So is a chain that no item would keep, before more of it is copied: it can have megabytes.
 fn collect_changes(
     layer: &Memtable,
     end: Lsn,
@@ -196,9 +197,14 @@ fn collect_changes(
     changes.clear();
     let mut collect = |&(page, history)| match layer.short_chain_in(history, Lsn(0), end) {
         Ok(Some(MemtableChain { versions, has_base: false })) => {
-            layer.for_each(page, &versions, |it| {
-                changes.add_record(page, it.lsn, it.record.stored())
+            let full_at = changes.bytes() + ItemChanges::MAX_CHAIN_BYTES;
+            let copied = layer.visit(page, &versions, |it| {
+                changes.add_record(page, it.lsn, it.record.stored());
+                if changes.bytes() < full_at { Ok(()) } else { Err(ChainTooLong) }
             });
+            if copied.is_err() {
+                changes.start_at(page, end);
+            }
             versions.len()
         }
         _ => {
@@ -207,4 +213,23 @@ fn collect_changes(
         }
     };
     pages.iter().map(&mut collect).sum()
+}
+
+#[cfg(all(test, not(feature = "loom")))]
+mod tests {
+    use tidewell_memory::{ChunkPool, Meter};
+
+    use super::*;
+    use crate::memtable::{CarryOver, ParsedBatch};
+
+    #[tokio::test]
+    async fn only_the_start_of_a_chain_that_no_item_would_keep_is_copied() {
+        let layer =
+            Memtable::new(Lsn(0), CarryOver::default(), &ChunkPool::default(), &Meter::default());
+        let (mut batch, mut changes) = (ParsedBatch::default(), ItemChanges::default());
+        (1..=100).for_each(|lsn| batch.push(PageNo(0), Lsn(lsn), &[1; 8000], false));
+        layer.insert(&batch);
+        collect_changes(&layer, Lsn(100), &layer.pages().await, &mut changes);
+        assert!(changes.bytes() < 2 * ItemChanges::MAX_CHAIN_BYTES, "{}", changes.bytes());
+    }
 }
