@@ -22,6 +22,8 @@ const FIRST_LOOK: Duration = Duration::from_millis(20);
 const SLOWEST_LOOK: Duration = Duration::from_secs(1);
 /// Keys beyond this many, which only a store that refuses deletions can cause, go to the sweep.
 const MOST_QUEUED_KEYS: usize = 1_000_000;
+/// One commit can drop tens of thousands of layers, and releasing each starts the removal of its files.
+const LAYERS_PER_TURN: usize = 64;
 
 /// One for a whole server. Clones share the queue.
 #[derive(Clone)]
@@ -90,6 +92,7 @@ impl Deleter {
             unfinished.push_back(deletion.clone());
         }
         dropped.chunks.into_iter().for_each(|key| self.release(key, &done));
+        self.0.has_released.notify_one();
         let on_released = Box::new(on_released);
         self.0.arrived.lock().push(Pinned { layers: dropped.layers, on_released, done });
         self.0.has_arrived.notify_one();
@@ -122,19 +125,28 @@ impl Deleter {
             };
             tokio::time::sleep(FIRST_LOOK).await;
             pinned.append(&mut self.0.arrived.lock());
-            pinned.retain_mut(|Pinned { layers, on_released, done }| {
-                // Unwrapping, unlike counting, cannot race with the upgrade of a weak reference.
-                for layer in std::mem::take(layers) {
-                    match Arc::try_unwrap(layer) {
-                        Ok(layer) => {
-                            on_released(&layer);
-                            self.release(layer.object.to_string(), done);
-                        }
-                        Err(layer) => layers.push(layer),
-                    }
+            for dropped in &mut pinned {
+                self.release_unpinned(dropped).await;
+            }
+            // Telling of each layer by itself would make small batches.
+            self.0.has_released.notify_one();
+            pinned.retain(|dropped| !dropped.layers.is_empty());
+        }
+    }
+
+    async fn release_unpinned(&self, Pinned { layers, on_released, done }: &mut Pinned) {
+        for (count, layer) in (1usize..).zip(std::mem::take(layers)) {
+            // Unwrapping, unlike counting, cannot race with the upgrade of a weak reference.
+            match Arc::try_unwrap(layer) {
+                Ok(layer) => {
+                    on_released(&layer);
+                    self.release(layer.object.to_string(), done);
                 }
-                !layers.is_empty()
-            });
+                Err(layer) => layers.push(layer),
+            }
+            if count.is_multiple_of(LAYERS_PER_TURN) {
+                tokio::task::yield_now().await;
+            }
         }
     }
 
@@ -142,7 +154,6 @@ impl Deleter {
         let mut released = self.0.released.lock();
         if released.len() < MOST_QUEUED_KEYS {
             released.push_back((key, done.clone()));
-            self.0.has_released.notify_one();
         }
     }
 

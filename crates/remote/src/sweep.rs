@@ -6,15 +6,19 @@
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::{HashSet, HashSetExt};
 use serde::Serialize;
-use tidewell_layer::{ObjectName, Stratum};
+use tidewell_layer::ObjectName;
 use tidewell_types::Generation;
+use tokio::task::yield_now;
 
 use crate::keys;
 use crate::ledger::{Ledger, Needs};
 use crate::store::{Listed, Pins, ReadError, Store, Tries};
 use crate::stored::{Corruption, Ownership, check_owner};
+
+/// A tenant can have hundreds of thousands of objects. Judging this many takes under a millisecond.
+const NAMES_PER_TURN: usize = 1024;
 
 /// Sweeps one attachment's tenant. It never holds up a commit.
 #[derive(Clone)]
@@ -80,7 +84,7 @@ impl Sweeper {
             }
             Ownership::Corrupt(corruption) => return Err(SweepError::Corrupt(corruption)),
         }
-        let orphans = orphans(&needs, store.pins(), objects);
+        let orphans = orphans(&needs, store.pins(), objects).await;
         uploads.retain(|u| keys::parse_object(&u.key).is_some_and(|n| !needs.may_be_added(&n)));
         drop(needs);
 
@@ -99,17 +103,35 @@ impl Sweeper {
 }
 
 /// Those of `objects` that are garbage and that no local reader holds.
-fn orphans(needs: &Needs, pins: &Pins, mut objects: Vec<Listed>) -> Vec<Listed> {
+async fn orphans(needs: &Needs, pins: &Pins, objects: Vec<Listed>) -> Vec<Listed> {
     let map = needs.index.map();
-    let layers = map.iter().flat_map(Stratum::tiles).map(|tile| &tile.layer.object);
-    let named: HashSet<&ObjectName> = layers.chain(map.chunks().map(|chunk| &chunk.name)).collect();
-    objects.retain(|object| {
-        if let Some(incarnation) = keys::parse_heat(&object.key) {
-            return incarnation < needs.index.namespace().incarnation;
+    let mut named = HashSet::<&ObjectName>::with_capacity(map.layer_count() + map.chunks().len());
+    named.extend(map.chunks().map(|chunk| &chunk.name));
+    let mut names = 0usize;
+    let mut is_turn_over = || {
+        names += 1;
+        names.is_multiple_of(NAMES_PER_TURN)
+    };
+    for stratum in map.iter() {
+        for tile in stratum.tiles() {
+            named.insert(&tile.layer.object);
+            if is_turn_over() {
+                yield_now().await;
+            }
         }
-        keys::parse_object(&object.key).is_some_and(|name| {
+    }
+    let is_orphan = |key: &str| match keys::parse_heat(key) {
+        Some(incarnation) => incarnation < needs.index.namespace().incarnation,
+        None => keys::parse_object(key).is_some_and(|name| {
             !named.contains(&name) && !needs.may_be_added(&name) && !pins.is_held(&name)
-        })
-    });
-    objects
+        }),
+    };
+    let mut orphans = Vec::new();
+    for object in objects {
+        orphans.extend(is_orphan(&object.key).then_some(object));
+        if is_turn_over() {
+            yield_now().await;
+        }
+    }
+    orphans
 }

@@ -1,6 +1,7 @@
 //! Deleting layers after the commit and the last reader, and deleting tenants.
 
 use std::sync::mpsc;
+use std::time::Duration;
 
 use tidewell_remote::testing::{Kind, TestBucket};
 use tidewell_remote::{
@@ -46,6 +47,23 @@ async fn deletions_go_in_batches() {
     deleter.enqueue(dropped, |_| {}).done().await;
     assert!(kinds(&bucket).len() <= 4);
     assert_tidy(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thousand_dropped_layers_are_released_in_short_turns() {
+    let mut owner = Owner::attach(TestBucket::new(1).store(), 1).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    owner.flush(1000).await;
+    let (sender, released) = mpsc::channel();
+    deleter.enqueue(owner.merge(0, 10_000).await, move |_| sender.send(()).unwrap());
+    let mut total = 0;
+    while total < 1000 {
+        // This yields, and keeps the clock going although a task is always ready.
+        tokio::time::advance(Duration::from_millis(1)).await;
+        let in_one_turn = released.try_iter().count();
+        assert!(in_one_turn <= 128, "{in_one_turn} layers in one turn");
+        total += in_one_turn;
+    }
 }
 
 #[tokio::test(start_paused = true)]

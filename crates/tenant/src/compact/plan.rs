@@ -26,6 +26,8 @@ pub const MAX_DEPTH: usize = 4 * DEPTH;
 const MAX_INPUTS: usize = 128;
 /// Small files collect near the top, so only this many strata are searched for them.
 const SEARCHED: usize = 4 * MAX_INPUTS;
+/// A commit does not yield, so a collection ends at the first image above this many layers.
+const COLLECTED_LAYERS: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Plan {
@@ -144,15 +146,16 @@ impl<'a> Interval<'a> {
 
 fn collect<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
     let mut expired = Vec::new();
-    let mut under_an_image = 0;
+    let (mut under_an_image, mut layers) = (0, 0);
     for stratum in strata.take_while(|stratum| stratum.end() <= horizon) {
         if !is_delta(stratum) {
             under_an_image = expired.len();
-            if under_an_image >= SEARCHED {
+            if under_an_image >= SEARCHED || layers >= COLLECTED_LAYERS {
                 break;
             }
         }
         expired.push(stratum);
+        layers += stratum.tiles().len();
     }
     (under_an_image > 0).then(|| Plan::Collect(owned(&expired[..under_an_image])))
 }

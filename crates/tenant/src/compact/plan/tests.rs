@@ -121,6 +121,22 @@ fn routine(stack: &Stack) -> Option<Plan> {
 }
 
 #[test]
+fn one_collection_of_wide_strata_ends_at_the_first_image_after_some_thousand_layers() {
+    let mut stack = Stack::default();
+    for _ in 0..20 {
+        stack.flush(500);
+        stack.cover(900);
+    }
+    for stratum in &mut stack.strata {
+        let tile = |page| Tile { first_page: PageNo(page), ..stratum.tiles()[0].clone() };
+        let tiles = (0..1000).map(tile).collect();
+        *stratum = Stratum::new(stratum.start(), stratum.end(), tiles).unwrap();
+    }
+    stack.horizon = stack.tip();
+    assert_eq!(stack.find(&routine(&stack).unwrap()), 0..5);
+}
+
+#[test]
 fn only_what_lies_under_an_image_at_or_below_the_horizon_is_collected() {
     check(
         routine,
