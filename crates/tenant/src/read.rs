@@ -10,6 +10,7 @@
 //! So a read that finds nothing on this machine waits twice for the store, however many layers it
 //! needs, and a read that finds everything in memory yields only when its [`TimeSlice`] is spent. The
 //! exception is a chain that could not be cut. Its blocks are loaded and applied a window at a time.
+//! The pages of one request also share a limit on their loads, so those of a very large one take turns.
 
 mod packed;
 mod trace;
@@ -241,7 +242,8 @@ pub async fn read_from_layers(
     slice: &TimeSlice,
 ) -> Result<ReadStats, Error> {
     let mut read = Read::locate(context, view, page, lsn, slice).await?;
-    let _reserved = slice.reserve_blocks(read.blocks().min(WINDOW_BLOCKS)).await;
+    let (files, blocks) = read.files_and_blocks();
+    let _reserved = slice.reserve_loads(files, blocks.min(WINDOW_BLOCKS)).await;
     read.load_blocks().await?;
     let (stats, changed_at) = read.apply(out).await?;
     read.keep(view, lsn, changed_at, out);
@@ -338,13 +340,12 @@ impl<'a> Read<'a> {
         }
     }
 
-    /// How many blocks of layer files it needs.
-    fn blocks(&self) -> usize {
-        let blocks = self.steps.iter().map(|step| match step {
-            Step::File(step) => step.chain.blocks.len(),
-            Step::Open(..) | Step::LongOpen(..) | Step::Cached(_) => 0,
-        });
-        blocks.sum()
+    /// How many layer files it needs, and how many of their blocks.
+    fn files_and_blocks(&self) -> (usize, usize) {
+        self.steps.iter().fold((0, 0), |(files, blocks), step| match step {
+            Step::File(step) => (files + 1, blocks + step.chain.blocks.len()),
+            Step::Open(..) | Step::LongOpen(..) | Step::Cached(_) => (files, blocks),
+        })
     }
 
     /// At most how many records it would apply.
@@ -394,6 +395,7 @@ impl<'a> Read<'a> {
     async fn consult_all(&mut self, sources: Vec<Source<'a>>) -> Result<(), Error> {
         let (cache, slice) = (&self.context.cache, self.slice);
         // Each of 256 pages may get here with a hundred layers, and they all wake up together.
+        let _reserved = slice.reserve_loads(sources.len().min(CONCURRENT_TABLES), 0).await;
         slice.yield_if_spent().await;
         slice.charge(sources.len());
         let bundled = cache.load_bundled(sources.iter().copied().filter_map(Source::file));

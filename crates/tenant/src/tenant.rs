@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use smallvec::SmallVec;
-use tidewell_layer::Namespace;
+use tidewell_cache::LayerCache;
+use tidewell_layer::{Namespace, Stratum};
 use tidewell_remote::{Edit, Index, Swept};
 use tidewell_types::{
     Digest, Error, Generation, Incarnation, Lsn, Mark, Page, PageNo, TenantSettings, ThrottleCause,
 };
+use tokio::task::yield_now;
 use tokio::time::{Instant, timeout};
 
 use crate::compact;
@@ -38,6 +40,8 @@ const STORAGE_WAIT: Duration = Duration::from_secs(10);
 /// How often a read that waits for storage looks whether its attachment has ended. To be woken for
 /// that, every read of the disk would have to take a lock that all the tenant's readers share.
 const END_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The removal of each file is a task, which other tenants' tasks and disk writes queue behind.
+const EVICTED_AT_ONCE: usize = 64;
 
 /// Places in a read's list of pages, in order.
 type Places = SmallVec<[usize; 2]>;
@@ -452,10 +456,10 @@ impl Tenant {
     pub(crate) async fn drop_copies(&self) {
         self.0.heat.stop_prefetch().await;
         self.0.view.rcu(|view| view.without_cached_pages());
-        let (cache, view) = (&self.0.context.cache, self.0.view.load_full());
-        let evictions: Vec<_> = view.layers().map(|layer| cache.evict(layer)).collect();
-        drop(view);
-        join_all(evictions).await;
+        let strata = self.0.view.load().strata().cloned().collect();
+        // The eviction goes on even if its caller stops waiting.
+        let context = &self.0.context;
+        let _ = context.background.spawn(evict_in_batches(context.cache.clone(), strata)).await;
     }
 
     /// Its layers, oldest first.
@@ -471,4 +475,19 @@ impl Tenant {
     async fn commit(&self, edit: Edit) -> Result<(), Error> {
         self.0.spawn(|attachment| async move { attachment.commit(edit).await }).await
     }
+}
+
+/// A tenant can have hundreds of thousands of layers.
+async fn evict_in_batches(cache: Arc<LayerCache>, strata: Vec<Stratum>) {
+    let mut evictions = Vec::new();
+    for stratum in strata {
+        for tile in stratum.tiles() {
+            if evictions.len() == EVICTED_AT_ONCE {
+                join_all(evictions.drain(..)).await;
+                yield_now().await;
+            }
+            evictions.push(cache.evict(&tile.layer));
+        }
+    }
+    join_all(evictions).await;
 }

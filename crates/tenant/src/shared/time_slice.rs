@@ -18,11 +18,12 @@ pub const RECORDS_PER_SLICE: usize = 2048;
 /// Loading a block or a table costs about as much as this many records. It takes a future of its
 /// own, and its bytes are checked and copied to memory that may cause page faults.
 const RECORDS_PER_LOAD: usize = 8;
-/// The blocks of long chains that one task loads at once, about 8 MB. A read of 256 pages can need
-/// 230 MB, whose downloads would all queue ahead of other tenants' on the background threads.
+/// The blocks that one task loads at once, about 8 MB. A read of 256 pages can need 230 MB, whose
+/// downloads would all queue ahead of other tenants' on the background threads.
 const BLOCKS_AT_ONCE: usize = 1024;
-/// A page that needs at most this many blocks is read without waiting for the task's other pages.
-const UNCOUNTED_BLOCKS: usize = 8;
+/// The layers that one task loads from at once. A read of 256 pages can need thousands, and each
+/// fetch is a task on the background threads. The largest read still fits if each page needs one.
+const LAYERS_AT_ONCE: usize = 256;
 
 /// The work that one task has done since it last yielded.
 ///
@@ -32,7 +33,7 @@ pub struct TimeSlice {
     records: AtomicUsize,
     /// How many slices have ended.
     number: AtomicUsize,
-    /// How many more blocks of long chains the task may load.
+    /// How many more blocks the task may load. A layer counts as several.
     blocks: Semaphore,
 }
 
@@ -87,12 +88,16 @@ impl TimeSlice {
         .await
     }
 
-    /// Waits until the task may load this many blocks, which it may hold as long as the result.
-    pub async fn reserve_blocks(&self, blocks: usize) -> Option<SemaphorePermit<'_>> {
-        if blocks <= UNCOUNTED_BLOCKS {
-            return None;
+    /// Waits until the task may load from this many `layers`, with this many `blocks` in all. The
+    /// loads may go on for as long as the result is held.
+    pub async fn reserve_loads(&self, layers: usize, blocks: usize) -> Option<SemaphorePermit<'_>> {
+        let blocks = blocks.max(layers * (BLOCKS_AT_ONCE / LAYERS_AT_ONCE));
+        let permits = blocks.min(BLOCKS_AT_ONCE) as u32;
+        // Trying first keeps the runtime's own budget from making a read of memory yield.
+        match self.blocks.try_acquire_many(permits) {
+            Ok(reserved) => Some(reserved),
+            Err(_) => self.blocks.acquire_many(permits).await.ok(),
         }
-        self.blocks.acquire_many(blocks.min(BLOCKS_AT_ONCE) as u32).await.ok()
     }
 
     /// Counts work that has just been done, and yields if that has spent the slice.

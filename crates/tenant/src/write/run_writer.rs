@@ -103,6 +103,8 @@ impl<'a> RunWriter<'a> {
         };
         if self.current.as_ref().is_some_and(is_full) {
             self.end_layer().await;
+            // Layers may be so small that none has the bytes of a turn.
+            self.attachment.context.give_way().await;
         }
         self.current.get_or_insert_with(|| {
             let Attachment { context, names, namespace, .. } = self.attachment;

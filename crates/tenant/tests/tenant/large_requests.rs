@@ -9,8 +9,12 @@ use std::time::Duration;
 
 use futures::poll;
 use tidewell_remote::Expect;
-use tidewell_types::{Change, Entry, ErrorCode, Generation, Lsn, PAGE_BYTES, PageNo};
+use tidewell_types::{
+    Change, Entry, ErrorCode, Generation, Lsn, PAGE_BYTES, PageNo, TenantSettings,
+};
+use tokio::runtime::Handle;
 use tokio::task::yield_now;
+use tokio::time::timeout;
 
 use crate::checked::{Checked, WAIT, read, refusal};
 use crate::model::Changes;
@@ -201,6 +205,63 @@ fn a_page_that_is_kept_below_an_uncut_chain_is_not_left_behind_when_its_layer_re
             checked.check_at(checked.tip()).await;
         };
         in_short_turns(&server, life).await;
+    });
+}
+
+/// Gives each of `pages` one record of nearly a block.
+async fn patch_widely(checked: &mut Checked, pages: u64) {
+    let patch = Change::Patch { offset: 0, data: vec![checked.tip().0 as u8 + 1; 8000] };
+    checked.append(vec![(0..pages).map(|page| (PageNo(page), patch.clone())).collect()]).await;
+}
+
+async fn ask_for_tiny_layers(checked: &Checked) {
+    let settings = TenantSettings { layer_bytes: Some(1), ..Default::default() };
+    checked.tenant.configure(settings).await.unwrap();
+}
+
+#[test]
+fn a_thousand_tiny_layers_are_flushed_and_evicted_in_short_turns() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        patch_widely(&mut checked, 2000).await;
+        ask_for_tiny_layers(&checked).await;
+        in_turns_of_at_most(100, || server.redo.calls(), checked.flush()).await;
+        assert!(checked.tenant.layers().len() >= 1000);
+
+        let index_bytes = server.cache.index_bytes();
+        let evicted = || index_bytes - server.cache.index_bytes();
+        in_turns_of_at_most(index_bytes / 8, evicted, checked.tenant.evict()).await;
+        assert_eq!(server.cache.index_bytes(), 0);
+        checked.try_check(PageNo(1999), checked.tip()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_cold_read_that_needs_a_thousand_layers_fetches_only_some_at_once() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        ask_for_tiny_layers(&checked).await;
+        for _ in 0..8 {
+            patch_widely(&mut checked, 256).await;
+            checked.flush().await;
+        }
+        settle().await;
+        checked.tenant.evict().await;
+        assert!(checked.tenant.layers().len() >= 1000);
+
+        let (store, pages) = (server.bucket.hold(is_layer_read), checked.model.pages());
+        let mut reading = pin!(read(&checked.tenant, &pages, checked.tip()));
+        let tasks = || Handle::current().metrics().num_alive_tasks();
+        let tasks_before = tasks();
+        assert!(timeout(Duration::from_millis(100), &mut reading).await.is_err());
+        // A fetch has a task for its table and one for its download.
+        let started = tasks() - tasks_before;
+        assert!((100..=2 * 256).contains(&started), "{started} tasks");
+        store.release();
+        let expected = pages.iter().map(|&page| checked.model.page(page, checked.tip()));
+        assert!(expected.eq(reading.await.unwrap()));
     });
 }
 
