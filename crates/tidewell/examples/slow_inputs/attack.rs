@@ -21,6 +21,8 @@ use crate::shape::{Bases, Shape, Transport, borrowed};
 const SERVER: Node = Node::Server(0);
 /// The attacker's own requests may be slow. It does not wait longer than this for one step.
 const STEP_LIMIT: Duration = Duration::from_secs(3);
+/// A sweep computes only after it has listed all of the tenant's objects.
+const LONG_STEP_LIMIT: Duration = Duration::from_secs(20);
 const CONTROL_TIME: Duration = Duration::from_secs(5);
 /// Long enough for an open layer to be retired and freed.
 const AFTERMATH: Duration = Duration::from_millis(500);
@@ -168,6 +170,11 @@ async fn attack(
     end_step("listings");
     let _ = timeout(STEP_LIMIT, tenant.compact()).await;
     end_step("compaction");
+    let _ = timeout(LONG_STEP_LIMIT, tenant.sweep()).await;
+    end_step("sweep");
+    let _ = timeout(STEP_LIMIT, tenant.raise_horizon(end.lsn)).await;
+    sleep(AFTERMATH).await;
+    end_step("horizon");
     let _ = timeout(STEP_LIMIT, client.delete_tenant(tenant.name())).await;
     sleep(AFTERMATH).await;
     end_step("deletion");

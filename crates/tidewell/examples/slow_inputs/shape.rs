@@ -87,6 +87,8 @@ impl Shape {
         let large = Shape { data_bytes: 8000, compresses: true, ..hot };
         let among_reads = Shape { transport: Transport::AmongReads, ..large };
         let tiny_layers = Shape { bases: Bases::InTheStore, layer_bytes: 1 << 16, ..large };
+        let long_chains =
+            Shape { pages: 256, earlier_records: 110, bytes: 1 << 13, compresses: false, ..large };
         vec![
             hot,
             Shape { bases: Bases::InTheStore, ..hot },
@@ -94,9 +96,13 @@ impl Shape {
             Shape { pages: MOST_RECORDS, is_scattered: true, ..one_entry },
             Shape { pages: 1 << 20, changes_per_entry: 1, layer_bytes: 1 << 16, ..hot },
             Shape { pages: 256, earlier_records: 110, bytes: 2 << 20, ..large },
-            Shape { pages: 256, earlier_records: 110, bytes: 1 << 13, compresses: false, ..large },
+            long_chains,
             Shape { pages: 256, earlier_records: 111, bytes: 2 << 20, ..among_reads },
             Shape { pages: 256, earlier_records: 110, bytes: 1 << 12, ..tiny_layers },
+            Shape { layer_bytes: 900 << 10, is_scattered: true, ..long_chains },
+            Shape { has_tls: true, ..long_chains },
+            Shape { pages: MOST_RECORDS, data_bytes: 8, layer_bytes: 1, ..hot },
+            Shape { pages: 4096, earlier_flushes: 32, bytes: 1 << 12, layer_bytes: 1, ..large },
             Shape { transport: Transport::Json, ..one_entry },
             Shape { transport: Transport::Json, kind: Kind::Image, pages: 1 << 20, ..hot },
         ]
