@@ -23,7 +23,7 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use crate::decode_limiter::DecodeLimiter;
-use crate::disk::cache::{CONCURRENT_CHANGES, DiskCache};
+use crate::disk::cache::{DiskCache, concurrent_changes};
 use crate::disk::directory::Disk;
 use crate::disk::eviction_guards::Guards;
 use crate::disk::extent_table::{ExtentLocation, ExtentTable};
@@ -162,7 +162,7 @@ impl LayerCache {
             unwritten: Meter::default(),
             stalled: Meter::default(),
             buffer_bytes: buffer_bytes / 2,
-            write_turns: Semaphore::new(writes_in_flight.clamp(1, CONCURRENT_CHANGES)),
+            write_turns: Semaphore::new(writes_in_flight.clamp(1, concurrent_changes(&background))),
             skipped_bytes: metrics.skipped_write_bytes.clone(),
             writes: Mutex::default(),
         };

@@ -4,7 +4,7 @@
 //! never leaves a file that the extent table does not know of.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -26,8 +26,8 @@ use crate::extent::{ExtentFile, ExtentKey, SMALL_BYTES};
 use crate::io::uring::Outcome;
 use crate::metrics::Metrics;
 
-/// How many files are being written or removed at once.
-pub const CONCURRENT_CHANGES: usize = 16;
+/// The bounds on [`concurrent_changes`].
+const CONCURRENT_CHANGES: RangeInclusive<usize> = 4..=16;
 /// After a write fails, nothing is downloaded for the disk's sake for this long.
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(2);
 const RETRY_UNLINK_AFTER: Duration = Duration::from_secs(30);
@@ -56,6 +56,13 @@ pub struct DiskCache {
     metrics: Metrics,
 }
 
+/// How many files are written or removed at once. Each takes a thread, and with tiny files those are
+/// busy in the kernel. Many more of them than of `background` threads would take those threads' cores.
+pub fn concurrent_changes(background: &Handle) -> usize {
+    let threads = background.metrics().num_workers();
+    (2 * threads).clamp(*CONCURRENT_CHANGES.start(), *CONCURRENT_CHANGES.end())
+}
+
 impl DiskCache {
     pub fn new(
         extent_table: ExtentTable<Arrival>,
@@ -66,7 +73,7 @@ impl DiskCache {
         DiskCache {
             extent_table: Mutex::new(extent_table),
             disk: Arc::new(disk),
-            changes: Semaphore::new(CONCURRENT_CHANGES),
+            changes: Semaphore::new(concurrent_changes(&background)),
             failed_at: Mutex::new(None),
             is_saturated: AtomicBool::new(false),
             spared_at: Mutex::new(None),
