@@ -6,15 +6,17 @@
 //!
 //! A download belongs to no reader. It wakes each one as that reader's extent arrives.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::fast::FixedState;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use tidewell_layer::{Layer, LayerId};
-use tidewell_memory::PROCESS_MEMORY;
+use tidewell_memory::{Meter, PROCESS_MEMORY};
 use tidewell_remote::{Priority, Store};
 use tidewell_types::Malformed;
 use tokio::runtime::Handle;
@@ -38,6 +40,11 @@ const GATHER_STEP: Duration = Duration::from_millis(2);
 const GATHER_STEPS: usize = 10;
 /// An extent this small is fetched whole even if it cannot stay: its table and blocks come at once.
 const TINY_BYTES: u64 = 64 << 10;
+/// What one tenant may have in flight of small extents that are fetched whole for a part of them.
+/// Nothing paces those requests, so other tenants' reads of the store queue behind all their bytes.
+const SMALL_DOWNLOAD_BYTES: u64 = 8 << 20;
+/// Tenants are hashed into this many shares of that size.
+const SHARES: u64 = 251;
 
 /// The duty to download one extent and to tell its readers how that went.
 struct Claim {
@@ -56,6 +63,7 @@ pub struct Fetcher {
     /// Bytes of extents that are on their way from the store to the disk.
     buffers: Arc<Semaphore>,
     buffer_bytes: usize,
+    small_downloads: Vec<Meter>,
     download_parts: usize,
     background: Handle,
     metrics: Metrics,
@@ -81,6 +89,7 @@ impl Fetcher {
             windows: Readahead::new(buffer_bytes as u64 / 4),
             buffers: Arc::new(Semaphore::new(buffer_bytes)),
             buffer_bytes,
+            small_downloads: (0..SHARES).map(|_| Meter::default()).collect(),
             download_parts: download_parts.max(1),
             background,
             metrics,
@@ -239,6 +248,12 @@ impl Fetcher {
         if !urgent && used_bytes as u64 > PROCESS_MEMORY.allow(self.buffer_bytes as u64) / 2 {
             return;
         }
+        let share = FixedState::default().hash_one(&layer.object.namespace.tenant) % SHARES;
+        let in_flight = &self.small_downloads[share as usize];
+        let is_optional = !whole && (TINY_BYTES + 1..=SMALL_BYTES).contains(&extent.bytes());
+        if is_optional && in_flight.bytes() >= SMALL_DOWNLOAD_BYTES {
+            return;
+        }
         let Ok(buffer) = self.buffers.clone().try_acquire_many_owned(extent.bytes() as u32) else {
             return;
         };
@@ -254,7 +269,8 @@ impl Fetcher {
             let priority = if urgent { Priority::Reader } else { Priority::Background };
             let download =
                 self.clone().download(layer.clone(), vec![claim], priority, Some(buffer));
-            self.background.spawn(download);
+            let charge = is_optional.then(|| in_flight.charge(extent.bytes()));
+            self.background.spawn(download.map(move |()| drop(charge)));
         }
     }
 

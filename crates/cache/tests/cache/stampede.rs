@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
 
+use futures::future::try_join_all;
 use tidewell_cache::Error;
 use tidewell_remote::testing::{Faults, Logged};
 use tokio::time::sleep;
@@ -204,4 +205,15 @@ async fn a_download_and_an_unlink_that_outlive_their_attachment_do_not_harm_the_
     assert_eq!(rig.counter("damaged_files"), 0);
     drop(unsaved);
     rig.assert_accounted_for(&[&arriving, &leaving, &fresh]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_that_needs_the_tables_of_many_small_layers_fetches_only_some_of_them_whole() {
+    let rig = Rig::new();
+    let layers = Vec::from_iter((1..=40).map(|number| rig.remote(number, SMALL)));
+    try_join_all(layers.iter().map(|layer| rig.cache.table(layer))).await.unwrap();
+    let ranges = rig.bucket.take_log().into_iter().flat_map(|request| request.range);
+    let bytes: u64 = ranges.map(|range| range.end - range.start).sum();
+    assert!(layers[0].bytes * 40 > 15 << 20);
+    assert!((4 << 20..10 << 20).contains(&bytes), "{bytes} bytes at once");
 }
