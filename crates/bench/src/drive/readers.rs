@@ -24,6 +24,7 @@ use tokio::task::{spawn_local, yield_now};
 use super::ask::{Question, ask};
 use super::backlog::Backlog;
 use super::run::{Run, instant_of};
+use super::shards::spread;
 use super::timer::Timer;
 use crate::Error;
 use crate::machine::pin_thread;
@@ -75,11 +76,20 @@ impl Readers {
         let connections =
             connections.unwrap_or(cpus.len().max(CONNECTIONS_A_CORE * plan.workload.cluster.cores));
         let (threads, arrivals) = (cpus.len().min(connections), Arrivals::new(plan));
+        // A tenant with a connection of its own stays on one thread, which must be able to keep up.
+        let thread_of_tenant = one_each.then(|| {
+            let mut queries = vec![0; plan.tenants.len()];
+            arrivals.for_each(|arrival| queries[arrival.tenant] += 1);
+            spread(&queries, threads)
+        });
         let share = |thread: usize| {
             let mut sheet = Sheet::default();
             arrivals.for_each(|arrival| {
-                let lot = if one_each { arrival.tenant } else { arrival.number as usize };
-                if lot % threads == thread {
+                let chosen = match &thread_of_tenant {
+                    Some(thread_of_tenant) => thread_of_tenant[arrival.tenant],
+                    None => arrival.number as usize % threads,
+                };
+                if chosen == thread {
                     let (tenant, group) = (arrival.tenant as u32, arrival.group as u32);
                     let burst = arrival.burst.map(|event| event as u16);
                     let query =
@@ -277,5 +287,23 @@ impl Reader {
             due = ended;
         }
         self.open_queries.update(|open| open - 1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::Workload;
+
+    #[test]
+    fn with_a_connection_for_each_tenant_the_busiest_tenants_do_not_share_a_thread() {
+        let workload = "cluster = { disk_mb = 200, memory_mb = 400 }
+            group = [{ name = 'a', tenants = 40, tenant_skew = 1.1 }, { name = 'b', tenants = 400, tenant_skew = 1 }]
+            phase = [{ name = 'p', seconds = 1, reads = { a = 10000, b = 10000 } }]";
+        let plan = Plan::new(Workload::parse(workload).unwrap());
+        let readers = Readers::deal(&plan, &vec![Vec::new(); 8], Some(440), true);
+        let queries = Vec::from_iter(readers.shares.iter().map(|it| it.sheet.queries.len()));
+        // The busiest tenant alone makes 2,800 of the 20,000.
+        assert!(queries.iter().all(|&count| count < 3000), "{queries:?}");
     }
 }

@@ -42,16 +42,21 @@ impl Shard {
     }
 }
 
-/// The shard of each tenant. The tenants with the most log go first, each to the emptiest shard.
+/// The shard of each tenant, such that the shards have about as much log each.
 pub(super) fn assign(plan: &Plan, shards: usize) -> Vec<usize> {
     // A tenant that has no log counts as one byte, so that such tenants are spread too.
     let log_bytes = |tenant| 1 + plan.tip(tenant, plan.end_s()).0 - plan.tip(tenant, 0.0).0;
-    let mut tenants: Vec<usize> = (0..plan.tenants.len()).collect();
-    tenants.sort_by_cached_key(|&tenant| Reverse(log_bytes(tenant)));
-    let (mut loads, mut assigned) = (vec![0; shards], vec![0; tenants.len()]);
+    spread(&Vec::from_iter((0..plan.tenants.len()).map(log_bytes)), shards)
+}
+
+/// A thread for each tenant. The heaviest tenants go first, each to the thread with the least load.
+pub(super) fn spread(weights: &[u64], threads: usize) -> Vec<usize> {
+    let mut tenants: Vec<usize> = (0..weights.len()).collect();
+    tenants.sort_by_key(|&tenant| Reverse(weights[tenant]));
+    let (mut loads, mut assigned) = (vec![0; threads], vec![0; tenants.len()]);
     for tenant in tenants {
-        let emptiest = (0..shards).min_by_key(|&shard| loads[shard]).expect("there is a shard");
-        loads[emptiest] += log_bytes(tenant);
+        let emptiest = (0..threads).min_by_key(|&thread| loads[thread]).expect("there is a thread");
+        loads[emptiest] += weights[tenant];
         assigned[tenant] = emptiest;
     }
     assigned
