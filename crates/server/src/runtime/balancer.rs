@@ -5,8 +5,7 @@
 //! one at a time, for as long as that evens the load out. In the end the busiest connection has a
 //! thread nearly to itself. This is the only way in which reads move between threads.
 //!
-//! Waking a thread costs more processor time than a read does. So connections also leave a thread that is
-//! not busy, for the first thread that has room for them, and a light load keeps few threads awake.
+//! Nothing leaves a thread that is not busy, because waking more threads costs more processor time.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -19,9 +18,6 @@ const AVERAGE_OVER: Duration = Duration::from_millis(100);
 /// A thread is busy if its connections' turns take this share of its time. Waking up and polling
 /// for events come on top of that.
 const BUSY: f32 = 0.5;
-/// A thread has room for a connection if its share then stays below this. The gap up to [`BUSY`] keeps
-/// connections from moving back and forth.
-const FULL: f32 = 0.4;
 /// A move must lower the greater of the two loads by this share, or chance would keep them moving.
 const LEAST_GAIN: f32 = 0.1;
 /// A thread compares itself with the others no more often than this.
@@ -72,7 +68,7 @@ impl ThreadLoad {
         let own = {
             let (busy, compared_at) = &mut *self.0.lock();
             busy.add(now, share);
-            if now < *compared_at + COMPARISON_PERIOD {
+            if busy.share < BUSY || now < *compared_at + COMPARISON_PERIOD {
                 return None;
             }
             *compared_at = now;
@@ -80,13 +76,11 @@ impl ThreadLoad {
         };
         // Another thread may be descheduled while it holds its lock, and is then no place to go.
         let share_of = |(at, load): (_, &'a Self)| Some((load.0.try_lock()?.0.at(now), at, load));
-        let (_, at, other) = if own < BUSY {
-            let earlier = all().take_while(|&load| !std::ptr::eq(load, self));
-            earlier.enumerate().filter_map(share_of).find(|it| it.0 + connection.share < FULL)?
-        } else {
-            let idlest = all().enumerate().filter_map(share_of).min_by(|a, b| a.0.total_cmp(&b.0));
-            idlest.filter(|it| it.0 + connection.share < own * (1.0 - LEAST_GAIN))?
-        };
+        let (idlest, at, other) =
+            all().enumerate().filter_map(share_of).min_by(|a, b| a.0.total_cmp(&b.0))?;
+        if idlest + connection.share >= own * (1.0 - LEAST_GAIN) {
+            return None;
+        }
         other.0.try_lock()?.0.add(now, connection.share);
         self.0.lock().0.add(now, -connection.share);
         Some(at)
@@ -134,7 +128,7 @@ mod tests {
     }
 
     #[test]
-    fn a_light_load_gathers_on_the_first_thread() {
-        assert_eq!(settle(&[5000; 4]), ([20_000, 0, 0, 0], 0));
+    fn nothing_moves_while_no_thread_is_busy() {
+        assert_eq!(settle(&[10_000, 10, 10, 10, 10_000]), ([20_000, 10, 10, 10], 0));
     }
 }

@@ -16,6 +16,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::runtime::affinity::{AffinityPlan, ThreadAffinity};
 use crate::runtime::balancer::{BusyShare, ThreadLoad};
 
+/// With fewer connections than this on every thread, they are the pools of a few clients. A pool
+/// spreads its own load, and moving its connections would only keep more threads awake.
+const MANY_CONNECTIONS: u64 = 16;
+
 /// Where to run things.
 #[derive(Clone)]
 pub struct Threads {
@@ -108,7 +112,10 @@ impl Threads {
         connection: &mut BusyShare,
         turn: Range<Instant>,
     ) -> Option<ReadThread> {
-        let candidates = || self.readers.iter().map(|thread| &*thread.load);
+        let candidates = || {
+            let are_many = self.readers.iter().any(|it| it.connections.bytes() >= MANY_CONNECTIONS);
+            self.readers.iter().filter(move |_| are_many).map(|thread| &*thread.load)
+        };
         own.load.record_turn(connection, turn, candidates).map(|at| self.readers[at].clone())
     }
 }
