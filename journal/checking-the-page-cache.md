@@ -74,8 +74,8 @@ whole tenants, a model in which two layers retire beside readers and an eviction
 Of 2,000 fresh seeds of the simulation, all passed, and 1,306 used cached records, in 47,725 reads.
 
 The model checker still catches the six earlier races. The stress test now caught only `floor-not-checked-again`, in 3
-runs of 3. It missed `floor-unlocked-early` and `extend-a-refreshed-page` in all 3, on a far busier machine than before.
-We did not find out whether the machine or the rarer refreshing of pages is the reason.
+runs of 3. It missed `floor-unlocked-early` and `extend-a-refreshed-page` in all 13, at idle priority on an overloaded machine.
+Run in the same way, the code from before the record cache missed both in all 6, so those misses do not show a weaker test.
 
 ## A wrong guess
 
