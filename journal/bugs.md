@@ -201,11 +201,8 @@ met none of these in 100,000 seeds.
 Naming the registration would not have mended the first two: a server that is cut off has heard of no new leader.
 A review of the fix by someone else found nothing to change.
 
-Two gaps remain, both known from reading. An unconfirmed deletion can still reach its own tenant through such a server.
-And a saved record of a deletion that has seen no incarnation yet dooms any below its generation, since it must outlive a restart.
-To hit a later tenant, a backup of that very moment would have to be restored after the records had been lost once already.
-A new leader could spare whatever such a record finds, but then an ordinary restart would drop the deletion, which `late_calls_and_restarts…` forbids.
-Telling the two apart needs a mark of the creation in the index. So both gaps are [stated as limits](../docs/protocol.md#routes).
+That left two gaps, both known from reading. An unconfirmed deletion could still reach its own tenant through such a server,
+and a saved record of a deletion could doom a later tenant. [Exact deletion](#requests-that-outlived-their-leader) has since closed both.
 
 ## From a review of the work on floods
 
@@ -298,6 +295,14 @@ crate, and count work instead of timing it.
 | A record of 13 bytes can cause a cut of 8 KB, and nothing bounded the memory that the cuts of one append took. | Cuts add at most a quarter of the memory for log to a layer. | `the_cuts_of_one_append_take_at_most…` |
 | One cold read decoded 40 tables of 131,072 runs in a row on a reader's thread. They compress so well that their stored size had passed for small. | A table is judged by its size before compression, and a tenant decodes a few at a time. | `a_burst_of_one_tenants_tables…` (`cache`) |
 | A JSON append of 96 MiB was decoded on a thread that also serves every tenant's HTTP requests, flushes and downloads. A listing of layers was encoded there too. | Above 256 KiB, that work runs on a thread for blocking calls. | `only_work_on_much_json_leaves_the_thread` (`server`) |
+| The allocator cleared a slab of 32 MiB under the chunk pool's lock, and every tenant's append waited up to 140 ms. | The pool maps its slabs directly. | `growing_the_pool_touches_none…` (`memory`) |
+| A flush of tiny layers never yielded, because each layer ended before it had the bytes of a turn. An eviction started a task for each of the tenant's layers at once. | A flush yields after each layer, and an eviction takes 64 layers at a time. | `a_thousand_tiny_layers_are_flushed_and_evicted…` |
+| One cold read started fetches of thousands of layers at once. | A read loads from at most 256 layers at once. | `a_cold_read_that_needs_a_thousand_layers…` |
+| A read that wanted the tables of 256 small layers downloaded those whole, up to 125 MB at once. | A tenant has 8 MiB of such downloads in flight. Its other reads ask for their ranges. | `a_tenant_that_needs_the_tables_of_many…` (`cache`) |
+| A tenant's turn at the store allowed eight requests of any size, whose connections then received megabytes. | A request counts with its reply. | `a_tenant_sends_fewer_requests_in_a_turn…` (`remote`) |
+| On two cores, 16 threads that created tiny files took the cores from the two background threads. | There are two such threads for each background thread, from 4 to 16. | None |
+| Retiring a memtable copied chains of megabytes for the record cache, which then dropped them. | The copy stops at the size that no item would keep. | `only_the_start_of_a_chain…` |
+| One commit could collect 512 strata of 4,096 layers. The deleter released all of a commit's layers in one step, and a sweep judged all of a tenant's objects in one. | A collection ends at the first image after 4,096 layers. The deleter and the sweep yield. | `one_collection_of_wide_strata…`, `a_thousand_dropped_layers…` (`remote`). None for the sweep. |
 
 ## From the simulation's overload runs
 

@@ -69,6 +69,3 @@ seeds failed, each because the restored request hid a living tenant behind `no_s
 A creation that was never answered can still land while the name has no newer index, even after a deletion has been
 refused with `no_such_tenant`. It makes an empty tenant that the next leader finds. Closing that would need a tombstone
 for every name that somebody merely tried to delete.
-
-A leader cannot know that a server which its records lack does not exist. It calls one `invalid` after
-`--registration-ms`, so a server that is cut off for longer than that after a restore is called so too.

@@ -2,7 +2,8 @@
 
 The goal is that no single valid request delays another tenant's requests by more than 50 ms. The stalls of seconds
 went first. [A profile](#what-a-profile-found) then found the causes of the delays of 50 to 150 ms that were left.
-[The last section](#what-is-left) says what the search does not cover.
+The search now [passes](#results). [The last section](#what-is-left) names the shapes that still exceed the limit in
+some runs, and says what the search does not cover.
 
 ## The problem
 
@@ -45,11 +46,14 @@ The first four were rejected by reasoning, and not built.
 
 ## The search
 
-`scripts/find-slow-inputs` starts a server on two cores for each trial. An attacker sends one append, and then reads,
-explains, flushes, evicts, reads again, lists, compacts and deletes. A bystander reads on every reader's thread,
-appends, reads over HTTP, asks for its state over HTTP, and reads an evicted page from the store, each every 2 ms.
-The last two came later, and are not part of the table in this section. The search starts from ten shapes and mutates the slowest. A shape has
-eleven choices, such as the size of a record, the number of pages and where their bases are.
+`scripts/find-slow-inputs` starts a server on two cores for each trial. An attacker builds a history and sends one
+append. It then reads, explains, flushes, evicts, reads again, lists, compacts, sweeps, raises its horizon and deletes.
+A bystander reads on every reader's thread, appends, reads over HTTP, asks for its state over HTTP, and reads an evicted
+page from the store, each every 2 ms. The search starts from 15 shapes and mutates the slowest. A shape has 13 choices,
+such as the size of a record, the number of pages, the size of a layer, and whether the server speaks TLS.
+
+The rest of this section is about the first version of the search. That had no history, TLS, sweep or horizon, and no
+layers below 64 KiB. Its bystander neither asked for its state nor read from the store.
 
 The figures below are from release builds on a virtual machine with 32 cores, while compilers kept its load average
 between 20 and 130. The search ran at a niceness of -10. The bystander alone saw delays of up to 21 ms. So the tool
@@ -84,6 +88,58 @@ read needed 40 tables of 131,072 runs each. They compress so well that they pass
 on the reader's thread. Our first fix let a tenant decode four at a time, and changed nothing: each takes 4 ms, and a
 request needs several turns of its thread. The limit now follows the number of background threads.
 
+## What a profile found
+
+On a quiet machine of 8 cores, the first version of the search failed at `dcd28da`: 12 of 83 runs were over 50 ms, with
+up to 144 ms. These were the causes:
+
+- **The allocator** cleared a slab of 32 MiB under the chunk pool's lock, for up to 140 ms. It also gave freed memory
+  back on whichever thread next freed a block, for 15 to 35 ms. The pool now maps its slabs, and a thread that serves no
+  tenant gives memory back.
+- **HTTP reads** queued behind downloads and flushes on the background threads. They now have threads of their own.
+- **A large append** was received and hashed in one step, and a read did not count the blocks and tables that it loaded.
+- **A cold read** needs several turns of the background threads, and each turn held all of another tenant's requests to
+  the store. A tenant's requests now take turns.
+
+At `45e08cc` the search passed, but barely: its slowest shape took 48.7 ms. Its smallest layer was 64 KiB, although a
+tenant may ask for 1 byte, which gives one flush 4,096 layers. With that choice and a history of 32 such flushes, it
+failed at once. We profiled the server's two cores and kept the samples that fell within a slow request.
+
+| Shape | Cause | Change | Before, ms | After, ms |
+|---|---|---|--:|--:|
+| 64 MiB to three million pages, in layers of 1 byte | The flush ended 4,096 layers without yielding. | It yields after each. | 47 to 154 | 22 to 29 |
+| A cold read above 32 such flushes | The read started a task for each of thousands of layers. | A read loads from 256 layers at once. An eviction takes 64. | 43 to 110 | 18 to 24 |
+| 256 long chains in layers of 2 KB | Sixteen threads that created files outweighed the two background threads. | There are two such threads for each background thread, and at least 4. | 37 to 57 | 17 to 33 |
+| The same in layers of 900 KB | For 256 tables, the read downloaded the layers around them, up to 125 MB at once. | A tenant has 8 MiB of such downloads in flight. | 16 to 67 | 32 and 37 |
+
+Each range is the bystander's longest request in each of two to nine runs, and most runs were under the profiler. For
+the last shape we first counted a request's reply in its tenant's turn. That bound is right, and changed nothing that
+we could measure. Three more causes were found by reading: the copy of long chains for the record cache, a collection
+of very many layers, and a sweep of them. [The list of bugs](bugs.md#from-requests-that-are-valid-and-slow) has the tests.
+
+We also guessed that the limit on a read's loads should weigh each small layer by its size. A cold read of many pages
+would then have needed many more round trips, so the limit on bytes is in the fetcher, which can ask for a range instead.
+
+## Results
+
+These are release builds on two virtual machines with 8 AMD EPYC cores each and nothing else to do. The emulator shares
+the machine and its disk with the server. Touching fresh memory there costs 0.5 ms for a megabyte, and up to 3.5 ms if
+the host has taken it back. The bystander alone saw 2 to 7 ms before these searches. A shape counts with the best of up to three runs.
+
+| Commit | Seed | Shapes | Runs | Runs over 50 ms | Median run | Longest run | Slowest shape | Verdict |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| `45e08cc`, with the narrower search | 100 | 137 | 139 | 2 | | 68.7 ms | 48.7 ms | passed |
+| `fea35f9` | 500 | 101 | 102 | 1 | 14.3 ms | 57.1 ms | 45.3 ms | passed |
+| `fea35f9` | 501 | 65 | 65 | 0 | 15.7 ms | 42.4 ms | 42.4 ms | passed |
+@@THIRD
+
+Each search mutated for 480 s. With seeds 500 and 501, 41 shapes had TLS and 28 had the longest history. Nine runs in
+ten stayed below 29 ms. Every run above 26 ms was the bystander's read from the store, so in those two searches no read
+from memory took longer than that. The server's memory peaked at 652 MB of its 2,000.
+
+Seven more searches on the way were shorter, or were stopped when the code changed. Of their 269 runs, 6 were over 50 ms,
+and the longest took 75 ms.
+
 ## Under faults
 
 In one seed of twenty, a tenant of the simulation sends entries of 1,000 to 5,000 changes. Two tenants of the history
@@ -93,19 +149,15 @@ seeds passed, of which 153 had such entries.
 
 ## What is left
 
-- **Both shapes that stayed above the limit** read 256 pages from the store, each with 111 records of 8 KB that do not
-  compress. Their best runs were 55 and 70 ms. That one read downloaded 230 MB at once, and HTTP requests share the
-  background threads with those downloads. A read now loads about 1,024 blocks of long chains at once. With that limit,
-  the slower shape took 21 to 41 ms in six runs and 67 ms in a seventh. A search of 36 shapes at a load average of
-  about 20 then had no run above 47 ms. No test guards the limit yet.
-- One run of a long chain whose base was in the store delayed an HTTP read by 182 ms, all of it CPU time. Four more runs
-  of that shape took 25 to 55 ms, and we have not found the cause.
-- **The search fails on a quiet machine of 8 cores** (`dcd28da`, eight minutes, 72 shapes in 83 runs). Twelve runs were
-  over 50 ms. In four, an HTTP read took 57 to 64 ms, three times during the attacker's reads from the store. In nine,
-  the bystander's append took 52 to 144 ms. No binary read was over the limit. One shape stayed over it in all three of
-  its runs, with 55 ms at best: 64 MiB of shifts of one page, in one entry. Nearly all of each delay was processor time
-  of one server thread, and we have not profiled it.
-- It sends one large append to a new tenant. It does not build a long history, so a tenant with hundreds of thousands
-  of layers is untried. It also does not try TLS, or many requests at once.
+- **A cold read of long chains in layers of about 5 MB** is the slowest shape of seed 500. In nine more runs under the
+  profiler, the bystander's read from the store took 22 to 58 ms, and one run was over the limit. During the slowest reads
+  the server's cores were idle for a third of the time, so we think that they waited for the emulator. A tenant's
+  downloads that warm the disk may have 62 MB in flight. A lower limit would slow the warming of a large tenant, and we
+  did not try one.
+@@HISTORY
+- The longest history has 32 flushes of up to 4,096 layers. A commit does not yield, and one merge or collection can
+  still name several hundred thousand layers. Dropping a tenant's index does not yield either.
+- The search does not try many requests at once, or an attach of a long history.
+- No test guards the limit of 1,024 blocks for one read, the number of threads that write files, or the sweep's turns.
 - An append of the smallest records takes several times its size in memory while it is inserted. The log's budget
   counts its memtable, but not its parsed batches, which are about 27 bytes for each record.
