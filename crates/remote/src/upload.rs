@@ -100,6 +100,7 @@ impl Upload {
     /// Returns once the store has the whole of `layer`, which must describe what was pushed.
     pub async fn finish(mut self, layer: Arc<Layer>) -> Result<Uploaded, UploadError> {
         let name = self.object.name().clone();
+        self.store.wait_to_upload(&name.namespace.tenant, self.unsent_bytes as u64).await;
         let rest = self.take_unsent(self.unsent_bytes);
         let pushed = (&name, self.object.id(), self.pushed_bytes, self.taken_checksum);
         if (&layer.object, layer.id, layer.bytes, layer.checksum) != pushed {

@@ -34,6 +34,8 @@ pub(super) struct Shared {
     pub(super) options: StoreOptions,
     pub(super) link: Link,
     pub(super) turns: Turns,
+    /// Apart from `turns`, so that no read queues behind the uploads of a flush.
+    pub(super) upload_turns: Turns,
     pub(super) inbound: Pace,
     outbound: Pace,
     /// Reads and writes are judged apart: a store that takes no writes may still serve readers.
@@ -91,6 +93,7 @@ impl Store {
             bucket,
             link: Link::new(&options),
             turns: Turns::default(),
+            upload_turns: Turns::default(),
             inbound: Pace::new(options.link_bytes_per_second),
             outbound: Pace::new(options.link_bytes_per_second),
             read_outage: Outage::default(),

@@ -29,6 +29,10 @@ impl Payload {
 
     /// The CRC-32C of some earlier bytes followed by this payload, given that of the earlier bytes.
     pub(crate) fn checksum_after(&self, earlier: u32) -> u32 {
+        // Combining costs more than checking a small layer does, and a checksum of 0 adds nothing.
+        if earlier == 0 {
+            return self.checksum;
+        }
         let (earlier, later) = (earlier.into(), self.checksum.into());
         crc_fast::checksum_combine(CrcAlgorithm::Crc32Iscsi, earlier, later, self.bytes()) as u32
     }

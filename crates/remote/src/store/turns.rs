@@ -1,14 +1,16 @@
-//! Limits how much of one tenant's reading from the store runs before other tasks get the thread.
+//! Limits how much of one tenant's use of the store runs before other tasks get the thread.
 //!
 //! One read of 256 pages can start hundreds of requests, whose replies bring megabytes at once.
 //! Each request is a few tasks on the background threads. Another tenant's request needs about six
-//! turns of those threads, and in each turn it would queue behind all of them.
+//! turns of those threads, and in each turn it would queue behind all of them. Likewise, one flush
+//! can have thousands of layers to upload.
 //!
 //! This limits neither the requests in flight nor their rate. On an idle thread a turn passes at once.
 
 use tidewell_types::TenantName;
 use tokio::sync::Semaphore;
 
+use super::client::Store;
 use super::link::{SHARES, share_of};
 
 /// Receiving this much takes about half a millisecond, most of it in page faults.
@@ -22,6 +24,13 @@ pub(super) struct Turns(Vec<Semaphore>);
 impl Default for Turns {
     fn default() -> Turns {
         Turns((0..SHARES).map(|_| Semaphore::new(BYTES_PER_TURN)).collect())
+    }
+}
+
+impl Store {
+    /// Waits for the turn in which an upload may check and send its last `bytes`.
+    pub(crate) async fn wait_to_upload(&self, tenant: &TenantName, bytes: u64) {
+        self.0.upload_turns.wait_to_request(Some(tenant), bytes).await;
     }
 }
 

@@ -161,7 +161,22 @@ async fn a_tenant_sends_fewer_requests_in_a_turn_if_their_replies_are_large() {
     assert_reads_per_turn(256 << 10, 2).await;
 }
 
-/// Counts the bucket's log after each turn of the only thread.
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_one_tenants_uploads_leaves_the_thread_to_others_after_a_few_requests() {
+    for (bytes, most) in [(100, 8), (256 << 10, 2)] {
+        let (bucket, body) = (TestBucket::new(1), noise(bytes));
+        let (Owner { store, committer }, mut uploads) =
+            (create(&bucket.store(), 0).await, JoinSet::new());
+        bucket.take_log();
+        for _ in 0..100 {
+            let (store, object, body) = (store.clone(), committer.names().next(), body.clone());
+            uploads.spawn(async move { upload(&store, object, &body).await.unwrap() });
+        }
+        assert_requests_per_turn(&bucket, most).await;
+        uploads.join_all().await;
+    }
+}
+
 async fn assert_reads_per_turn(bytes: usize, most: usize) {
     let (bucket, body) = (TestBucket::new(1), noise(bytes));
     let (store, object) = (bucket.store(), plant(&bucket, "burst", &body));
@@ -170,6 +185,12 @@ async fn assert_reads_per_turn(bytes: usize, most: usize) {
         let (store, object, range) = (store.clone(), object.clone(), 0..bytes as u64);
         reads.spawn(async move { store.read(&object, range, Priority::Reader).await.unwrap() });
     }
+    assert_requests_per_turn(&bucket, most).await;
+    reads.join_all().await;
+}
+
+/// Counts the bucket's log after each turn of the only thread, until it has had 100 requests.
+async fn assert_requests_per_turn(bucket: &TestBucket, most: usize) {
     let mut sent = 0;
     while sent < 100 {
         tokio::task::yield_now().await;
@@ -177,5 +198,4 @@ async fn assert_reads_per_turn(bytes: usize, most: usize) {
         assert!(in_one_turn <= most, "{in_one_turn} requests in one turn");
         sent += in_one_turn;
     }
-    reads.join_all().await;
 }
