@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use crate::compact::scheduler::CompactionScheduler;
 use crate::shared::config::Config;
+use crate::shared::core_yield::yield_core;
 use crate::shared::metrics::Metrics;
 use crate::shared::pace::{DiskPressure, Pool};
 
@@ -115,7 +116,7 @@ impl Context {
     pub async fn give_way(&self) {
         // Yielding the core costs the background some of its share, which flushes may need.
         if !self.flushes_are_behind() && !self.disk_pressure.is_high() {
-            std::thread::yield_now();
+            yield_core();
         }
         tokio::task::yield_now().await;
         PROCESS_MEMORY.wait_for_room().await;

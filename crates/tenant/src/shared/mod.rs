@@ -2,6 +2,7 @@
 
 pub mod config;
 pub mod context;
+mod core_yield;
 pub mod memory_split;
 pub mod metrics;
 pub mod pace;

@@ -103,6 +103,15 @@ impl Shape {
             Shape { has_tls: true, ..long_chains },
             Shape { pages: MOST_RECORDS, data_bytes: 8, layer_bytes: 1, ..hot },
             Shape { pages: 4096, earlier_flushes: 32, bytes: 1 << 12, layer_bytes: 1, ..large },
+            Shape {
+                kind: Kind::Shift,
+                pages: 4096,
+                earlier_flushes: 32,
+                bytes: 1 << 12,
+                layer_bytes: 1,
+                transport: Transport::AmongReads,
+                ..long_chains
+            },
             Shape { transport: Transport::Json, ..one_entry },
             Shape { transport: Transport::Json, kind: Kind::Image, pages: 1 << 20, ..hot },
         ]
