@@ -76,7 +76,9 @@ impl MemoryAccount {
         self.budget.set(Budget { limit_bytes, margin_bytes, resident_bytes, reclaimer }).is_ok()
     }
 
-    /// Accounts for `bytes` that are about to be allocated.
+    /// Accounts for `bytes` that are about to be allocated. A large buffer becomes resident only as
+    /// it is filled, so whoever fills one slowly charges each piece again. Charging twice is harmless,
+    /// since it only brings the next measurement forward.
     #[inline]
     pub fn charge(&self, bytes: usize) {
         let uncharged_bytes = UNCHARGED_BYTES.get() + bytes;

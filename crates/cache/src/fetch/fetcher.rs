@@ -182,7 +182,6 @@ impl Fetcher {
         self.metrics.ranged_fetches.inc();
         let (store, layer) = (self.store.clone(), layer.clone());
         async move {
-            PROCESS_MEMORY.wait_for_room().await;
             let read = store.read(&layer.object, range, priority).await;
             read.map_err(|error| Error::from_store(&layer.object, error))
         }
@@ -292,7 +291,6 @@ impl Fetcher {
                 Some(buffer) => Some(buffer),
                 None => self.buffers.clone().acquire_many_owned(bytes as u32).await.ok(),
             };
-            PROCESS_MEMORY.wait_for_room().await;
             let data = match small {
                 true => self.store.read(&layer.object, range.clone(), priority).await,
                 false => stream.next(bytes as usize).await,

@@ -17,7 +17,6 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use tidewell_layer::Layer;
-use tidewell_memory::PROCESS_MEMORY;
 use tidewell_remote::{Priority, Store};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -124,7 +123,6 @@ impl Prefetcher {
         _turn: Turn,
         called_off: CancellationToken,
     ) -> bool {
-        PROCESS_MEMORY.wait_for_room().await;
         let (began, key, bytes) = (Instant::now(), extent.key, extent.bytes());
         let (readers, data) = oneshot::channel();
         {

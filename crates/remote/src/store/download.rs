@@ -11,6 +11,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use tidewell_layer::ObjectName;
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_types::TenantName;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -143,6 +144,8 @@ impl Stream {
         let mut taken = BytesMut::with_capacity(bytes);
         loop {
             let ready = self.received.len().min(bytes - taken.len());
+            PROCESS_MEMORY.charge(ready);
+            PROCESS_MEMORY.wait_for_room().await;
             taken.extend_from_slice(&self.received[..ready]);
             self.received.advance(ready);
             if taken.len() == bytes {

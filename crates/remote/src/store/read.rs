@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_layer::ObjectName;
+use tidewell_memory::PROCESS_MEMORY;
 
 use super::bucket::{Body, Failure};
 use super::client::{Request, Setbacks, Store, Tries};
@@ -67,6 +68,7 @@ impl Store {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
+        PROCESS_MEMORY.wait_for_room().await;
         let key = object.to_string();
         let request = Request {
             operation: Operation::Get,

@@ -7,7 +7,9 @@
 //! with none is admitted even to a full budget, up to a quarter beyond it.
 //!
 //! A backlog can fill the budgets faster than the cache can give way. So while the process waits for
-//! memory to be reclaimed, only a holder that has nothing waiting is admitted.
+//! memory to be reclaimed, a read is admitted only if its holder has nothing waiting. The log is not
+//! refused for that reason, because a refused append must be sent again with all that follow it, and
+//! reads wait for them. Its connections stop receiving instead.
 
 use tidewell_memory::{Charge, Meter, PROCESS_MEMORY};
 
@@ -76,9 +78,18 @@ impl WaitBudgets {
 
     /// Whether a holder may start another wait. Its bytes are looked up only if they can matter.
     pub fn has_room(&self, kind: WaitKind, held_bytes: impl FnOnce() -> u64) -> bool {
+        self.has_room_while(PROCESS_MEMORY.awaits_reclaim(), kind, held_bytes)
+    }
+
+    fn has_room_while(
+        &self,
+        awaits_reclaim: bool,
+        kind: WaitKind,
+        held_bytes: impl FnOnce() -> u64,
+    ) -> bool {
         let used_bytes = self.used.bytes(kind);
         let limit_bytes = PROCESS_MEMORY.allow(self.limit_bytes);
-        if PROCESS_MEMORY.awaits_reclaim() {
+        if awaits_reclaim && kind != WaitKind::Log {
             return held_bytes() == 0 && admits(0, used_bytes, limit_bytes);
         }
         used_bytes < limit_bytes / 2 || admits(held_bytes(), used_bytes, limit_bytes)
@@ -128,6 +139,14 @@ mod tests {
             drop(reservations);
             assert!(budgets.used().is_empty() && holders.iter().all(Holdings::is_empty));
         }
+    }
+
+    #[test]
+    fn a_wait_for_the_reclaimer_refuses_further_reads_but_no_log() {
+        let budgets = WaitBudgets::new(100_000);
+        let admitted = |held| WaitKind::ALL.map(|kind| budgets.has_room_while(true, kind, || held));
+        assert_eq!(admitted(0), [true, true, true]);
+        assert_eq!(admitted(1000), [false, false, true]);
     }
 
     #[test]

@@ -28,10 +28,16 @@ const LIFTED_PERCENT_PER_SECOND: f64 = 10.0;
 /// This must stay well below the time after which the allocator trims the heap by itself.
 const LONGEST_TRIM_PERIOD: Duration = Duration::from_secs(2);
 
-/// What is kept free for the time that reclaiming takes. Reads do not wait for it, and buffers that
-/// were charged earlier are still being filled. The kernel also maps memory in huge pages.
+/// The most that the process should ever take. The rest of the budget is for the error of the kernel's
+/// counters and for bursts that no workload has shown, since a kernel's limit forgives nothing.
+fn limit_bytes(budget_bytes: u64) -> u64 {
+    budget_bytes - budget_bytes / 64
+}
+
+/// What is kept free below the limit for the time that reclaiming takes. Reads do not wait for it, and
+/// buffers that were charged earlier are still being filled. The kernel also maps memory in huge pages.
 fn margin_bytes(budget_bytes: u64) -> u64 {
-    (budget_bytes / 128 + 40_000_000).min(budget_bytes / 8)
+    (budget_bytes / 64 + 40_000_000).min(budget_bytes / 8)
 }
 
 /// Begins to call [`Host::fit_process`] whenever the memory of the process may have changed. It is
@@ -52,10 +58,8 @@ impl Reclaimer {
     /// priority of the calling thread, which no other thread of the server exceeds.
     pub fn start(self) -> io::Result<()> {
         let run = move || {
-            let margin_bytes = margin_bytes(self.budget_bytes);
-            if PROCESS_MEMORY
-                .enforce(self.budget_bytes, margin_bytes, || resident_bytes().unwrap_or(0))
-            {
+            let (limit, margin) = (limit_bytes(self.budget_bytes), margin_bytes(self.budget_bytes));
+            if PROCESS_MEMORY.enforce(limit, margin, || resident_bytes().unwrap_or(0)) {
                 self.run();
             }
         };
@@ -66,17 +70,23 @@ impl Reclaimer {
         // Freed memory that is kept saves page faults. The cache leaves room for the heap's recent
         // peak anyway, so keeping it costs little. The period is 1 s for each 8 GB of the budget.
         let trim_period = Duration::from_nanos(self.budget_bytes / 8).min(LONGEST_TRIM_PERIOD);
-        let mut cut_percent = 0.0;
+        let [mut cut_percent, mut shortage] = [0.0; 2];
         let [mut trimmed_at, mut last_round_at] = [Instant::now(); 2];
-        loop {
-            let was_short = PROCESS_MEMORY.is_short();
-            let mut fit = self.fit();
-            let is_pressed = was_short || fit.shortage > 0.0;
-            if trimmed_at.elapsed() >= if is_pressed { SHORTAGE_POLL } else { trim_period } {
+        let mut trim_every = |period| {
+            if trimmed_at.elapsed() >= period {
                 (self.trim_heap)();
                 trimmed_at = Instant::now();
-                fit = self.fit();
             }
+        };
+        loop {
+            let was_short = PROCESS_MEMORY.is_short();
+            // Trimming frees memory much faster than evicting does, so under pressure it comes first.
+            if was_short || shortage > 0.0 {
+                trim_every(SHORTAGE_POLL);
+            }
+            let fit = self.fit();
+            trim_every(trim_period);
+            shortage = fit.shortage;
             let elapsed = std::mem::replace(&mut last_round_at, Instant::now()).elapsed();
             cut_percent = next_cut(cut_percent, fit.shortage, elapsed);
             PROCESS_MEMORY.measure(0);
@@ -92,7 +102,8 @@ impl Reclaimer {
 
     fn fit(&self) -> Fit {
         let used_bytes = resident_bytes().unwrap_or(0) + self.arriving.used();
-        self.host.fit_process(used_bytes, self.budget_bytes - margin_bytes(self.budget_bytes))
+        let aim_bytes = limit_bytes(self.budget_bytes) - margin_bytes(self.budget_bytes);
+        self.host.fit_process(used_bytes, aim_bytes)
     }
 }
 

@@ -127,7 +127,7 @@ impl Connection {
                 Turn::Malformed(error) => return self.refuse(error).await.map(|()| None),
                 Turn::Finished => return Ok(None),
             }
-            if self.inbox.is_midway() {
+            if self.inbox.is_midway() || self.requests.has_log_in_progress() {
                 PROCESS_MEMORY.wait_for_room().await;
             }
         }

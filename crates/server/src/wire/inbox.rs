@@ -79,7 +79,6 @@ impl Inbox {
             let least = if self.skipping > 0 { SMALL_FRAME_BYTES } else { RECEIVE_BYTES };
             self.received.reserve(self.received.len().max(least));
         } else {
-            // The buffer of a large frame becomes resident only now, long after it was allocated.
             PROCESS_MEMORY.charge(MOST_RECEIVE_BYTES);
         }
         (&mut self.received).limit(MOST_RECEIVE_BYTES)

@@ -121,6 +121,11 @@ impl Requests {
         self.queue.is_empty() && self.waiting_reads.is_empty() && self.log_tasks.is_empty()
     }
 
+    /// Whether any append, flush or watch has yet to be answered.
+    pub fn has_log_in_progress(&self) -> bool {
+        !self.log_tasks.is_empty()
+    }
+
     pub fn begin_turn(&mut self) {
         self.steps.0.store(STEPS_PER_TURN, Relaxed);
     }

@@ -16,8 +16,8 @@ const READY_SHARE: u64 = 128;
 /// The cache keeps this share of the memory whatever else is needed. With less, block indexes no
 /// longer fit, every read loads its own, and that takes more memory than it saved.
 const FLOOR_SHARE: u64 = 32;
-/// The cache shrinks by at most this much before memory goes back to the system.
-const LARGEST_STEP_BYTES: u64 = 16 << 20;
+/// The cache shrinks by at most this much before memory goes back to the system. That takes about 3 ms.
+const LARGEST_STEP_BYTES: u64 = 4 << 20;
 
 /// How far one step of the division has come.
 #[derive(Clone, Copy, Debug)]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidewell_cache::{EXTENT_BYTES, Staged, Staging};
 use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, Version};
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_remote::{Upload, UploadError, Uploaded};
 use tidewell_types::{Lsn, PageNo};
 use tokio_util::task::AbortOnDropHandle;
@@ -147,7 +148,7 @@ impl<'a> RunWriter<'a> {
         if self.bytes_this_turn < BYTES_PER_TURN {
             return;
         }
-        self.bytes_this_turn = 0;
+        PROCESS_MEMORY.charge(std::mem::take(&mut self.bytes_this_turn));
         let Current { writer, staging, upload, .. } = self.current.as_mut().expect("it has bytes");
         while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
             if self.destination != Destination::Pinned {
