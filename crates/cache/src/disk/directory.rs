@@ -20,7 +20,7 @@ use crate::disk::recycled_files::RecycledFiles;
 use crate::extent::{ExtentFile, ExtentKey, padded};
 use crate::io::aligned::{ALIGNMENT, AlignedBuffer, aligned_buffer};
 use crate::io::file_system::{FileSystem, OpenFile};
-use crate::io::throttle::{IoThrottle, LARGE_PIECE_BYTES};
+use crate::io::throttle::{IoThrottle, LARGEST_PIECE_BYTES};
 use crate::io::uring::{self, Opener, Outcome, Transfer};
 
 /// Discarding this much holds up reads no longer than a few writes do.
@@ -104,10 +104,9 @@ impl Disk {
         file: &Arc<ExtentFile>,
         range: Range<u64>,
     ) -> Option<impl Future<Output = Outcome> + use<>> {
-        if range.end - range.start > LARGE_PIECE_BYTES as u64 || !uring::has_room() {
+        if range.end - range.start > LARGEST_PIECE_BYTES as u64 || !uring::has_room() {
             return None;
         }
-        self.bulk.record_small_read();
         let ((_, range), sector_bytes) = (locate(file, range), self.files.sector_bytes());
         let outcome =
             uring::read(Transfer { opener: self.clone(), file: file.clone(), range, sector_bytes });
@@ -205,7 +204,7 @@ impl Disk {
         data: &[u8],
         bytes: usize,
     ) -> io::Result<()> {
-        let (mut buffer, aligned) = aligned_buffer(bytes.min(LARGE_PIECE_BYTES), ALIGNMENT);
+        let (mut buffer, aligned) = aligned_buffer(bytes.min(LARGEST_PIECE_BYTES), ALIGNMENT);
         let buffer = &mut buffer[aligned];
         self.bulk.in_pieces(bytes, |piece| {
             // The last block is padded. The file's name has its true length.
