@@ -43,6 +43,8 @@ pub fn register_refusals(admission: &Admission, registry: &mut Registry) {
     }
     let help = "Reads whose deadline passed while they waited for the processor";
     registry.register("expired_reads", help, admission.expired_reads.clone());
+    let help = "Reads that were queued because their tenant's earlier reads waited for the disk";
+    registry.register("reads_queued_for_disk", help, admission.reads_queued_for_disk.clone());
 }
 
 /// The host, the memory of requests that wait, that of those still arriving, the keys, and what

@@ -21,6 +21,10 @@ impl<T> FairQueue<T> {
         self.length
     }
 
+    pub fn has(&self, tenant: &TenantName) -> bool {
+        self.queues.contains_key(tenant)
+    }
+
     pub fn push(&mut self, tenant: TenantName, item: T) {
         let queue = self.queues.entry(tenant).or_insert_with_key(|tenant| {
             self.order.push_back(tenant.clone());

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use io_uring::{IoUring, Probe, opcode, types};
 use slab::Slab;
+use tidewell_types::TenantName;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
@@ -53,10 +54,16 @@ pub enum Outcome {
 
 type Reply = oneshot::Sender<Outcome>;
 
+enum Queued {
+    Read(Transfer, Reply),
+    /// Is told when the tenant's earlier reads have been given to the kernel.
+    Marker(oneshot::Sender<()>),
+}
+
 struct Ring {
     uring: IoUring,
     /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
-    queue: FairQueue<(Transfer, Reply)>,
+    queue: FairQueue<Queued>,
     queued: Arc<Notify>,
     in_flight: Slab<((Transfer, Arc<File>), AlignedBuffer, Reply)>,
 }
@@ -121,6 +128,22 @@ pub fn drive_disk_reads() {
     });
 }
 
+/// Whether this thread has more reads queued than it gives to the disk at once, and some of them are
+/// `tenant`'s. More reads of that tenant would then only wait, and hold their buffers meanwhile.
+pub fn has_disk_backlog(tenant: &TenantName) -> bool {
+    let has_backlog = |Ring { queue, .. }: &Ring| queue.len() >= DEPTH && queue.has(tenant);
+    RING.with_borrow(|ring| ring.as_ref().is_some_and(has_backlog))
+}
+
+/// If `tenant` [has a backlog](has_disk_backlog), waits until all of that has been given to the disk.
+pub async fn wait_for_disk_backlog(tenant: &TenantName) {
+    if has_disk_backlog(tenant) {
+        let (marker, reached) = oneshot::channel();
+        enqueue(tenant.clone(), Queued::Marker(marker));
+        let _ = reached.await;
+    }
+}
+
 /// Whether [`read`] would take a transfer now.
 pub fn has_room() -> bool {
     RING.with_borrow(|ring| ring.as_ref().is_some_and(|ring| ring.queue.len() < MAX_QUEUED))
@@ -128,12 +151,17 @@ pub fn has_room() -> bool {
 
 /// Queues a read, straight after [`has_room`]. Dropping the receiver is safe.
 pub fn read(transfer: Transfer) -> oneshot::Receiver<Outcome> {
+    let (reply, filled) = oneshot::channel();
+    enqueue(transfer.file.tenant.clone(), Queued::Read(transfer, reply));
+    filled
+}
+
+fn enqueue(tenant: TenantName, queued: Queued) {
     RING.with_borrow_mut(|ring| {
-        let (ring, (reply, filled)) = (ring.as_mut().expect("it has room"), oneshot::channel());
-        ring.queue.push(transfer.file.tenant.clone(), (transfer, reply));
+        let ring = ring.as_mut().expect("the caller has seen the ring");
+        ring.queue.push(tenant, queued);
         ring.queued.notify_one();
-        filled
-    })
+    });
 }
 
 impl Ring {
@@ -142,11 +170,16 @@ impl Ring {
     fn turn(&mut self) -> bool {
         self.hand_out_completed();
         while self.in_flight.len() < DEPTH
-            && let Some((transfer, reply)) = self.queue.pop()
+            && let Some(queued) = self.queue.pop()
         {
-            if reply.is_canceled() {
-                continue;
-            }
+            let (transfer, reply) = match queued {
+                Queued::Read(transfer, reply) if !reply.is_canceled() => (transfer, reply),
+                Queued::Read(..) => continue,
+                Queued::Marker(marker) => {
+                    let _ = marker.send(());
+                    continue;
+                }
+            };
             let Some(opened) = transfer.opener.open_at_once(&transfer.file) else {
                 let _ = reply.send(Outcome::Unopened(transfer.file));
                 continue;

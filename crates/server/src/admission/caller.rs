@@ -31,6 +31,8 @@ pub struct Admission {
     pub refused: [Counter; WaitKind::ALL.len()],
     /// How many reads reached their deadline in a queue.
     pub expired_reads: Counter,
+    /// Reads that had to queue before they could ask the disk.
+    pub reads_queued_for_disk: Counter,
     shares: Mutex<HashMap<Scope, Weak<Holdings>>>,
 }
 
@@ -42,6 +44,7 @@ impl Admission {
             waiting: WaitBudgets::new(waiting_bytes),
             refused: Default::default(),
             expired_reads: Counter::default(),
+            reads_queued_for_disk: Counter::default(),
             shares: Mutex::default(),
         }
     }

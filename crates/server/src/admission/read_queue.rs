@@ -1,7 +1,9 @@
 //! The reads of one connection that wait for the processor.
 //!
-//! A connection takes requests out of its socket faster than it answers them. Under overload the
-//! queue therefore forms here, where it can be ordered, and not in the kernel, where it cannot.
+//! A connection takes requests out of its socket faster than it answers them, so that they can be
+//! ordered here. It stops when the queue is long. Reads beyond that stay with their client, where
+//! giving them up costs the server nothing. Refusing them all here would take a third of a read
+//! thread at three times its capacity.
 //!
 //! - Tenants take turns (round robin), so a flood delays another tenant by one read at a time.
 //! - A tenant's reads are served oldest first while its queue is short. Once its oldest read has
@@ -17,6 +19,8 @@ use foldhash::HashMap;
 use tidewell_types::TenantName;
 use tokio::time::Instant;
 
+/// A queue with this many reads takes a few milliseconds to answer.
+const LONG_QUEUE: usize = 256;
 /// A queue whose oldest read has waited this long is a backlog, and not a passing burst.
 const STANDING: Duration = Duration::from_millis(10);
 /// One turn in this many still goes to the oldest read. A client sends its reads to the connection
@@ -36,21 +40,24 @@ struct Queued<T> {
     read: T,
 }
 
-struct TenantQueue<T> {
-    /// Oldest first, and never empty.
+/// The reads of one tenant, which are served by adaptive LIFO.
+pub struct TenantQueue<T> {
+    /// Oldest first.
     reads: VecDeque<Queued<T>>,
     turns: u32,
 }
 
 pub struct ReadQueue<T> {
+    /// None is empty.
     queues: HashMap<TenantName, TenantQueue<T>>,
     /// The keys of `queues`, in the order of their next turns.
     order: VecDeque<TenantName>,
+    length: usize,
 }
 
 impl<T> Default for ReadQueue<T> {
     fn default() -> Self {
-        ReadQueue { queues: HashMap::default(), order: VecDeque::new() }
+        ReadQueue { queues: HashMap::default(), order: VecDeque::new(), length: 0 }
     }
 }
 
@@ -59,12 +66,18 @@ impl<T> ReadQueue<T> {
         self.order.is_empty()
     }
 
+    /// Whether further requests should be left in the socket.
+    pub fn is_long(&self) -> bool {
+        self.length >= LONG_QUEUE
+    }
+
     pub fn push(&mut self, tenant: TenantName, now: Instant, deadline: Instant, read: T) {
+        self.length += 1;
         let queue = self.queues.entry(tenant).or_insert_with_key(|tenant| {
             self.order.push_back(tenant.clone());
-            TenantQueue { reads: VecDeque::new(), turns: 0 }
+            TenantQueue::default()
         });
-        queue.reads.push_back(Queued { arrived: now, deadline, read });
+        queue.push(now, deadline, read);
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<Next<T>> {
@@ -72,7 +85,8 @@ impl<T> ReadQueue<T> {
             unreachable!("a tenant that has a turn has a queue");
         };
         let next = entry.get_mut().pop(now);
-        if entry.get().reads.is_empty() {
+        self.length -= 1;
+        if entry.get().is_empty() {
             entry.remove();
         } else {
             self.order.push_back(entry.key().clone());
@@ -81,8 +95,22 @@ impl<T> ReadQueue<T> {
     }
 }
 
+impl<T> Default for TenantQueue<T> {
+    fn default() -> Self {
+        TenantQueue { reads: VecDeque::new(), turns: 0 }
+    }
+}
+
 impl<T> TenantQueue<T> {
-    fn pop(&mut self, now: Instant) -> Option<Next<T>> {
+    pub fn is_empty(&self) -> bool {
+        self.reads.is_empty()
+    }
+
+    pub fn push(&mut self, now: Instant, deadline: Instant, read: T) {
+        self.reads.push_back(Queued { arrived: now, deadline, read });
+    }
+
+    pub fn pop(&mut self, now: Instant) -> Option<Next<T>> {
         let oldest = self.reads.front()?;
         let takes_oldest = now < oldest.arrived + STANDING || now >= oldest.deadline || {
             self.turns = (self.turns + 1) % TURNS_PER_OLDEST;

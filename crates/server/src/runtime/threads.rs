@@ -10,6 +10,7 @@ use std::time::Duration;
 use tidewell_cache::serve_disk_reads;
 use tidewell_memory::Meter;
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -42,13 +43,15 @@ pub(crate) struct ReadThread {
     pub runtime: Handle,
     /// Counts connections, and not bytes.
     pub connections: Meter,
+    /// Connections that have used up a turn queue here for their next.
+    pub backlogged: Arc<Mutex<()>>,
     load: Arc<ThreadLoad>,
 }
 
 impl ReadThread {
     fn on(runtime: Handle) -> ReadThread {
         let load = Arc::new(ThreadLoad::new(Instant::now()));
-        ReadThread { runtime, connections: Meter::default(), load }
+        ReadThread { runtime, connections: Meter::default(), backlogged: Arc::default(), load }
     }
 }
 

@@ -3,9 +3,12 @@
 //! A connection starts on the threads for ingest. It moves to a read thread with its first read, and
 //! later to another if the [balancer](crate::runtime::balancer) says so. It works in turns: it
 //! receives once, does a bounded amount of work on its [`Requests`], sends, and lets the thread's
-//! other connections run. So the runtime's round robin shares a thread evenly between connections.
+//! other connections run. Connections with a backlog take turns, and between any two of those turns
+//! the thread serves every connection that was idle, as FQ-CoDel serves sparse flows first. So a calm
+//! connection waits for one turn of a flood, however many connections the flood has.
 //!
-//! Everything is bounded. A client that does not take its answers is not read from.
+//! Everything is bounded. A client that does not take its answers is not read from, and nor is one
+//! that has many reads queued for the processor.
 
 use std::future::poll_fn;
 use std::io;
@@ -14,6 +17,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tidewell_access::serving::ConnectionLimiter;
 use tidewell_cache::drive_disk_reads;
 use tidewell_memory::PROCESS_MEMORY;
@@ -156,7 +160,7 @@ impl Connection {
         let is_used_up = self.requests.is_turn_over();
         let unsent = self.requests.outbox.bytes();
         let is_all_sent = self.requests.outbox.poll_send(&mut self.stream, context)?.is_ready();
-        let has_received = !self.requests.outbox.is_full() && self.receive(context)?;
+        let has_received = self.requests.has_room_for_arrivals() && self.receive(context)?;
         if is_used_up {
             return Poll::Ready(Ok(Turn::UsedUp));
         }
@@ -226,6 +230,9 @@ impl Connection {
             });
             timeout_at(deadline, changed).await??;
         }
+        // The runtime looks at its sockets before it resumes a task that has yielded.
+        let _next_in_line =
+            OptionFuture::from(self.thread.as_ref().map(|it| it.backlogged.lock())).await;
         tokio::task::yield_now().await;
         self.requests.begin_turn();
         Ok(())

@@ -1,17 +1,22 @@
 //! The requests of one connection, from their admission until their answers are ready to be sent.
 //!
 //! ```text
-//!                     ┌────────────► queue ──► run ──► answer
-//!   read ──► admit ───┤                ▲        │ │      ▲
-//!                     └─ (idle: run)   └─ wait ◄┘ └► wait for the disk or the store
-//!                                     for log or attach
+//!   read ──► admit ──► queue for the processor ──► run ──► answer
+//!                       ▲  (skipped when idle)     │ │ │     ▲
+//!                       └── wait for log, attach ◄─┘ │ └► wait for the disk or the store
+//!                                                    ▼       ▲
+//!                       queue for the disk, if the tenant has a backlog there
 //! ```
+//!
+//! Both queues hold reads that have not begun. Those take little memory, expire at their deadlines
+//! and are served newest first when the queue stands.
 //!
 //! Waiting reads are futures that the connection polls itself, and not tasks of the runtime. So a
 //! connection does a bounded amount of work in each *turn*, however many of its reads wake up at
 //! once, and it begins no reads while its socket is full. Every wait is charged to a
 //! [budget](crate::admission::budget) before it begins.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
@@ -20,17 +25,19 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidewell_cache::{has_disk_backlog, wait_for_disk_backlog};
 use tidewell_protocol::wire::{Frame, Operation, Pages, Request, Response, Target};
 use tidewell_types::{Error, PageNo, TenantName};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::admission::budget::{Reservation, WaitKind};
 use crate::admission::caller::Caller;
-use crate::admission::read_queue::{Next, ReadQueue};
+use crate::admission::read_queue::{Next, ReadQueue, TenantQueue};
 use crate::server::ServerRef;
 use crate::wire::handler::{Read, answer_log_request, refusal};
 use crate::wire::outbox::{self, Outbox};
@@ -48,13 +55,18 @@ const INLINE_APPEND_BYTES_AMONG_READS: usize = 8 << 10;
 /// What the future of a waiting request takes, and that of each page which it is building.
 const FUTURE_BYTES: usize = 2 << 10;
 
-/// How the wait of a read ends.
+/// A read that has not begun, with the number of its request and the memory that it takes.
+type QueuedRead = (u64, Read, Reservation);
+
+/// How a wait ends.
 enum Resumed {
     /// With the whole frame.
     Answered(Bytes),
-    Refused(Error),
+    Refused(u64, Error),
     /// Its tenant is attached and its position is ingested, so it goes back into the queue.
-    Ready(Read),
+    Ready(u64, Read),
+    /// One read of this tenant's queue for the disk may begin.
+    DiskTurn(TenantName),
 }
 
 /// How many more steps the present turn allows. Clones share the count, and one thread uses them.
@@ -95,8 +107,11 @@ pub struct Requests {
     pub is_among_reads: bool,
     /// Whether the client has asked for packed pages.
     may_pack: bool,
-    queue: ReadQueue<(u64, Read, Reservation)>,
-    waiting_reads: FuturesUnordered<BoxFuture<'static, (u64, Resumed)>>,
+    queue: ReadQueue<QueuedRead>,
+    /// None is empty. Each waits for its turn among `waiting_reads`, or else is in `disk_turns`.
+    disk_queues: HashMap<TenantName, TenantQueue<QueuedRead>>,
+    disk_turns: VecDeque<TenantName>,
+    waiting_reads: FuturesUnordered<BoxFuture<'static, Resumed>>,
     log_tasks: JoinSet<(u64, Response, Reservation)>,
     steps: Steps,
 }
@@ -110,6 +125,8 @@ impl Requests {
             is_among_reads: false,
             may_pack: false,
             queue: ReadQueue::default(),
+            disk_queues: HashMap::default(),
+            disk_turns: VecDeque::new(),
             waiting_reads: FuturesUnordered::new(),
             log_tasks: JoinSet::new(),
             steps: Steps(Arc::new(STEPS_PER_TURN.into())),
@@ -118,7 +135,15 @@ impl Requests {
 
     /// Whether every request that was admitted has its answer in the outbox.
     pub fn are_all_answered(&self) -> bool {
-        self.queue.is_empty() && self.waiting_reads.is_empty() && self.log_tasks.is_empty()
+        self.queue.is_empty()
+            && self.disk_queues.is_empty()
+            && self.waiting_reads.is_empty()
+            && self.log_tasks.is_empty()
+    }
+
+    /// Whether the connection should receive more. If not, it has reads to run or answers to send.
+    pub fn has_room_for_arrivals(&self) -> bool {
+        !self.outbox.is_full() && !self.queue.is_long()
     }
 
     /// Whether any append, flush or watch has yet to be answered.
@@ -171,18 +196,13 @@ impl Requests {
         }
         while !self.is_turn_over() {
             let has_resumed = self.resume_a_read(context, now);
-            let Some(next) = self.queue.pop(now) else {
-                if has_resumed { continue } else { break }
-            };
-            let (id, ran) = match next {
-                Next::Run((id, read, _)) => (id, self.run(id, read)),
-                Next::Expired((id, ..)) => {
-                    self.steps.spend_since(Instant::now());
-                    self.server.admission.expired_reads.inc();
-                    (id, Err(Error::overloaded("the read's deadline passed while it was queued")))
-                }
-            };
-            self.refuse_on_error(id, ran);
+            let disk_turn = self.disk_turns.pop_front();
+            let has_worked = has_resumed || disk_turn.is_some();
+            if let Some(tenant) = disk_turn {
+                self.take_disk_turn(tenant, now);
+            }
+            let Some(next) = self.queue.pop(now) else { if has_worked { continue } else { break } };
+            self.run_or_expire(next, false);
         }
         Ok(())
     }
@@ -217,7 +237,7 @@ impl Requests {
         let (wait_until, may_pack) = (now + wait, self.may_pack);
         let read = Read { target, lsn, pages, wait_until, reserved, may_pack };
         if self.queue.is_empty() && !self.is_turn_over() {
-            return self.run(id, read);
+            return self.run(id, read, false);
         }
         self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
         tracing::trace!(target: "overload", "queueing a read");
@@ -226,28 +246,85 @@ impl Requests {
     }
 
     fn enqueue(&mut self, id: u64, read: Read, now: Instant) {
-        let tenant = read.target.tenant.clone();
-        // A queue's storage may be twice its length.
-        let bytes =
-            2 * size_of::<(u64, Read, Reservation)>() + size_of_val::<[PageNo]>(&read.pages);
-        let reservation = self.reserve(WaitKind::QueuedRead, &tenant, bytes);
-        let deadline = read.wait_until.max(now + SHORTEST_QUEUE_DEADLINE);
-        self.queue.push(tenant, now, deadline, (id, read, reservation));
+        let (tenant, (deadline, queued)) =
+            (read.target.tenant.clone(), self.charge_for_queue(id, read, now));
+        self.queue.push(tenant, now, deadline, queued);
     }
 
-    fn run(&mut self, id: u64, read: Read) -> Result<(), Error> {
+    fn enqueue_for_disk(&mut self, id: u64, read: Read) -> Result<(), Error> {
+        let (tenant, now) = (read.target.tenant.clone(), Instant::now());
+        self.check_room(WaitKind::QueuedRead, &tenant)?;
+        self.server.admission.reads_queued_for_disk.inc();
+        if !self.disk_queues.contains_key(&tenant) {
+            self.wait_for_disk_turn(tenant.clone());
+        }
+        let (deadline, queued) = self.charge_for_queue(id, read, now);
+        self.disk_queues.entry(tenant).or_default().push(now, deadline, queued);
+        Ok(())
+    }
+
+    /// Reserves the memory of a read that is about to be queued, and gives its deadline.
+    fn charge_for_queue(&mut self, id: u64, read: Read, now: Instant) -> (Instant, QueuedRead) {
+        // A queue's storage may be twice its length.
+        let bytes = 2 * size_of::<QueuedRead>() + size_of_val::<[PageNo]>(&read.pages);
+        let reservation = self.reserve(WaitKind::QueuedRead, &read.target.tenant, bytes);
+        (read.wait_until.max(now + SHORTEST_QUEUE_DEADLINE), (id, read, reservation))
+    }
+
+    fn wait_for_disk_turn(&mut self, tenant: TenantName) {
+        let turn = Box::pin(async move {
+            // The queue's reads must expire even if the disk never answers.
+            let _ = timeout(SHORTEST_QUEUE_DEADLINE, wait_for_disk_backlog(&tenant)).await;
+            Resumed::DiskTurn(tenant)
+        });
+        self.waiting_reads.push(Box::pin(self.steps.clone().limit(turn)));
+    }
+
+    fn take_disk_turn(&mut self, tenant: TenantName, now: Instant) {
+        let mut queue = self.disk_queues.remove(&tenant).expect("a queue waited for this turn");
+        let next = queue.pop(now).expect("no queue is empty");
+        // Refusing a read takes nothing of the disk, so it does not use up the turn.
+        let keeps_turn = matches!(next, Next::Expired(_));
+        self.run_or_expire(next, true);
+        if queue.is_empty() {
+            return;
+        }
+        self.disk_queues.insert(tenant.clone(), queue);
+        if keeps_turn { self.disk_turns.push_back(tenant) } else { self.wait_for_disk_turn(tenant) }
+    }
+
+    fn run_or_expire(&mut self, next: Next<QueuedRead>, has_disk_turn: bool) {
+        let (id, ran) = match next {
+            Next::Run((id, read, _)) => (id, self.run(id, read, has_disk_turn)),
+            Next::Expired((id, ..)) => {
+                self.steps.spend_since(Instant::now());
+                self.server.admission.expired_reads.inc();
+                (id, Err(Error::overloaded("the read's deadline passed while it was queued")))
+            }
+        };
+        self.refuse_on_error(id, ran);
+    }
+
+    fn run(&mut self, id: u64, read: Read, has_disk_turn: bool) -> Result<(), Error> {
         let began = Instant::now();
-        let started = self.start_read(id, read);
+        let started = self.start_read(id, read, has_disk_turn);
         self.steps.spend_since(began);
         started
     }
 
     /// Answers a read at once if it can. One that would have to wait and has no room for that is
     /// refused before it has asked anything of the disk or the store.
-    fn start_read(&mut self, id: u64, read: Read) -> Result<(), Error> {
+    fn start_read(&mut self, id: u64, read: Read, has_disk_turn: bool) -> Result<(), Error> {
         let Some(tenant) = read.tenant_if_ready(&self.server)? else {
             return self.wait_until_ready(id, read);
         };
+        let name = &read.target.tenant;
+        if !has_disk_turn
+            && (self.disk_queues.contains_key(name) || has_disk_backlog(name))
+            && !tenant.has_cached(read.lsn, &read.pages)
+        {
+            return self.enqueue_for_disk(id, read);
+        }
         if read.reserved.is_none()
             && !self.has_room(WaitKind::ActiveRead, &read.target.tenant)
             && !tenant.has_cached(read.lsn, &read.pages)
@@ -265,7 +342,7 @@ impl Requests {
         self.waiting_reads.push(Box::pin(async move {
             let _reservation = reservation;
             let answer = steps.limit(pin!(read.finish(id, &tenant, begun, unfinished))).await;
-            (id, answer.map_or_else(Resumed::Refused, Resumed::Answered))
+            answer.map_or_else(|error| Resumed::Refused(id, error), Resumed::Answered)
         }));
         Ok(())
     }
@@ -277,20 +354,24 @@ impl Requests {
         let ready = self.steps.clone().limit(Box::pin(read.wait_until_ready(self.server.clone())));
         self.waiting_reads.push(Box::pin(async move {
             let _reservation = reservation;
-            (id, ready.await.map_or_else(Resumed::Refused, Resumed::Ready))
+            match ready.await {
+                Ok(read) => Resumed::Ready(id, read),
+                Err(error) => Resumed::Refused(id, error),
+            }
         }));
         Ok(())
     }
 
     /// False if no waiting read has finished its wait.
     fn resume_a_read(&mut self, context: &mut Context, now: Instant) -> bool {
-        let Poll::Ready(Some((id, resumed))) = self.waiting_reads.poll_next_unpin(context) else {
+        let Poll::Ready(Some(resumed)) = self.waiting_reads.poll_next_unpin(context) else {
             return false;
         };
         match resumed {
             Resumed::Answered(frame) => self.outbox.push_encoded(frame),
-            Resumed::Refused(error) => self.outbox.push(id, refusal(error)),
-            Resumed::Ready(read) => self.enqueue(id, read, now),
+            Resumed::Refused(id, error) => self.outbox.push(id, refusal(error)),
+            Resumed::Ready(id, read) => self.enqueue(id, read, now),
+            Resumed::DiskTurn(tenant) => self.disk_turns.push_back(tenant),
         }
         true
     }

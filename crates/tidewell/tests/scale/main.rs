@@ -4,6 +4,7 @@
 //! `TIDEWELL_TEST_LAYER_MB` (24) and `TIDEWELL_TEST_FILES` (3,000).
 
 mod clients;
+mod queues;
 mod restart;
 mod rig;
 mod stampede;
