@@ -6,7 +6,9 @@
 //! those cores, so an overload of reads cannot make the log pile up.
 //!
 //! Background work also runs on the read threads' cores, at a lower weight, so the kernel lends it
-//! whatever they leave idle. Nothing is moved while the server runs.
+//! whatever they leave idle. It has a thread for every core. The more flushes are waiting, the more of
+//! those threads run, until they have a third of each read thread's core even when reads want it all.
+//! Nothing is moved while the server runs.
 
 use std::io;
 use std::num::NonZeroUsize;
@@ -67,10 +69,7 @@ impl AffinityPlan {
             readers: own.chunks(1).map(|own| affinity(own, READER_NICENESS, SHORT_TURN)).collect(),
             http: vec![affinity(own, READER_NICENESS, SHORT_TURN); usable.div_ceil(4)],
             ingest: vec![affinity(rest, 0, SHORT_TURN); for_log],
-            background: vec![
-                affinity(cores, BACKGROUND_NICENESS, Duration::ZERO);
-                usable.div_ceil(2).max(2)
-            ],
+            background: vec![affinity(cores, BACKGROUND_NICENESS, Duration::ZERO); usable.max(2)],
             memory: affinity(rest, 0, Duration::ZERO),
             disk: affinity(cores, READER_NICENESS, SHORT_TURN),
         }
