@@ -104,12 +104,15 @@ impl Config {
     pub fn tenants(&self, threads: usize, seed: u64) -> tidewell_tenant::Config {
         let defaults = tidewell_tenant::Config::for_memory(self.memory_bytes(), threads, seed);
         let max_undurable_bytes = self.max_undurable_bytes();
+        // Log takes about three fifths of its size in memory. More room than that would only let a
+        // backlog of flushes evict the cache. A memtable that is kept for late reads is different: it
+        // spares far more misses than the pages that it displaces.
+        let log_memory_bytes = defaults.log_memory_bytes.min(max_undurable_bytes / 5 * 3);
         tidewell_tenant::Config {
             max_undurable_age: Duration::from_secs(self.max_undurable_seconds.into()),
             max_undurable_bytes,
-            // Log takes about three fifths of its size in memory. More room than that would only
-            // let a backlog evict the cache, and the misses would then prolong the backlog.
-            log_memory_bytes: defaults.log_memory_bytes.min(max_undurable_bytes / 5 * 3),
+            log_memory_bytes,
+            retained_memory_bytes: defaults.log_memory_bytes - log_memory_bytes,
             ..defaults
         }
     }

@@ -93,11 +93,13 @@ pub struct ReadStats {
 }
 
 /// Asks for the memory that [`read_cached`] will need for a few pages, so that their waits overlap.
-pub fn prefetch_reads(view: &View, pages: impl Iterator<Item = PageNo> + Clone) {
+pub fn prefetch_reads(view: &View, lsn: Lsn, pages: impl Iterator<Item = PageNo> + Clone) {
     let Some(kept) = &view.page_cache else { return };
     for step in [PrefetchStep::Entry, PrefetchStep::Versions, PrefetchStep::Records] {
         for page in pages.clone() {
-            view.recent.iter().for_each(|layer| layer.prefetch(page, step));
+            // Late reads make a tenant keep many memtables, and a busy page has a base in each.
+            let depth = if matches!(step, PrefetchStep::Entry) { usize::MAX } else { 2 };
+            view.recent_below(lsn).take(depth).for_each(|layer| layer.prefetch(page, step));
             match step {
                 PrefetchStep::Entry => kept.prefetch(page),
                 PrefetchStep::Versions => kept.prefetch_contents(page),
@@ -188,48 +190,81 @@ struct Refresh<'a> {
     pages: &'a PageCache,
 }
 
+/// What the recent memtables have for a cached page, from its last base on. Oldest first.
+struct RecentChains<'a>(SmallVec<[(&'a Memtable, MemtableChain); 2]>);
+
+impl<'a> RecentChains<'a> {
+    /// The page's versions above `cached_at` and up to `lsn`. `None` if there are too many. The search
+    /// goes down from `lsn`, so its cost does not grow with the memtables that are kept for late reads.
+    fn find(
+        view: &'a View,
+        page: PageNo,
+        Range { start: cached_at, end: lsn }: Range<Lsn>,
+        slice: &TimeSlice,
+    ) -> Option<RecentChains<'a>> {
+        let (mut chains, mut records) = (SmallVec::new(), 0);
+        for layer in view.recent_below(lsn) {
+            let Some(chain) = layer.short_chain(page, cached_at, lsn).ok()? else { continue };
+            if records >= RECORDS_PER_SLICE {
+                return None;
+            }
+            records += chain.versions.len();
+            slice.charge(chain.versions.len());
+            let has_base = chain.has_base;
+            chains.push((layer, chain));
+            if has_base {
+                break;
+            }
+        }
+        chains.reverse();
+        Some(RecentChains(chains))
+    }
+
+    /// How many of the versions are at or below `lsn`.
+    fn records_up_to(&self, lsn: Lsn) -> u64 {
+        let counts =
+            self.0.iter().map(|(_, chain)| chain.versions.partition_point(|it| it.lsn <= lsn));
+        counts.sum::<usize>() as u64
+    }
+
+    /// The cached page counts as one layer and one record, unless a later base replaces it.
+    fn stats(&self) -> ReadStats {
+        let cached = usize::from(!self.0.first().is_some_and(|(_, chain)| chain.has_base));
+        let records = cached + self.0.iter().map(|(_, chain)| chain.versions.len()).sum::<usize>();
+        ReadStats { layers: cached + self.0.len(), records: records as u32, waited_on_store: false }
+    }
+}
+
 /// Applies what the recent memtables have for a cached page. `None` if there are too many records.
 fn bring_forward(
     redo: &dyn Redo,
     view: &View,
     page: PageNo,
-    Range { start: cached_at, end: lsn }: Range<Lsn>,
+    stretch: Range<Lsn>,
     refresh: Option<Refresh>,
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Option<ReadStats> {
-    let mut applied = 0;
-    let mut stats = ReadStats { layers: 1, records: 1, waited_on_store: false };
-    let mut saved_records = 0;
-    for layer in view.recent.iter().take_while(|layer| layer.start() < lsn) {
-        let Some(chain) = layer.short_chain(page, cached_at, lsn).ok()? else { continue };
-        if applied >= RECORDS_PER_SLICE {
-            return None;
-        }
-        applied += chain.versions.len();
-        slice.charge(chain.versions.len());
-        if chain.has_base {
-            (stats.layers, stats.records) = (0, 0);
-        }
-        let mut versions = &chain.versions[..];
-        if let Some(Refresh { up_to, least_records, pages }) = refresh {
-            let (settled, rest) = versions.split_at(versions.partition_point(|it| it.lsn <= up_to));
-            saved_records += settled.len() as u64;
-            // A later memtable may have more up to that position, unless this one reaches it.
-            let is_last = layer.end().is_none_or(|end| end >= up_to);
-            if saved_records > least_records && is_last && !settled.is_empty() {
-                let changed_at = layer.apply(redo, page, settled, out);
-                pages.offer(page, up_to, changed_at, &PageChain::of(redo, out));
-                versions = rest;
-            }
-        }
-        if !versions.is_empty() {
-            layer.apply(redo, page, versions, out);
-        }
-        stats.layers += 1;
-        stats.records += chain.versions.len() as u32;
+    let chains = RecentChains::find(view, page, stretch, slice)?;
+    // Applies the versions above the start of `part` and up to its end.
+    let apply = |part: Range<Lsn>, out: &mut Page| {
+        let applied = chains.0.iter().filter_map(|(layer, MemtableChain { versions, .. })| {
+            let [first, end] =
+                [part.start, part.end].map(|lsn| versions.partition_point(|it| it.lsn <= lsn));
+            (first < end).then(|| layer.apply(redo, page, &versions[first..end], out))
+        });
+        applied.fold(None, |_, changed_at| Some(changed_at))
+    };
+    let mut applied_up_to = Lsn(0);
+    if let Some(Refresh { up_to, least_records, pages }) = refresh
+        && chains.records_up_to(up_to) > least_records
+        && let Some(changed_at) = apply(applied_up_to..up_to, out)
+    {
+        pages.offer(page, up_to, changed_at, &PageChain::of(redo, out));
+        applied_up_to = up_to;
     }
-    Some(stats)
+    apply(applied_up_to..Lsn(u64::MAX), out);
+    Some(chains.stats())
 }
 
 /// As [`read_cached`], for any page.
@@ -323,7 +358,7 @@ impl<'a> Read<'a> {
     /// Notes what the recent memtables and the cached `records` contribute, so that only the layers
     /// below those are left to consult. It notes nothing if a memtable's chain is long.
     fn begin_with(&mut self, view: &'a View, records: CachedRecords) {
-        for layer in view.recent.iter().rev().filter(|layer| layer.start() < self.lsn) {
+        for layer in view.recent_below(self.lsn) {
             let Ok(chain) = layer.short_chain(self.page, records.stretch.end, self.lsn) else {
                 return self.steps.clear();
             };

@@ -240,7 +240,11 @@ impl Tenant {
                 return at;
             }
             if (at - first).is_multiple_of(PAGES_AT_ONCE) {
-                prefetch_reads(view, pages[at..].iter().take(PAGES_AT_ONCE).map(|page| page.0));
+                prefetch_reads(
+                    view,
+                    lsn,
+                    pages[at..].iter().take(PAGES_AT_ONCE).map(|page| page.0),
+                );
             }
             let (page, out, _) = &mut pages[at];
             let copied = is_packed.get_mut(at).and_then(|is_packed| {

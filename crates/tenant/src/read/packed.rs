@@ -3,7 +3,7 @@
 use tidewell_layer::Version;
 use tidewell_types::{Lsn, PackedPageWriter, Page, PageNo, Record};
 
-use super::{ReadStats, least_records_for_refresh, refresh_lot, sample_hit};
+use super::{ReadStats, RecentChains, least_records_for_refresh, refresh_lot, sample_hit};
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
@@ -34,25 +34,17 @@ pub fn copy_cached(
     };
     let watermark = attachment.watermark.get();
     let least_records = least_records_for_refresh(refresh_lot(page, lsn), &found);
-    let (mut stats, mut settled) = (ReadStats { layers: 1, records: 1, waited_on_store: false }, 0);
-    for layer in view.recent.iter().take_while(|layer| layer.start() < lsn) {
-        let Some(chain) = layer.short_chain(page, found.changed_at, lsn).ok()? else { continue };
-        slice.charge(chain.versions.len());
-        settled += chain.versions.partition_point(|version| version.lsn <= watermark) as u64;
-        if settled > least_records {
-            return None;
-        }
+    let chains = RecentChains::find(view, page, found.changed_at..lsn, slice)?;
+    if chains.records_up_to(watermark) > least_records {
+        return None;
+    }
+    for (layer, chain) in &chains.0 {
         layer.visit(page, &chain.versions, &mut push).ok()?;
-        if chain.has_base {
-            (stats.layers, stats.records) = (0, 0);
-        }
-        stats.layers += 1;
-        stats.records += chain.versions.len() as u32;
     }
     if first_record_lsn.is_some_and(|first| first <= view.horizon) {
         return None;
     }
     packed.finish();
     sample_hit(&attachment.context, view, page, lsn, slice);
-    Some(stats)
+    Some(chains.stats())
 }

@@ -19,6 +19,8 @@ pub struct Config {
     pub cache_memory_bytes: u64,
     /// Ingest is held back while the log takes more memory than this.
     pub log_memory_bytes: u64,
+    /// Flushed memtables that late reads still use, and snapshots, may take this much beyond that.
+    pub retained_memory_bytes: u64,
     /// Ingest is held back while more log than this is not yet durable.
     pub max_undurable_bytes: u64,
     /// Log is flushed early enough to be durable by this age, unless the store is failing.
@@ -58,6 +60,7 @@ impl Config {
             shared_memory_bytes: divided,
             cache_memory_bytes: divided,
             log_memory_bytes,
+            retained_memory_bytes: 0,
             max_undurable_bytes: 3_900_000_000,
             max_undurable_age: Duration::from_secs(60),
             layer_bytes: 64 << 20,

@@ -100,6 +100,11 @@ impl Context {
 
     /// The limit on that, which is lower while the process is out of memory.
     pub fn log_limit_bytes(&self) -> u64 {
+        PROCESS_MEMORY.allow(self.config.log_memory_bytes + self.config.retained_memory_bytes)
+    }
+
+    /// The same for the part that cannot be given up.
+    pub fn needed_log_limit_bytes(&self) -> u64 {
         PROCESS_MEMORY.allow(self.config.log_memory_bytes)
     }
 
@@ -115,7 +120,7 @@ impl Context {
     /// The work also pauses here while memory is short.
     pub async fn give_way(&self) {
         // Yielding the core costs the background some of its share, which flushes may need.
-        if !self.flushes_are_behind() && !self.disk_pressure.is_high() {
+        if !self.flushes_are_behind() {
             yield_core();
         }
         tokio::task::yield_now().await;

@@ -86,6 +86,11 @@ impl View {
         View { page_cache: None, record_cache: None, ..self.clone() }
     }
 
+    /// The recent memtables that may have changes at or below `lsn`, newest first.
+    pub fn recent_below(&self, lsn: Lsn) -> impl Iterator<Item = &Memtable> {
+        self.recent.iter().rev().map(|layer| &**layer).skip_while(move |layer| layer.start() >= lsn)
+    }
+
     /// The cached records that a read of `page` at `lsn` can use. The layers of this view can give the
     /// page at the start of their stretch, and its recent memtables have all that follows the end.
     pub fn cached_records(&self, page: PageNo, lsn: Lsn) -> Option<CachedRecords> {

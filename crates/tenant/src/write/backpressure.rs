@@ -52,9 +52,10 @@ impl WritePressure {
         };
         // Retained memory is given up as the log grows, so it holds appends back only if that has
         // fallen behind. Snapshots may add the memory that is set aside for compaction.
-        let limit_bytes = context.log_limit_bytes();
+        let limit_bytes = context.needed_log_limit_bytes();
         let all_bytes = context.log_memory_bytes();
-        let is_overdrawn = all_bytes > limit_bytes + context.config.compaction_memory_bytes;
+        let is_overdrawn =
+            all_bytes > context.log_limit_bytes() + context.config.compaction_memory_bytes;
         let used_bytes = if is_overdrawn { all_bytes } else { context.needed_log_memory_bytes() };
         // A tenant's part of the memory is taken to be its part of the undurable log. Layers that
         // wait for the disk may be durable already, and are then nobody's.
