@@ -19,6 +19,9 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [More reads than a server can answer](overload.md)
 - [A serving path that does not collapse](serving-without-collapse.md), which replaces much of the five pages above
 - [The client's side of overload: a send window and a retry budget](retry-budget.md)
+- [Where reads queue under overload](queues-under-overload.md)
+- [One read of the disk for a miss](one-disk-read.md)
+- [A page is compressed once](compress-once.md)
 - [Packed pages on the wire, and what a hit costs](packed-pages.md)
 
 ## History
