@@ -37,7 +37,7 @@ fn limit_bytes(budget_bytes: u64) -> u64 {
 /// What is kept free below the limit for the time that reclaiming takes. Reads do not wait for it, and
 /// buffers that were charged earlier are still being filled. The kernel also maps memory in huge pages.
 fn margin_bytes(budget_bytes: u64) -> u64 {
-    (budget_bytes / 64 + 40_000_000).min(budget_bytes / 8)
+    (budget_bytes / 32 + 40_000_000).min(budget_bytes / 8)
 }
 
 /// Begins to call [`Host::fit_process`] whenever the memory of the process may have changed. It is

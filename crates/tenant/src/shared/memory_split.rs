@@ -69,9 +69,12 @@ impl MemorySplit {
         let has_more = step > limit && cache.cache_taken_bytes() < taken;
 
         let used = self.other_bytes + context.log_memory_bytes() + cache.cache_taken_bytes();
-        let most_spare = self.aim_bytes.saturating_sub(used);
-        let least_spare = if log == 0 { 0 } else { self.aim_bytes / READY_SHARE };
-        cache.chunks().keep_spare(least_spare, most_spare);
+        let room = self.aim_bytes.saturating_sub(used);
+        let ready = if log == 0 { 0 } else { self.aim_bytes / READY_SHARE };
+        // A growing log takes the chunks that the cache gives up. If those went back to the system
+        // first, each would cost an interrupt of every core and then page faults.
+        let most_spare = room.max(ready);
+        cache.chunks().keep_spare(room.min(ready), most_spare);
         let left = self.aim_bytes.saturating_sub(self.other_bytes + log);
         let floors = left as f64 / (self.aim_bytes / FLOOR_SHARE) as f64;
         Fit {
