@@ -303,6 +303,8 @@ crate, and count work instead of timing it.
 | On two cores, 16 threads that created tiny files took the cores from the two background threads. | There are two such threads for each background thread, from 4 to 16. | None |
 | Retiring a memtable copied chains of megabytes for the record cache, which then dropped them. | The copy stops at the size that no item would keep. | `only_the_start_of_a_chain…` |
 | One commit could collect 512 strata of 4,096 layers. The deleter released all of a commit's layers in one step, and a sweep judged all of a tenant's objects in one. | A collection ends at the first image after 4,096 layers. The deleter and the sweep yield. | `one_collection_of_wide_strata…`, `a_thousand_dropped_layers…` (`remote`). None for the sweep. |
+| A flush of tiny layers checked, signed and sent many of them in one turn of a background thread. | A tenant's uploads take turns, as its reads of the store do. | `a_burst_of_one_tenants_uploads…` (`remote`) |
+| While readers filled a core, each yield of a background thread kept it and its queue of tasks waiting for 14 ms or more. | After a yield of over 5 ms, the thread does not yield its core for 100 ms. | `only_a_long_yield_pauses_yielding`, for the rule alone |
 
 ## From the simulation's overload runs
 

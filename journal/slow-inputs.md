@@ -147,17 +147,61 @@ check send entries of up to 6,000. We planted a bug that applies the runs of a l
 simulation caught it at seed 2, and the history check recorded wrong bytes within 4 s. Without the bug, 3,393 fresh
 seeds passed, of which 153 had such entries.
 
+## What a profile found
+
+On a quiet machine of 8 cores, `dcd28da` failed the search: 12 of 83 runs were over 50 ms, with up to 144 ms. We then
+sampled the server's cores with `perf` during the bystander's slow requests. [bugs.md](bugs.md) lists most of the
+causes, each with its test. Most have one pattern. A read from the store needs about six turns of the background
+threads, and in each turn it waited for all the tasks that the attacker had started at once. So a tenant's requests to
+the store, its table decodes, flushes, evictions and deletions now take turns with other tenants' tasks.
+
+The last shape to be fixed has 32 flushes of 4,096 layers each, and then reads 256 pages while another flush runs.
+The attacker's read and the threads that manage memory filled both cores. A background thread yields its core every
+few hundred microseconds, and in the profile it then stayed off that core for 14 ms or more, with its queue of tasks.
+
+| Variant | Runs | Over 50 ms | Longest, ms |
+|---|--:|--:|--:|
+| Before | 18 | 7 | 105 |
+| A flush's uploads take turns | 6 | 3 | 69 |
+| The same, and no free chunks are mapped ahead of need | 4 | 1 | 60 |
+| Uploads take turns, and background threads never yield their core | 3 | 0 | 37 |
+| **Uploads take turns, and a yield of over 5 ms stops yielding for 100 ms** | 6 | 0 | 40 |
+
+The samples are small, most ran beside a second trial on other cores, and seven of the first row ran under `perf`.
+We kept the yield, because it [halves the p99](peak.md) beside a tenant that writes all it can. We have not measured
+what the pause costs there. Our first guess was that the uploads alone were the cause, and the second row refutes it.
+
+## Results
+
+Each search ran for 480 s after its known shapes, on a virtual machine of 8 cores, two of them the server's. The
+machines' speed varies from run to run. The search passes if the last column is within 50 ms.
+
+| Commit | Seed | Shapes | Runs | Runs over 50 ms | Longest run, ms | Slowest shape at its best, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| `fea35f9` | not recorded | 101 | 102 | 1 | 57 | 45 |
+| `fea35f9` | not recorded | 65 | 65 | 0 | 42 | 42 |
+| `fea35f9`, at first beside a profile | 502 | 54 | 55 | 1 | 91 | 46 |
+| `2a57fbb`, without the 16th known shape | 601 | 96 | 97 | 1 | 57 | 43 |
+| `91f60a9` | 701 | 43 | 44 | 1 | 76 | 48 |
+| `91f60a9` | 702 | 39 | 40 | 1 | 68 | 41 |
+
+When the search was first allowed layers of one byte, it failed at once, with 105 to 154 ms. The unfinished searches
+between that and `fea35f9` had single runs of up to 75 ms. None of the three searches of `fea35f9` drew the shape
+of the previous section, so a search that passes does not prove that no slow shape exists.
+
 ## What is left
 
-- **A cold read of long chains in layers of about 5 MB** is the slowest shape of seed 500. In nine more runs under the
-  profiler, the bystander's read from the store took 22 to 58 ms, and one run was over the limit. During the slowest reads
-  the server's cores were idle for a third of the time, so we think that they waited for the emulator. A tenant's
-  downloads that warm the disk may have 62 MB in flight. A lower limit would slow the warming of a large tenant, and we
-  did not try one.
-@@HISTORY
-- The longest history has 32 flushes of up to 4,096 layers. A commit does not yield, and one merge or collection can
-  still name several hundred thousand layers. Dropping a tenant's index does not yield either.
-- The search does not try many requests at once, or an attach of a long history.
-- No test guards the limit of 1,024 blocks for one read, the number of threads that write files, or the sweep's turns.
+- **One shape is at the limit.** It reads 256 pages from the store, each with 111 records of 8 KB that do not compress,
+  in layers of 5.4 MB. In 29 runs of `2a57fbb`, the bystander's longest request took 14 to 57 ms, and three of its reads from
+  the store were over 50 ms. The background threads were mostly receiving the attacker's downloads. Limiting a tenant's
+  downloads of large extents might help, but would slow the warming of a cold tenant, so we have not tried it.
+- **Single slow runs that did not repeat are unexplained.** One request for the state took 91 ms during an append to
+  five million pages, and 12 further runs of that shape on `2a57fbb` took at most 26 ms. One read from memory took 57 ms
+  while the attacker flushed small layers, although no thread of the server used more than 10 ms of CPU meanwhile.
+- **Building a history of 32 flushes of 4,096 layers** caused both slow runs of `91f60a9`: 76 ms for a request for the
+  state, and 68 ms for a read from the store. The next runs of those shapes took 36 and 26 ms. We have not profiled them.
+- The read queues and the number of background threads have changed since `91f60a9`, and the table has no search of that code.
+- The search has one attacker, which sends one large request at a time to an otherwise idle server. Its store has no
+  delay. Its longest history has about 131,000 layers, and it does not fill the server's memory or its disk.
 - An append of the smallest records takes several times its size in memory while it is inserted. The log's budget
   counts its memtable, but not its parsed batches, which are about 27 bytes for each record.
