@@ -321,6 +321,15 @@ crate, and count work instead of timing it.
 | The same happened to a drain, a removal, a move or a creation that named such a server. A drain whose only possible successor was cut off got a final `conflict`. | All are `unavailable`, with a message that says why. The 6 s and their flag `--registration-ms` are gone, since no length of silence proves that a server does not exist. The command line gives up on a mistyped number after 5 s. | `a_server_that_has_not_registered_causes_no_final_refusal…` (`controller`) |
 | The Rust client's calls to a server were `invalid` at once if the controller did not list that server. | They are retried until their deadline. | `a_call_to_a_server_waits_until_the_controller_lists…` (`client`) |
 
+## From a review of the queue for the disk
+
+Both were found by reading, before the queue was merged. Neither changes an answer.
+
+| Bug | Now | Test |
+|---|---|---|
+| **A hang.** A read in a tenant's queue for the disk expired only in that queue's turn, and a disk that had stopped answering gave no turns. | The wait for a turn ends after 1 s. | None in the suite, since stopping a disk needs root. By hand, the `blkio` controller stopped a server's disk under 200 reads of 15 pages. Before the fix 173 had no answer for 30 s, until the disk came back. With the fix all 200 were refused within 15 s. |
+| Refusing an expired read used up a turn, and expired reads go first. A tenant with two connections on one read thread could then get only refusals, for as long as other tenants kept the disk busy. | A refusal keeps the turn. | None. It was not reproduced. |
+
 ## In the benchmark tool
 
 | Bug | Now | Test |

@@ -162,3 +162,41 @@ back-pressure from compaction, or a read that expired in its queue. No quota of 
 
 The short run in the test suite failed once at that commit, on [a refused fill](bugs.md), which `e7aabf3` fixed.
 The same check then passed another 1,800 s on both layouts at `e7aabf3`, with seed 2414419465.
+
+## After packed pages, layer format 2 and the record cache
+
+Somebody who wrote none of these changes listed the promises of the README, of [promises.md](../docs/promises.md) and of
+[protocol.md](../docs/protocol.md) again. Each of the five promises has a rule of the check, and a quota of answers that try it.
+The table has what is new since `086ff36`.
+
+| New | The history check | Gap |
+|---|---|---|
+| Packed pages are exact. | About half of its clients ask for them. With `packed-page-lacks-a-record` planted, 60 s gave 25,791 violations on one layout and 19,717 on the other. | No quota counts packed answers. The check unpacks with the client's code, which the server shares, but it judges the result by its own model. |
+| A packed page shows no version from below the horizon. | Not covered, since it sees only unpacked pages. | One directed test covers it. The simulation does not. |
+| Only a connection that asked gets packed pages. | Not covered, since the client's decoder takes both forms. | One directed test on real processes covers it. |
+| Layer format 2 | Its servers write only this format, and read it back after wipes and damage. | Format 1 is read only in directed tests, with no faults. No test runs servers of two versions together. |
+| The record cache | *ExactReads* judges such reads, and has caught [two planted bugs](checking-the-page-cache.md#the-record-cache). | No quota demands a hit. The simulation's test does. |
+| The queue for the disk | No quota demands a read that queues, and no fault stops a disk. | The simulation has no `io_uring`, and so never uses this queue. One directed test floods it, with no faults. |
+
+**A review** of packed pages from the page cache to the client, of the search through recent memtables and of the connection's
+queues found no wrong answer and no lost wake-up. It found [two bugs in the queue for the disk](bugs.md#from-a-review-of-the-queue-for-the-disk),
+which are fixed. Two small departures from protocol.md remain:
+
+- While a disk does not answer, a read in that queue may be refused up to 1 s after its deadline. If its attachment ends
+  meanwhile, it can wait for that deadline, where the protocol says `moved` within a second.
+- If one entry has an image of a page and then a change to it, a packed page has that image as its base. No position shows
+  that version, though the protocol calls a base a version that the client could read. The entry is above the horizon,
+  and the unpacked page is exact.
+
+**Tests that were changed** were compared with their earlier forms.
+
+| Test | Verdict |
+|---|---|
+| Retention by position (`cbcaf56`) | As strict. The bound of 120 pages stays, and is checked at 13 lengths of log in place of one. The test no longer meets a late compaction by chance. A second test forces one, allows the planner's own bound at that moment, and then demands 120 again. |
+| `a_burst_of_one_tenants_reads…` | As strict: the same 100 reads of 100 bytes, and at most 8 in a turn. Its body became a function for two more tests. |
+| `the_cache_gives_way_down_to_its_floor…` | It is new, and has one form in the history. No other test in its file changed. It bounds the cache from both sides. |
+| The clients of the simulation and of this check | As strict. No rule or quota changed, and the choice of packed pages draws no random number. Plain pages get about half of the binary reads that they had. |
+| `rows_are_checked_and_their_traffic_is_counted` | As strict: the same equalities, with `--plain-pages`. Packed pages have a test of their own, which bounds the bytes only by a range. |
+| The client's scripted server | As strict. It refuses the new request, and does not count it as a ping. So the scripted tests try only a server that sends plain pages. |
+| The unit test of `cache/src/io/throttle.rs` | As strict, for the rule that replaced the old one. It demands the exact pieces, with no gap, as they grow, reach their limit and shrink. |
+| `packed-page-lacks-a-record.patch` | It plants the same bug, and only its context changed. The first 8 seeds of the simulation to end all failed on it. Every planted patch still applies. |

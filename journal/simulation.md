@@ -320,6 +320,10 @@ debt ever slowed an append.
 
 After the redesign, 100,800 fresh seeds of all kinds passed at `dcd28da`, and as many at `e7aabf3`.
 
+With packed pages, layer format 2 and the record cache, the 100,000 fresh seeds from 9,530,900,000 on passed at `6394a6c`, at the
+first try. 500 of them were overload runs. They checked 283 million pages, 42 million reports of marks and 14 million routes, in 999 simulated
+hours. In 64,257 of the seeds a read used cached records, 2.4 million times in all. No count says how many pages were sent packed.
+
 The overload runs found [two bugs](bugs.md#from-the-simulations-overload-runs). With retries that went newest first, 2 of 60 pauses
 had not recovered in time, and 10,245 reads failed. With the oldest first, all 60 recovered and 6,619 reads failed.
 
