@@ -200,3 +200,19 @@ which are fixed. Two small departures from protocol.md remain:
 | The client's scripted server | As strict. It refuses the new request, and does not count it as a ping. So the scripted tests try only a server that sends plain pages. |
 | The unit test of `cache/src/io/throttle.rs` | As strict, for the rule that replaced the old one. It demands the exact pieces, with no gap, as they grow, reach their limit and shrink. |
 | `packed-page-lacks-a-record.patch` | It plants the same bug, and only its context changed. The first 8 seeds of the simulation to end all failed on it. Every planted patch still applies. |
+
+**The runs** were of `6394a6c`, with debug assertions, for 1,800 s on both layouts. Each seed had a virtual machine of 8 cores for
+37 minutes. Both seeds were fresh, and neither was repeated.
+
+| Seed | Layout | Pages checked | Entries sent | Deletions | Faults | Violations |
+|---|---|--:|--:|--:|--:|--:|
+| 2918800326 | a lone controller | 6,419,472 | 5,876,733 | 424 | 1,991 | 0 |
+| 2918800326 | etcd, tokens and TLS | 6,655,397 | 5,745,691 | 390 | 2,065 | 0 |
+| 1369312542 | a lone controller | 4,893,665 | 5,477,515 | 282 | 1,988 | 0 |
+| 1369312542 | etcd, tokens and TLS | 5,514,830 | 5,605,180 | 370 | 2,097 | 0 |
+
+The servers of the first row were scraped every 10 s. They counted at least 102,916 hits of the record cache and 1,150 reads that
+queued for the disk, and no wrong cached page. They never showed a flush that skipped the disk, or a read that expired in a queue.
+
+Every quota was met, but a seed checked 10 to 13 million pages, where one at `dcd28da` checked 23.5 million. We have not run both
+commits on one machine, so we do not know whether the machines or the code made that difference.
