@@ -86,6 +86,30 @@ memtable down, and stops at the first base.
 | Reads that needed the store, a second | 5,400 | Under 50 |
 | Cores of the read threads | 8.5 | 4.5 |
 
+The allowance was then compared with none on one AMD machine, with the pauses of the next section switched off. With it,
+`stall.toml` failed no read and had a p99 of 0.59 ms afterwards. Without it, 53,000 reads failed and the p99 was 65 ms.
+
+It has a price. If the server has no spare processor time, the backlog never drains, and the memtables that are kept for it
+take up to 2.7 GB from the cache. The misses then rise by half. `real.toml` shows this, and so does any run on a starved host.
+
+## 7. Ingest waited for the cache to shrink
+
+After a pause the log grows by over a gigabyte in two seconds, and [bulk work pauses](charging-memory.md) while the reclaimer
+is behind. Every chunk that the cache gave up went back to the kernel, which interrupts every core, and the log then
+faulted in a new one. The pool now keeps up to 1/128 of the budget ready even while the process is above its aim, so chunks
+pass straight from the cache to the log. The margin also grew from 1/64 to 1/32 of the budget.
+
+| `stall.toml` on AMD machines | Reads failed | p99 afterwards, ms | Memory, MB (8,000) | Cores that the host withheld |
+|---|--:|--:|--:|--:|
+| Before | 0 | 3.6 | 7,832 | 0 |
+| Before, again | 25,301 | 901 | 7,877 | Up to 2 |
+| No pauses at all | 0 | 0.59 | **8,393** | 0 |
+| **After** | 0 | 0.84 | 7,809 | 0 |
+| After, again | 2.1 million | Over 1% failed | 7,803 | Up to 10 |
+| After, and waiting flushes evict pages themselves | 0 | 0.69 | 7,754 | 0 |
+
+The last variant is the kernel's *direct reclaim*. It was four lines, was never committed, and is within the noise.
+
 ## Wrong guesses
 
 - We expected the busiest tenant's serial ingest to be the limit, and had designed a pipeline for it. One tenant takes

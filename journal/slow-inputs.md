@@ -2,8 +2,8 @@
 
 The goal is that no single valid request delays another tenant's requests by more than 50 ms. The stalls of seconds
 went first. [A profile](#what-a-profile-found) then found the causes of the delays of 50 to 150 ms that were left.
-The search now [passes](#results). [The last section](#what-is-left) names the shapes that still exceed the limit in
-some runs, and says what the search does not cover.
+The search now [passes](#results) by its own rule, which takes the best of three runs. **About one run in a hundred still
+exceeds the limit.** [The last section](#what-is-left) names those shapes, and says what the search does not cover.
 
 ## The problem
 
@@ -120,41 +120,6 @@ of very many layers, and a sweep of them. [The list of bugs](bugs.md#from-reques
 We also guessed that the limit on a read's loads should weigh each small layer by its size. A cold read of many pages
 would then have needed many more round trips, so the limit on bytes is in the fetcher, which can ask for a range instead.
 
-## Results
-
-These are release builds on two virtual machines with 8 AMD EPYC cores each and nothing else to do. The emulator shares
-the machine and its disk with the server. Touching fresh memory there costs 0.5 ms for a megabyte, and up to 3.5 ms if
-the host has taken it back. The bystander alone saw 2 to 7 ms before these searches. A shape counts with the best of up to three runs.
-
-| Commit | Seed | Shapes | Runs | Runs over 50 ms | Median run | Longest run | Slowest shape | Verdict |
-|---|--:|--:|--:|--:|--:|--:|--:|---|
-| `45e08cc`, with the narrower search | 100 | 137 | 139 | 2 | | 68.7 ms | 48.7 ms | passed |
-| `fea35f9` | 500 | 101 | 102 | 1 | 14.3 ms | 57.1 ms | 45.3 ms | passed |
-| `fea35f9` | 501 | 65 | 65 | 0 | 15.7 ms | 42.4 ms | 42.4 ms | passed |
-@@THIRD
-
-Each search mutated for 480 s. With seeds 500 and 501, 41 shapes had TLS and 28 had the longest history. Nine runs in
-ten stayed below 29 ms. Every run above 26 ms was the bystander's read from the store, so in those two searches no read
-from memory took longer than that. The server's memory peaked at 652 MB of its 2,000.
-
-Seven more searches on the way were shorter, or were stopped when the code changed. Of their 269 runs, 6 were over 50 ms,
-and the longest took 75 ms.
-
-## Under faults
-
-In one seed of twenty, a tenant of the simulation sends entries of 1,000 to 5,000 changes. Two tenants of the history
-check send entries of up to 6,000. We planted a bug that applies the runs of a long chain in the wrong order. The
-simulation caught it at seed 2, and the history check recorded wrong bytes within 4 s. Without the bug, 3,393 fresh
-seeds passed, of which 153 had such entries.
-
-## What a profile found
-
-On a quiet machine of 8 cores, `dcd28da` failed the search: 12 of 83 runs were over 50 ms, with up to 144 ms. We then
-sampled the server's cores with `perf` during the bystander's slow requests. [bugs.md](bugs.md) lists most of the
-causes, each with its test. Most have one pattern. A read from the store needs about six turns of the background
-threads, and in each turn it waited for all the tasks that the attacker had started at once. So a tenant's requests to
-the store, its table decodes, flushes, evictions and deletions now take turns with other tenants' tasks.
-
 The last shape to be fixed has 32 flushes of 4,096 layers each, and then reads 256 pages while another flush runs.
 The attacker's read and the threads that manage memory filled both cores. A background thread yields its core every
 few hundred microseconds, and in the profile it then stayed off that core for 14 ms or more, with its queue of tasks.
@@ -173,21 +138,31 @@ what the pause costs there. Our first guess was that the uploads alone were the 
 
 ## Results
 
-Each search ran for 480 s after its known shapes, on a virtual machine of 8 cores, two of them the server's. The
-machines' speed varies from run to run. The search passes if the last column is within 50 ms.
+These are release builds on virtual machines with 8 AMD EPYC cores, two of them the server's. The emulator shares the
+machine and its disk with the server. Touching fresh memory there costs 0.5 ms for a megabyte, and up to 3.5 ms if the host
+has taken it back. The bystander alone saw 2 to 7 ms. Each search ran for 480 s after its known shapes. A shape counts with
+the best of up to three runs, so the search passes if the last column is within 50 ms.
 
 | Commit | Seed | Shapes | Runs | Runs over 50 ms | Longest run, ms | Slowest shape at its best, ms |
 |---|--:|--:|--:|--:|--:|--:|
-| `fea35f9` | not recorded | 101 | 102 | 1 | 57 | 45 |
-| `fea35f9` | not recorded | 65 | 65 | 0 | 42 | 42 |
+| `45e08cc`, with the narrower search | 100 | 137 | 139 | 2 | 69 | 49 |
+| `fea35f9` | 500 | 101 | 102 | 1 | 57 | 45 |
+| `fea35f9` | 501 | 65 | 65 | 0 | 42 | 42 |
 | `fea35f9`, at first beside a profile | 502 | 54 | 55 | 1 | 91 | 46 |
 | `2a57fbb`, without the 16th known shape | 601 | 96 | 97 | 1 | 57 | 43 |
 | `91f60a9` | 701 | 43 | 44 | 1 | 76 | 48 |
 | `91f60a9` | 702 | 39 | 40 | 1 | 68 | 41 |
 
-When the search was first allowed layers of one byte, it failed at once, with 105 to 154 ms. The unfinished searches
-between that and `fea35f9` had single runs of up to 75 ms. None of the three searches of `fea35f9` drew the shape
+With seeds 500 and 501, 41 shapes had TLS and 28 had the longest history. Every run above 26 ms was the bystander's read
+from the store. Seven unfinished searches on the way had 269 runs, of which 6 were over 50 ms, with up to 75. None of the three searches of `fea35f9` drew the shape
 of the previous section, so a search that passes does not prove that no slow shape exists.
+
+## Under faults
+
+In one seed of twenty, a tenant of the simulation sends entries of 1,000 to 5,000 changes. Two tenants of the history
+check send entries of up to 6,000. We planted a bug that applies the runs of a long chain in the wrong order. The
+simulation caught it at seed 2, and the history check recorded wrong bytes within 4 s. Without the bug, 3,393 fresh
+seeds passed, of which 153 had such entries.
 
 ## What is left
 
