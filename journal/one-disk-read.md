@@ -30,7 +30,8 @@ These are single runs on a machine with 32 cores, of which the server had 16.
 | `peak.toml`: disk reads for each miss | 1.1 to 1.2 | 1.05 | 1.05 to 1.08 |
 | `disk.toml`: the same, at the start and the end of `steady` | 1.08, 1.34 | About the same | 1.02, 1.15 |
 
-The last column is from another machine, so only its ratios can be compared with the others.
+The last column is from another machine, so only its ratios can be compared with the others. With the final code, whose cache
+is 250 MB larger, `disk.toml` took 1.02 and 1.08, and 1.4 after its overload.
 
 ## What went wrong on the way
 
@@ -50,4 +51,5 @@ A read now [waits before it begins](queues-under-overload.md).
 
 The records above the bases grow until a compaction writes images. In `disk.toml` they fill the cache in about 100 seconds,
 because that workload has a hundredth of a real server's memory and all of its log. Compaction is not yet started by the
-size of the record cache, and an evicted item is not rebuilt from the deltas.
+size of the record cache, and an evicted item is not rebuilt from the deltas. In `soak.toml` a miss takes 1.6 reads after
+two minutes.

@@ -22,7 +22,8 @@ on two cores, the server queued, expired or refused 400,000 a second, and its an
 | **Stop receiving while 256 reads are queued** | Chosen. The window then closes, and the excess waits in the client, which already serves tenants in turn and new reads first. |
 
 The server then refused nothing, and expired 1,000 reads a second. It answered 213,000 and 215,000 at 320,000 and 480,000
-offered. Above that the load tool itself ran out of cores, since it now holds the whole excess.
+offered. Above that the load tool itself ran out of cores, since it now holds the whole excess. With the machine to itself,
+the server answered 300,000 of 960,000 and 282,000 of 1,345,000.
 
 A client without a window gets plain TCP back-pressure, and so first-in, first-out service beyond those 256 reads.
 
@@ -42,7 +43,10 @@ A tenant that already has a backlog in its thread's ring now queues further miss
 bytes each there, expire at their deadline, and are served newest first. Hits and other tenants' misses pass them. We first
 meant to refuse such reads, but a scan with a deep pipeline would then have been paced by its retry budget.
 
-Changes 1 to 3 were measured together on the AMD machine:
+A review found two bugs in the first version, and neither has a test in the suite yet. If the disk hung, the queued reads were
+never answered, so the wait for a turn now ends after a second. And an expired read used up its tenant's turn.
+
+Changes 1 to 4 were measured together, on two AMD machines:
 
 | The calm tenants' p99, ms | Before (`45e08cc`) | After |
 |---|--:|--:|
@@ -109,6 +113,13 @@ pass straight from the cache to the log. The margin also grew from 1/64 to 1/32 
 | After, and waiting flushes evict pages themselves | 0 | 0.69 | 7,754 | 0 |
 
 The last variant is the kernel's *direct reclaim*. It was four lines, was never committed, and is within the noise.
+
+## What is left
+
+- A refusal can be up to a second late while the disk hangs, and that includes `moved`.
+- Nothing stops a tenant from keeping memtables for a backlog that cannot be drained. On a starved host that probably explains why
+  `peak.toml` failed more reads than it did at `ccf4777`. We have not tested that. `busy-disk.toml` points the same way: on AMD
+  machines it failed no read in one run before that allowance, and 1.3 million in one run with it.
 
 ## Wrong guesses
 

@@ -99,7 +99,7 @@ bound. Memory has to be taken from the cache *before* the log uses it, which is 
 
 ## Results
 
-[docs/performance.md](../docs/performance.md#overload-and-recovery) has the runs of the final code. Taking turns with
+[docs/performance.md](../docs/performance.md#overload-and-recovery) has the runs of `dcd28da`. Taking turns with
 `ccf4777`, it failed 109,000 to 176,000 reads in `stall.toml` against 1.1 to 2.2 million, and it recovered where the old
 code did not. It was no faster in `peak.toml`, and three older workloads each missed one run of three. The runs below were
 made on the way, at different commits and once each. No answer was wrong in any of them.
@@ -116,10 +116,13 @@ The slow machine takes about 1.9 times the processor time for the same work.
 
 ## What is left
 
-- **Recovery still needs spare cores.** A read that misses the page cache costs 50 to 100 µs. A backlog of log shrinks
+[queues-under-overload.md](queues-under-overload.md), [charging-memory.md](charging-memory.md) and
+[one-disk-read.md](one-disk-read.md) continue this page. With that work the serving crates have 269 numeric constants, so the
+count has risen, and the old heuristics have still not been switched off one at a time.
+
+- **Recovery still needs spare cores.** A read that misses the page cache costs 45 to 75 µs. A backlog of log shrinks
   the cache, so a server with little room has more misses just when it is behind.
-- **Memory is watched, and not charged before it is allocated,** apart from waiting requests. The cache sheds about
-  600 MB a second, and the log can grow faster than that after a pause.
-- The simulation's processor has no limit, so only benchmarks overload the read threads. `Requests`, which runs a
-  connection's turns, has no tests of its own.
-- There are no workloads for a slow disk or for 64 GB of memory.
+- **Putting compaction off is an eighth loop.** At the peak the disk always counts as busy, so deltas pile up, misses need more
+  reads, and the disk gets busier. That ends `soak.toml` after two minutes. Compaction should be paced by what it would save reads.
+- The simulation's processor has no limit and it has no `io_uring`, so only benchmarks and `tidewell/tests/scale/queues.rs`
+  overload the read threads and the queues for the disk.

@@ -152,6 +152,8 @@ the best of up to three runs, so the search passes if the last column is within 
 | `2a57fbb`, without the 16th known shape | 601 | 96 | 97 | 1 | 57 | 43 |
 | `91f60a9` | 701 | 43 | 44 | 1 | 76 | 48 |
 | `91f60a9` | 702 | 39 | 40 | 1 | 68 | 41 |
+| `aa86afa` | 801 or 802 | 45 | 45 | 0 | 47 | 47 |
+| `aa86afa` | The other | 29 | 30 | 1 | 59 | 48 |
 
 With seeds 500 and 501, 41 shapes had TLS and 28 had the longest history. Every run above 26 ms was the bystander's read
 from the store. Seven unfinished searches on the way had 269 runs, of which 6 were over 50 ms, with up to 75. None of the three searches of `fea35f9` drew the shape
@@ -168,14 +170,14 @@ seeds passed, of which 153 had such entries.
 
 - **One shape is at the limit.** It reads 256 pages from the store, each with 111 records of 8 KB that do not compress,
   in layers of 5.4 MB. In 29 runs of `2a57fbb`, the bystander's longest request took 14 to 57 ms, and three of its reads from
-  the store were over 50 ms. The background threads were mostly receiving the attacker's downloads. Limiting a tenant's
+  the store were over 50 ms. On `6394a6c`, 4 of 44 runs were over, with up to 79 ms, so **the goal is not met for this shape.** The background threads were mostly receiving the attacker's downloads. Limiting a tenant's
   downloads of large extents might help, but would slow the warming of a cold tenant, so we have not tried it.
 - **Single slow runs that did not repeat are unexplained.** One request for the state took 91 ms during an append to
   five million pages, and 12 further runs of that shape on `2a57fbb` took at most 26 ms. One read from memory took 57 ms
   while the attacker flushed small layers, although no thread of the server used more than 10 ms of CPU meanwhile.
 - **Building a history of 32 flushes of 4,096 layers** caused both slow runs of `91f60a9`: 76 ms for a request for the
   state, and 68 ms for a read from the store. The next runs of those shapes took 36 and 26 ms. We have not profiled them.
-- The read queues and the number of background threads have changed since `91f60a9`, and the table has no search of that code.
+  With long chains above such a history, `6394a6c` was over the limit in 1 of 17 runs, with 53 ms.
 - The search has one attacker, which sends one large request at a time to an otherwise idle server. Its store has no
   delay. Its longest history has about 131,000 layers, and it does not fill the server's memory or its disk.
 - An append of the smallest records takes several times its size in memory while it is inserted. The log's budget
