@@ -3,6 +3,31 @@
 Real bugs that had been committed and that tests, checks or a later reading found, with the commit
 that fixed each. Bugs that were planted to try a test are not here.
 
+## One page for each bug
+
+Each page says how the bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
+The bugs that are still open are in [the README](../README.md#known-issues).
+
+### Replaced owners
+
+### Clients
+
+### The controller
+
+### SQLite
+
+### The store's answers
+
+### Which bucket, and which index
+
+### Clocks and power cuts
+
+### Hostile clients
+
+### Memory
+
+### The local disk
+
 ## Wrong bytes or lost data
 
 | Fixed in | Bug |
