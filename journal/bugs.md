@@ -28,6 +28,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### The local disk
 
+- [A tenant that left during a flush or a compaction left files behind](bug-files-left-after-a-detach.md)
+
 ## Wrong bytes or lost data
 
 | Fixed in | Bug |

@@ -33,4 +33,4 @@ pub use location::Location;
 pub use memory::cache::CachedIndex;
 pub use memory::page_cache::{CachedPage, PageCache, PageChain};
 pub use memory::record_cache::{CachedRecords, ItemChanges, RecordCache};
-pub use staging::{Staged, Staging};
+pub use staging::{Provisional, Staged, Staging};

@@ -8,8 +8,11 @@
 //! A flushed layer is *pinned* until it is uploaded, so that it cannot be evicted. When uploads lag,
 //! a pinned extent that has reached the disk gives up its memory, and is read back for its upload.
 
+mod provisional;
+
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,8 +28,10 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use self::provisional::Activity;
+pub use self::provisional::Provisional;
 use crate::disk::cache::DiskCache;
 use crate::disk::directory::is_transient;
 use crate::disk::extent_table::ExtentLocation;
@@ -88,6 +93,7 @@ struct Pinned {
     bytes: u64,
     checksum: u32,
     copy: Mutex<Option<(Bytes, Charge)>>,
+    _user: TaskTrackerToken,
 }
 
 impl Drop for Pinned {
@@ -100,13 +106,14 @@ impl Drop for Pinned {
 pub struct Staging {
     stage: Arc<Stage>,
     tenant: TenantName,
-    next: ExtentKey,
+    layer: LayerId,
     offset: u64,
     is_flush: bool,
     is_unwanted: bool,
     pinned: Vec<Arc<Pinned>>,
     writes: Vec<JoinHandle<()>>,
-    drop_writes: CancellationToken,
+    activity: Arc<Activity>,
+    user: TaskTrackerToken,
 }
 
 /// A layer that has been made. If a flush made it, it cannot be evicted until this is dropped.
@@ -114,7 +121,7 @@ pub struct Staged {
     layer: Arc<Layer>,
     pinned: Vec<Arc<Pinned>>,
     stage: Arc<Stage>,
-    drop_writes: CancellationToken,
+    activity: Arc<Activity>,
 }
 
 impl Staging {
@@ -124,17 +131,25 @@ impl Staging {
         layer: LayerId,
         is_flush: bool,
     ) -> Self {
+        let activity = Arc::new(Activity::default());
         Staging {
             stage,
             tenant,
-            next: ExtentKey { layer, number: 0 },
+            layer,
             offset: 0,
             is_flush,
             is_unwanted: false,
             pinned: Vec::new(),
             writes: Vec::new(),
-            drop_writes: CancellationToken::new(),
+            user: activity.users.token(),
+            activity,
         }
+    }
+
+    /// Makes the layer's stay in the cache depend on the success of the job that makes it.
+    pub fn provisional(&self) -> Provisional {
+        let activity = Some(self.activity.clone());
+        Provisional { stage: self.stage.clone(), layer: self.layer, activity }
     }
 
     /// Says that nobody will read the layer. It then goes to the disk only if it is pinned and
@@ -146,8 +161,8 @@ impl Staging {
     /// Takes the layer's next [`EXTENT_BYTES`](crate::EXTENT_BYTES) of blocks. A compaction waits
     /// here for the write of the extent before, so that it runs no faster than the disk.
     pub async fn add(&mut self, data: Bytes) {
-        let key = self.next;
-        self.next.number += 1;
+        let number = self.activity.extents.fetch_add(1, Relaxed);
+        let key = ExtentKey { layer: self.layer, number };
         self.offset += data.len() as u64;
         if self.is_flush {
             self.pin(key, data);
@@ -155,7 +170,7 @@ impl Staging {
             join_all(self.writes.drain(..)).await;
             self.stage.disk_cache.extent_table().hold_new(key, data.clone(), false);
             let write = self.stage.disk_cache.keep(self.tenant.clone(), key, data);
-            self.writes.push(self.stage.background.spawn(write.map(drop)));
+            self.writes.push(self.activity.users.spawn_on(write.map(drop), &self.stage.background));
         }
     }
 
@@ -168,6 +183,7 @@ impl Staging {
             bytes,
             checksum: checksum(&data),
             copy: Mutex::new(Some((data.clone(), stage.held.charge(bytes)))),
+            _user: self.user.clone(),
         });
         self.pinned.push(pinned.clone());
 
@@ -177,7 +193,7 @@ impl Staging {
             return;
         }
         let (unwritten, tenant) = (stage.unwritten.charge(bytes), self.tenant.clone());
-        let dropped = self.drop_writes.clone();
+        let dropped = self.activity.drop_writes.clone();
         self.writes.push(self.stage.background.spawn(async move {
             let _unwritten = unwritten;
             let turn = dropped.run_until_cancelled(stage.write_turn(&pinned)).await;
@@ -205,7 +221,7 @@ impl Staging {
         for extent in Extent::covering(&layer, self.offset..layer.bytes) {
             self.add(rest.split_to(extent.bytes() as usize)).await;
         }
-        let Staging { stage, writes, pinned, is_flush, drop_writes, .. } = self;
+        let Staging { stage, writes, pinned, is_flush, activity, user: _user, .. } = self;
         let (id, writes) = (layer.id, join_all(writes).map(drop));
         if is_flush {
             let (writes, owner) = (writes.boxed().shared(), stage.clone());
@@ -215,7 +231,7 @@ impl Staging {
             writes.await;
         }
         stage.memory.insert_table(id, table);
-        Staged { layer: Arc::new(layer), pinned, stage, drop_writes }
+        Staged { layer: Arc::new(layer), pinned, stage, activity }
     }
 }
 
@@ -230,7 +246,7 @@ impl Staged {
     /// compete with readers, or wait for a disk that has stalled.
     pub fn release(self, is_disk_busy: bool) {
         if self.stage.is_far_behind() && (is_disk_busy || self.stage.stalled.bytes() > 0) {
-            self.drop_writes.cancel();
+            self.activity.drop_writes.cancel();
         }
     }
 
@@ -241,7 +257,7 @@ impl Staged {
 
     /// One piece, checked.
     pub async fn piece(&self, number: usize) -> Result<Bytes, OnlyCopyLost> {
-        let Pinned { disk_cache, key, bytes, checksum: expected, copy } = &*self.pinned[number];
+        let Pinned { disk_cache, key, bytes, checksum: expected, copy, .. } = &*self.pinned[number];
         if let Some((data, _)) = &*copy.lock() {
             return Ok(data.clone());
         }

@@ -251,11 +251,11 @@ async fn commit(
     is_past: bool,
 ) -> Result<(), Error> {
     let context = &attachment.context;
-    let (mut edit, mut to_cool) = (Edit::default(), Vec::new());
+    let (mut edit, mut to_cool, mut new_copies) = (Edit::default(), Vec::new(), Vec::new());
     if let Plan::Collect(strata) | Plan::Merge(strata) = plan {
         edit.remove = strata.clone();
     }
-    if let Some(Written { stratum, uploaded, .. }) = written {
+    if let Some(Written { stratum, uploaded, copies, .. }) = written {
         let uploaded: Vec<_> =
             uploaded.into_iter().collect::<Result<_, _>>().map_err(Error::unavailable)?;
         let new_bytes = uploaded.iter().map(|uploaded| uploaded.layer().bytes).sum();
@@ -263,9 +263,10 @@ async fn commit(
         if !is_past && stratum.kind() == StratumKind::Image {
             to_cool = covered_layers(plan, &stratum);
         }
-        (edit.add, edit.uploaded) = (vec![stratum], uploaded);
+        (edit.add, edit.uploaded, new_copies) = (vec![stratum], uploaded, copies);
     }
     attachment.commit(edit).await?;
+    attachment.keep_copies(new_copies);
     context.metrics.compactions.inc();
     to_cool.iter().for_each(|layer| context.cache.demote(layer));
     Ok(())

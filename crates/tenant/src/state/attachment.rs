@@ -8,7 +8,7 @@
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tidewell_cache::{self as cache};
+use tidewell_cache::{self as cache, Provisional};
 use tidewell_layer::{Layer, Namespace};
 use tidewell_memory::Meter;
 use tidewell_remote::{
@@ -240,6 +240,14 @@ impl Attachment {
         self.wake.retention.notify_one();
         self.wake.sweeper.notify_one();
         Ok(())
+    }
+
+    /// Leaves new layers in the cache. They must be in the view, and no longer pinned for an upload.
+    /// If the attachment has ended, its copies may have been dropped already, and so these go too.
+    pub fn keep_copies(&self, copies: Vec<Provisional>) {
+        if self.check_live().is_ok() {
+            copies.into_iter().for_each(Provisional::keep);
+        }
     }
 
     /// Where retention lets the horizon go. Every commit takes it there, since that is free.

@@ -110,7 +110,7 @@ async fn flush(
     if !context.disk_pressure.is_high() {
         let _ = timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)).await;
     }
-    let Written { stratum, waiting, .. } = write(&attachment, &layer, end).await;
+    let Written { stratum, waiting, copies, .. } = write(&attachment, &layer, end).await;
     attachment.view.rcu(|view| view.with_flushed(&stratum));
     layer.charge_to(&context.retained_memory);
     drop(layer);
@@ -120,6 +120,7 @@ async fn flush(
     let uploads = waiting.into_iter().map(|(staged, begun)| upload(&attachment, staged, begun));
     let uploads: Vec<_> = uploads.collect();
     let uploaded = try_join_all(uploads).await?;
+    attachment.keep_copies(copies);
     attachment.log.lock().ready.insert(stratum.start(), Ready { stratum, uploaded, undurable });
     commit_ready(&attachment).await
 }

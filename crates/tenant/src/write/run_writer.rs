@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use tidewell_cache::{EXTENT_BYTES, Staged, Staging};
+use tidewell_cache::{EXTENT_BYTES, Provisional, Staged, Staging};
 use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, Version};
 use tidewell_memory::PROCESS_MEMORY;
 use tidewell_remote::{Upload, UploadError, Uploaded};
@@ -41,6 +41,8 @@ pub struct Written {
     pub stratum: Stratum,
     pub uploaded: Vec<Result<Uploaded, UploadError>>,
     pub waiting: Vec<(Staged, Upload)>,
+    /// The cache's copies of the new layers, for [`Attachment::keep_copies`].
+    pub copies: Vec<Provisional>,
 }
 
 struct Current {
@@ -63,6 +65,7 @@ pub struct RunWriter<'a> {
     finishing: Option<AbortOnDropHandle<Result<Uploaded, UploadError>>>,
     uploaded: Vec<Result<Uploaded, UploadError>>,
     waiting: Vec<(Staged, Upload)>,
+    copies: Vec<Provisional>,
 }
 
 impl<'a> RunWriter<'a> {
@@ -79,6 +82,7 @@ impl<'a> RunWriter<'a> {
             finishing: None,
             uploaded: Vec::new(),
             waiting: Vec::new(),
+            copies: Vec::new(),
         }
     }
 
@@ -116,6 +120,7 @@ impl<'a> RunWriter<'a> {
                 if self.skips_the_disk {
                     staging.skip_the_disk();
                 }
+                self.copies.push(staging.provisional());
                 staging
             };
             let mut writer = LayerWriter::new(object.name().clone(), object.id());
@@ -171,7 +176,7 @@ impl<'a> RunWriter<'a> {
         self.end_layer().await;
         self.finish_upload().await;
         let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
-        Written { stratum, uploaded: self.uploaded, waiting: self.waiting }
+        Written { stratum, uploaded: self.uploaded, waiting: self.waiting, copies: self.copies }
     }
 
     async fn end_layer(&mut self) {

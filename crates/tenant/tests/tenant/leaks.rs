@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use itertools::Itertools;
 use tidewell_remote::testing::{Kind, Logged};
 use tidewell_types::ErrorCode;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::server::{HOUR, SECOND, Server, Setup, settle, simulate, simulate_for};
+use crate::server::{HOUR, SECOND, Server, Setup, is_layer_write, settle, simulate, simulate_for};
+use crate::timed_disk::TimedDisk;
 
 const DAY: Duration = HOUR.saturating_mul(24);
 
@@ -110,5 +112,55 @@ fn what_a_failed_compaction_uploaded_is_swept_even_if_the_tenant_never_commits_a
         assert!(!server.bucket.orphans().is_empty());
         sleep(DAY).await;
         assert_eq!(server.bucket.orphans(), [""; 0]);
+    });
+}
+
+/// A tenant with two flushes, on a disk whose every piece of work takes a second.
+async fn on_a_slow_disk() -> (Server, Checked) {
+    let wrap_files = |files| TimedDisk::wrap(files, SECOND);
+    let server = Server::new(Setup { wrap_files, ..Setup::manual() });
+    let mut checked = Checked::create(&server, "a").await;
+    for _ in 0..2 {
+        checked.fill(0..4).await;
+        checked.flush().await;
+    }
+    (server, checked)
+}
+
+#[test]
+fn a_tenant_that_is_detached_at_any_moment_of_a_flush_or_a_compaction_leaves_no_file() {
+    let waits: [fn(&Logged) -> bool; 2] = [is_layer_write, Logged::is_index_put];
+    for (compacts, waits_for) in [false, true].into_iter().cartesian_product(waits) {
+        for half_seconds in 0..16 {
+            simulate(async {
+                let (server, mut checked) = on_a_slow_disk().await;
+                if !compacts {
+                    checked.fill(0..4).await;
+                }
+                let _held = server.bucket.hold(waits_for);
+                drop(timeout(half_seconds * SECOND / 2, checked.tenant.compact(WAIT)).await);
+                let tenant = &checked.tenant;
+                server.host.detach(&tenant.namespace().tenant, tenant.generation()).await;
+                settle().await;
+                let left = (server.local_files().len(), server.cache.index_bytes());
+                assert_eq!(left, (0, 0), "compacts: {compacts}; after {half_seconds} half seconds");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_compaction_that_fails_leaves_no_file() {
+    simulate(async {
+        let server = Server::new(Setup::manual().layers_of(1));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..12).await;
+        checked.flush().await;
+        checked.tenant.evict().await;
+        server.bucket.lose(&checked.tenant.layers().pop().unwrap().layer.object.to_string());
+        assert_eq!(refusal(checked.tenant.compact(WAIT).await), ErrorCode::Corrupt);
+        settle().await;
+        assert!(!server.bucket.orphans().is_empty(), "it failed before it had written a layer");
+        assert_eq!(server.local_files().len(), 0);
     });
 }

@@ -1,0 +1,30 @@
+# A tenant that left during a flush or a compaction left files behind
+
+## How it showed
+
+Twenty seconds after a move, the old owner had no tenant and still had a file of it. No answer was affected, and the file could be
+evicted for room. But the test of a frozen server that returns waits for an empty disk, and failed in 22 of 232 runs on busy cores.
+A compaction that failed left its output on the disk in the same way.
+
+## The cause
+
+A detach evicts the layers of the tenant's view. A compaction writes its output to the disk before its commit puts it into the view,
+and a flush does so while it is still encoding. Those writes are tasks of their own, so a file could even appear after its job had
+ended. A flushed layer that was in the view escaped too, if its upload still pinned it when the eviction ran.
+
+## The fix
+
+Every new layer is *provisional* (`cache/src/staging/provisional.rs`). When the guard is dropped, it cancels the writes that have not
+begun, waits for all that can still pin or write an extent, and evicts the layer. A job keeps its layers only once they are in the view
+and uploaded, and only if the attachment is still alive after that. So either the detach finds a layer or the guard removes it. The
+eviction goes by the layer's identity, and cannot touch the files of a later attachment.
+
+## The test
+
+`a_tenant_that_is_detached_at_any_moment_of_a_flush_or_a_compaction_leaves_no_file` and `a_compaction_that_fails_leaves_no_file`, in
+`tenant/tests/tenant/leaks.rs`. The test of the frozen server is unchanged.
+
+## What it cost
+
+One small allocation for each new layer. If a commit lands after its attachment has ended, a later attachment on the same server
+fetches that layer from the store.
