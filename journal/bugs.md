@@ -22,6 +22,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### Clocks and power cuts
 
+- [A power cut under `tidewell up` lost durable commits](bug-power-cut-under-up.md)
+
 ### Hostile clients
 
 ### Memory

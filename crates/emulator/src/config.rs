@@ -27,6 +27,9 @@ pub struct Config {
     /// Allow an address beyond loopback, although it has no keys to protect it.
     #[arg(long)]
     pub insecure: bool,
+    /// Confirm no write before it is on the disk, so that a power cut loses nothing.
+    #[arg(long)]
+    pub sync: bool,
     /// The name of the one bucket.
     #[arg(long, default_value = DEFAULT_BUCKET)]
     pub bucket: String,
@@ -45,6 +48,7 @@ impl Config {
             dir: dir.into(),
             listen: ANY_LOOPBACK_PORT,
             insecure: false,
+            sync: false,
             bucket: DEFAULT_BUCKET.to_owned(),
             seed: DEFAULT_SEED,
             faults: Faults::default(),

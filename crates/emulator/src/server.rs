@@ -29,7 +29,7 @@ use crate::config::Config;
 use crate::faults::InvalidFault;
 use crate::routes;
 use crate::s3::Backend;
-use crate::store::{FileError, Store};
+use crate::store::{Durability, FileError, Store, Synced, Unsynced};
 use crate::traffic::{CallSlot, ConnectionCut, Traffic, deliver};
 
 /// Thousands of clients may connect at once, and one that does not fit retries only after a second.
@@ -76,7 +76,7 @@ impl Emulator {
     /// Takes the directory and the address. Also raises the process's limit on open files as far
     /// as it may, since every open request needs one or two.
     pub async fn bind(config: Config) -> Result<Self, StartError> {
-        let Config { dir, listen, insecure, bucket, seed, faults } = config;
+        let Config { dir, listen, insecure, sync, bucket, seed, faults } = config;
         if !insecure && !listen.ip().to_canonical().is_loopback() {
             return Err(StartError::Exposed(listen));
         }
@@ -88,7 +88,9 @@ impl Emulator {
         let lock = lock_directory(&dir)?;
         let store = tokio::task::spawn_blocking({
             let dir = dir.clone();
-            move || Store::open(&dir)
+            let durability: Arc<dyn Durability> =
+                if sync { Arc::new(Synced) } else { Arc::new(Unsynced) };
+            move || Store::open(&dir, durability)
         });
         let store = Arc::new(store.await.map_err(|error| FileError::at(&dir)(error.into()))??);
         let (listener, address) =

@@ -50,6 +50,8 @@ pub async fn run(args: Args) -> Result<()> {
     let mut options = Options::new(std::env::current_exe()?, &dir, servers);
     (options.port, options.memory_mb, options.disk_mb) = (port, memory_mb, disk_mb);
     (options.etcd, options.secure) = (etcd, secure);
+    // People keep real data here, unlike in the clusters of tests and benchmarks.
+    options.emulator.args.push("--sync".into());
     if let Some(url) = store {
         options.store = Store::Bucket { url, env: Vec::new() };
     }

@@ -77,14 +77,20 @@ impl Backend {
         task.await.map_err(S3Error::internal_error)?
     }
 
+    /// Runs a write, which takes long only if it is synced.
+    async fn writing<T: Send + 'static, E: Into<S3Error>>(
+        &self,
+        work: impl FnOnce(&Store) -> Result<T, E> + Send + 'static,
+    ) -> S3Result<T> {
+        match self.store.writes_block {
+            true => self.blocking(work).await,
+            false => work(&self.store).map_err(Into::into),
+        }
+    }
+
     async fn delete(&self, call: Arc<Call>, keys: Vec<String>) -> S3Result<()> {
         call.await_turn().await?;
-        self.blocking(move |store| {
-            let delete =
-                |key: &String| store.objects.delete(key, Some(call.access_key())).map(drop);
-            keys.iter().try_for_each(delete)
-        })
-        .await
+        self.blocking(move |store| store.objects.delete_all(&keys, Some(call.access_key()))).await
     }
 }
 
@@ -214,7 +220,7 @@ impl S3 for Backend {
         let mut draft = self.store.objects.draft(&input.key)?;
         upload(&call, &request.headers, (input.body, input.content_length), &mut draft).await?;
         let rules = put_rules(&call, input.if_match, input.if_none_match)?;
-        let meta = self.store.objects.put(draft, &rules)?;
+        let meta = self.writing(move |store| store.objects.put(draft, &rules)).await?;
         Ok(S3Response::new(dto::PutObjectOutput { e_tag: etag(&meta), ..Default::default() }))
     }
 
@@ -327,7 +333,8 @@ impl S3 for Backend {
         }
         let mut draft = self.store.uploads.draft_part(&input.upload_id, input.part_number)?;
         upload(&call, &request.headers, (input.body, input.content_length), &mut draft).await?;
-        let meta = self.store.uploads.put_part(&input.key, &input.upload_id, draft)?;
+        let (key, id) = (input.key, input.upload_id);
+        let meta = self.writing(move |store| store.uploads.put_part(&key, &id, draft)).await?;
         Ok(S3Response::new(dto::UploadPartOutput { e_tag: etag(&meta), ..Default::default() }))
     }
 

@@ -6,7 +6,11 @@
 //! Whoever holds a key's lock sees its file and its entry in the map agree, which is what makes a
 //! conditional write atomic. A change enters the feed while the map is locked for writing, so the
 //! feed has the order in which changes became visible. Locks are taken in that order: key, map, feed.
+//!
+//! No object is read, and no write is confirmed, before its name is synced. A server that reads its
+//! own index back takes its commit for durable.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,6 +19,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::durability::{Durability, sync_path};
 use super::feed::Feed;
 use super::file::{DRAFT_EXTENSION, Draft, FileError, Meta, Object};
 use super::listing::{KeyMap, ListQuery, Listing, list};
@@ -55,16 +60,26 @@ pub enum PutError {
 
 pub struct Bucket {
     dir: PathBuf,
-    key_locks: [Mutex<()>; SHARDS],
+    key_locks: [Mutex<Shard>; SHARDS],
     map: RwLock<KeyMap>,
     bytes: AtomicU64,
     outgrew_limit: AtomicBool,
     drafts_made: AtomicU64,
     feed: Arc<Feed>,
+    durability: Arc<dyn Durability>,
+}
+
+struct Shard {
+    /// Whether a sync of its directory failed after a file was renamed into it.
+    owes_sync: bool,
 }
 
 impl Bucket {
-    pub fn open(dir: PathBuf, feed: Arc<Feed>) -> Result<Self, FileError> {
+    pub fn open(
+        dir: PathBuf,
+        feed: Arc<Feed>,
+        durability: Arc<dyn Durability>,
+    ) -> Result<Self, FileError> {
         let mut metas = Vec::new();
         for shard in 0..SHARDS {
             let shard_dir = dir.join(format!("{shard:02x}"));
@@ -78,15 +93,20 @@ impl Bucket {
                 }
             }
         }
-        Ok(Self {
+        let bucket = Self {
             dir,
-            key_locks: [const { Mutex::new(()) }; SHARDS],
+            key_locks: [const { Mutex::new(Shard { owes_sync: false }) }; SHARDS],
             bytes: AtomicU64::new(metas.iter().map(|meta| meta.size).sum()),
             map: RwLock::new(metas.into_iter().map(|meta| (meta.key.clone(), meta)).collect()),
             outgrew_limit: AtomicBool::new(false),
             drafts_made: AtomicU64::new(0),
             feed,
-        })
+            durability,
+        };
+        // The last process may have been killed between a rename and its sync.
+        (0..SHARDS).try_for_each(|shard| bucket.sync_shard(shard))?;
+        sync_path(&*bucket.durability, &bucket.dir)?;
+        Ok(bucket)
     }
 
     pub fn object_count(&self) -> u64 {
@@ -110,7 +130,7 @@ impl Bucket {
     }
 
     pub fn get(&self, key: &str) -> Result<Option<Object>, FileError> {
-        let (path, _key_lock) = self.lock(key);
+        let (path, _key_lock) = self.lock(key)?;
         self.head(key).map(|meta| Object::open(path, meta)).transpose()
     }
 
@@ -121,9 +141,9 @@ impl Bucket {
     }
 
     pub fn put(&self, draft: Draft, rules: &PutRules) -> Result<Arc<Meta>, PutError> {
-        let sealed = draft.seal()?;
+        let sealed = draft.seal(&*self.durability)?;
         let meta = sealed.meta.clone();
-        let (path, key_lock) = self.lock(&meta.key);
+        let (path, mut key_lock) = self.lock(&meta.key)?;
         let old = self.head(&meta.key);
         rules.condition.check(old.as_deref())?;
         let old_size = old.map_or(0, |old| old.size);
@@ -133,18 +153,29 @@ impl Bucket {
         }
         let _freed_last = (old_size > SLOW_TO_FREE_BYTES).then(|| File::open(&path));
         let object = sealed.publish(path)?;
+        // The map must follow the file even if this fails.
+        let synced = self.sync_shard(self.locate(&meta.key).1);
+        key_lock.owes_sync = synced.is_err();
 
         let mut map = self.map.write();
         self.feed.record_put(&object, rules.access_key.as_deref());
         map.insert(meta.key.clone(), meta.clone());
         self.bytes.fetch_add(meta.size.wrapping_sub(old_size), Relaxed);
         drop((map, key_lock));
+        synced?;
         Ok(meta)
     }
 
-    /// Says whether there was such an object.
+    /// Deletes the objects for good, with one sync for each directory.
+    pub fn delete_all(&self, keys: &[String], access_key: Option<&str>) -> Result<(), FileError> {
+        keys.iter().try_for_each(|key| self.delete(key, access_key).map(drop))?;
+        let shards = BTreeSet::from_iter(keys.iter().map(|key| self.locate(key).1));
+        shards.into_iter().try_for_each(|shard| self.sync_shard(shard))
+    }
+
+    /// Says whether there was such an object. A power cut may bring it back.
     pub fn delete(&self, key: &str, access_key: Option<&str>) -> Result<bool, FileError> {
-        let (path, key_lock) = self.lock(key);
+        let (path, key_lock) = self.lock(key)?;
         let Some(old) = self.head(key) else { return Ok(false) };
         let _freed_last = (old.size > SLOW_TO_FREE_BYTES).then(|| File::open(&path));
         fs::remove_file(&path).map_err(FileError::at(&path))?;
@@ -163,9 +194,19 @@ impl Bucket {
         (self.dir.join(format!("{shard:02x}/{hash:032x}")), shard)
     }
 
-    fn lock(&self, key: &str) -> (PathBuf, MutexGuard<'_, ()>) {
+    fn lock(&self, key: &str) -> Result<(PathBuf, MutexGuard<'_, Shard>), FileError> {
         let (path, shard) = self.locate(key);
-        (path, self.key_locks[shard].lock())
+        let mut lock = self.key_locks[shard].lock();
+        if lock.owes_sync {
+            self.sync_shard(shard)?;
+            lock.owes_sync = false;
+        }
+        Ok((path, lock))
+    }
+
+    fn sync_shard(&self, shard: usize) -> Result<(), FileError> {
+        let directory = self.dir.join(format!("{shard:02x}"));
+        self.durability.sync_directory(&directory).map_err(FileError::at(&directory))
     }
 }
 

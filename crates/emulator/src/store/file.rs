@@ -2,6 +2,7 @@
 //!
 //! A file is written under a temporary name and renamed when whole, and never changes afterwards.
 //! So a process that dies leaves the old object or the new one, and an open reader keeps its own.
+//! The bytes are synced before the rename, so a power cut does not leave a torn file either.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -15,6 +16,8 @@ use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
+
+use super::durability::Durability;
 
 /// The extension of a file that is still being written.
 pub const DRAFT_EXTENSION: &str = "tmp";
@@ -166,7 +169,7 @@ impl Draft {
         self.etag_suffix = format!("-{parts}");
     }
 
-    pub fn seal(mut self) -> Result<Sealed, FileError> {
+    pub fn seal(mut self, durability: &dyn Durability) -> Result<Sealed, FileError> {
         let meta = Meta {
             key: self.key,
             size: self.size,
@@ -177,7 +180,8 @@ impl Draft {
         let mut write_trailer = || {
             let mut trailer = serde_json::to_vec(&meta)?;
             trailer.extend((trailer.len() as u32).to_le_bytes());
-            self.file.write_all(&trailer)
+            self.file.write_all(&trailer)?;
+            durability.sync_file(&self.file)
         };
         write_trailer().map_err(FileError::at(&self.path.path))?;
         Ok(Sealed { meta: Arc::new(meta), file: self.file, path: self.path })

@@ -14,6 +14,7 @@ use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
 
 use super::bucket::{Bucket, PutError, PutRules};
+use super::durability::Durability;
 use super::file::{Draft, FileError, Meta};
 use super::listing::ListQuery;
 
@@ -74,9 +75,9 @@ fn part(id: &str, number: i32) -> String {
 }
 
 impl Uploads {
-    pub fn open(dir: PathBuf) -> Result<Self, FileError> {
+    pub fn open(dir: PathBuf, durability: Arc<dyn Durability>) -> Result<Self, FileError> {
         let now_ns = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        let hidden = Bucket::open(dir, Arc::default())?;
+        let hidden = Bucket::open(dir, Arc::default(), durability)?;
         let uploads = Self { hidden, closing: Mutex::new(()), next_id: AtomicU64::new(now_ns) };
         let open: HashSet<String> = uploads.list("").map(|upload| upload.id).collect();
         for part in uploads.hidden.list(&ListQuery::all_under("part/")).into_objects() {

@@ -57,6 +57,15 @@ async fn it_stops_its_children_when_interrupted_and_resumes_on_the_same_director
     assert_eq!(up.shell.json("tenant show a").await["server"], 1);
 }
 
+/// The emulator's own tests cut the power under that flag.
+#[tokio::test]
+async fn its_store_confirms_only_what_is_on_the_disk() {
+    let dir = TempDir::new().unwrap();
+    let up = Up::with_two_servers(&dir).await;
+    let arguments = std::fs::read_to_string(format!("/proc/{}/cmdline", up.children[0])).unwrap();
+    assert!(arguments.split('\0').any(|argument| argument == "--sync"), "{arguments}");
+}
+
 #[tokio::test]
 async fn its_children_end_even_if_it_is_killed_while_one_is_stopped() {
     let dir = TempDir::new().unwrap();
