@@ -135,12 +135,7 @@ impl Placement {
         self.roster.check_open(request.server)?;
         let moves = record.server != request.server;
         if moves {
-            if request.force {
-                let TenantRecord { server: from, generation, .. } = record;
-                tracing::info!(tenant = %name, %from, %generation, "moving by force");
-            } else {
-                release(&mut record);
-            }
+            release(&mut record);
             record.server = request.server;
             reissue(&mut record, Generation(0));
         }

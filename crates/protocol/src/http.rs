@@ -121,7 +121,7 @@ pub struct Deleted {
 pub struct Migrate {
     /// The new owner.
     pub server: ServerId,
-    /// Takes the tenant without a word to its old owner, which the index alone then fences.
+    /// Skips the warming and the flush. The old owner is told only after it has been replaced.
     #[serde(default)]
     pub force: bool,
 }

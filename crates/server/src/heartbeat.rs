@@ -1,7 +1,7 @@
 //! Registers with the controller, and keeps in touch with it.
 //!
 //! Nothing that a client asks depends on this once its tenant is attached. While the controller is out
-//! of reach, the server asks the indexes whether it still owns the tenants that it ingests for.
+//! of reach, the server asks the indexes whether it still owns the tenants that are in use.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -2,7 +2,6 @@
 
 use std::fmt::{self, Write};
 
-use tidewell_types::Generation;
 use tracing::field::Field;
 use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::Layer;
@@ -11,8 +10,7 @@ use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::tally::{count, demand, trace};
-use crate::world::{self, Host};
-use crate::{etcd, model};
+use crate::{etcd, model, world};
 
 /// Part of a message, and what it shows.
 const BRANCHES: [(&str, &str); 13] = [
@@ -55,22 +53,10 @@ impl<S: Subscriber> Layer<S> for Listener {
             .iter()
             .filter(|(part, _)| line.contains(part))
             .for_each(|(_, branch)| count(branch));
-        if let Some(fields) = line.strip_prefix(" message=moving by force") {
-            note_move_by_force(fields).expect("it names a tenant, a server and a generation");
-        }
         note_request(&line);
         // A disk may damage a layer before its upload. Nothing else here is beyond repair.
         demand!(level != Level::ERROR || line.contains("only copy"), "Logs", "an error:{line}");
     }
-}
-
-/// Only the controller knows whom a move displaces: that server's attach may have yet to land.
-fn note_move_by_force(fields: &str) -> Option<()> {
-    let field = |name| fields.split(' ').find_map(|field| field.strip_prefix(name));
-    let from = Host::Server(field("from=")?.parse().ok()?);
-    let generation = Generation(field("generation=")?.parse().ok()?);
-    model::name(&field("tenant=")?.parse().ok()?, |name| name.moved_by_force(from, generation));
-    Some(())
 }
 
 /// Tells the model of a creation or deletion that a leader takes, and has its records backed up.

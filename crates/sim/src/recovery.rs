@@ -4,11 +4,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use tidewell_client::Connection;
-use tidewell_protocol::http::{Health, Route, ServerInfo};
-use tidewell_protocol::wire::{Operation, Request, Target};
+use tidewell_protocol::http::Health;
 use tidewell_types::{ErrorCode, Generation, Lsn};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::clients::{self, User, judge_state};
 use crate::cluster::Cluster;
@@ -101,26 +99,6 @@ async fn settle(user: User, plan: Plan) {
     loop {
         let servers = user.client.servers().await.unwrap_or_default();
         trace!("{servers:?}");
-        for Route { tenant, incarnation, generation, .. } in
-            user.client.list_tenants().await.unwrap_or_default()
-        {
-            // An owner that was not told of a move finds out when it is asked for a higher generation.
-            let is_untold = |server: &&ServerInfo| {
-                let host = Host::Server(server.server.0 as u8);
-                model::name(&tenant, |it| it.was_displaced(host))
-            };
-            for server in servers.iter().filter(is_untold) {
-                let target = Target { tenant: tenant.clone(), incarnation, generation };
-                let watch = Request::Tenant {
-                    target,
-                    wait_ms: 0,
-                    operation: Operation::Watch { durable_above: Lsn(0) },
-                };
-                _ = Connection::open_on(&user.network, &server.address)
-                    .call(&watch, Instant::now() + RETRY)
-                    .await;
-            }
-        }
         // Such a server rests for five minutes, unless an operator does this. Once must be enough.
         for server in servers.iter().filter(|server| server.health == Health::Clientless) {
             if !filled.contains(&server.server) && user.client.fill(server.server).await.is_ok() {

@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
@@ -284,12 +285,14 @@ impl Host {
         self.losses.lock().drain().map(|(_, loss)| loss).collect()
     }
 
-    /// Checks that this server still owns the tenants whose log it is taking. Without this, one
-    /// that is cut off from the controller would learn of a new owner only at its next commit.
+    /// Checks that this server still owns the tenants that are in use. Without this, one that is
+    /// cut off from the controller would learn of a new owner only at its next commit.
     pub async fn check_owners(&self) {
-        let writing = self.tenants().into_iter().filter(|tenant| tenant.undurable_bytes() > 0);
+        let is_in_use =
+            |it: &Tenant| it.0.was_named.swap(false, Relaxed) || it.undurable_bytes() > 0;
+        let in_use = self.tenants().into_iter().filter(is_in_use);
         let checks: Vec<_> =
-            writing.map(|it| async move { drop(it.0.check_owner().await) }).collect();
+            in_use.map(|it| async move { drop(it.0.check_owner().await) }).collect();
         stream::iter(checks).buffer_unordered(CONCURRENT_OWNER_CHECKS).collect::<()>().await;
     }
 

@@ -2,6 +2,7 @@
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -102,6 +103,9 @@ impl Tenant {
         generation: Option<Generation>,
     ) -> Result<Tenant, Error> {
         let Namespace { tenant: name, incarnation: own } = self.namespace();
+        if !self.0.was_named.load(Relaxed) {
+            self.0.was_named.store(true, Relaxed);
+        }
         if generation > Some(self.generation()) || incarnation > Some(*own) {
             self.0.suspect_replacement();
             return Err(Error::moved(format!("{name} has generation {} here", self.generation())));

@@ -170,15 +170,19 @@ async fn a_frozen_owner_does_not_hold_up_a_move() {
 }
 
 #[tokio::test]
-async fn a_forced_move_says_nothing_to_the_old_owner() {
+async fn a_forced_move_asks_nothing_of_the_old_owner_until_it_has_been_replaced() {
     let rig = Rig::new(TIMELESS).await;
     let (mut old, mut new) = (rig.add_server(0).await, rig.add_server(1).await);
     rig.create(&mut old).await;
     let moving = rig.start("POST", MIGRATE, json!({"server": 1, "force": true}));
-    new.attaches(2, 1).await;
+    let attach = new.expect(ATTACH_PATH, Some(2)).await;
+    assert!(old.requests.is_empty());
+    attach.answer(attached(1));
     new.tells_state(2).await;
+    let detach = old.expect(DETACH_PATH, Some(1)).await;
     assert_eq!(moving.await.unwrap().status, 200);
-    assert_eq!(rig.metric("unfinished_tenants").await, 0);
+    detach.answer(Value::Null);
+    rig.converged().await;
     assert!(old.requests.is_empty());
 }
 

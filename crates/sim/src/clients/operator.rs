@@ -168,7 +168,6 @@ pub async fn move_tenants(User { client, .. }: User, plan: Plan) {
 
 pub async fn move_tenant(client: &Client, name: &TenantName, to: Migrate) -> Result<(), Error> {
     trace!("{name} is to move to server {}; by force: {}", to.server, to.force);
-    model::name(name, |name| name.force_was_asked |= to.force);
     let confirmed = || model::name(name, |it| it.confirmed());
     let before = confirmed();
     let moved = client.migrate(name, &to).await.map(drop);

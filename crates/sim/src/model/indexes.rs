@@ -56,7 +56,6 @@ impl Name {
                 false => tenant.attached(by, root),
             }
             tenant.sequence = root.sequence;
-            self.attached.insert(by.host, root.generation);
         }
         (self.generation, self.living) = (root.generation, root.incarnation);
     }

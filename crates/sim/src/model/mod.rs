@@ -23,7 +23,7 @@ use self::history::{History, Point};
 pub use self::indexes::index_written;
 use self::requests::Requests;
 use crate::tally::{count, demand, fail};
-use crate::world::{Host, Life};
+use crate::world::Life;
 
 thread_local!(static NAMES: RefCell<BTreeMap<TenantName, Name>> = RefCell::default());
 
@@ -47,12 +47,6 @@ pub struct Name {
     /// The one whose creation was confirmed, until somebody asks for its deletion.
     confirmed: Option<Incarnation>,
     is_being_deleted: bool,
-    /// Without this, the controller's word that it moved the name by force excuses nobody.
-    pub force_was_asked: bool,
-    /// The generation in which each server last attached it.
-    attached: BTreeMap<Host, Generation>,
-    /// The generation in which each server was last its owner on record at a move by force.
-    displaced: BTreeMap<Host, Generation>,
     /// The highest generation that has answered a client.
     answered: Generation,
     /// The latest route of the highest generation that a controller has given.
@@ -160,16 +154,6 @@ impl Name {
     /// An owner that has been announced, and has yet to answer.
     pub fn awaited(&self) -> Option<Route> {
         self.announced.clone().filter(|route| route.generation > self.answered)
-    }
-
-    pub fn moved_by_force(&mut self, from: Host, generation: Generation) {
-        demand!(self.force_was_asked, "Recovery", "{from:?} was displaced by force, unasked");
-        self.displaced.insert(from, generation);
-    }
-
-    /// Whether a move by force displaced the server's last attachment. Then nobody tells it.
-    pub fn was_displaced(&self, server: Host) -> bool {
-        self.attached.get(&server).is_some_and(|last| Some(last) <= self.displaced.get(&server))
     }
 
     /// Returns the incarnation that must go.

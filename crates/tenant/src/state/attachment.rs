@@ -5,6 +5,7 @@
 //! - The durable position and the horizon come only from an index whose commit is confirmed.
 //! - An attachment ends once and for good. Its jobs stop, and it answers everything with `moved`.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -81,6 +82,8 @@ pub struct Attachment {
     pub ended: CancellationToken,
     /// The highest generation seen in the index, if the attachment ended without being asked to.
     pub lost_to: OnceLock<Generation>,
+    /// Whether a request has named it since the host last checked the owners.
+    pub was_named: AtomicBool,
     cancel_flag: CancelFlag,
     /// Its receivers are woken by commits alone.
     progress: watch::Sender<Progress>,
@@ -131,6 +134,7 @@ impl Attachment {
             cancel_flag: CancelFlag::of(&ended),
             ended,
             lost_to: OnceLock::new(),
+            was_named: AtomicBool::new(false),
             progress: watch::Sender::new(Progress { ingested: durable, durable, horizon }),
             lsn_waiters: LsnWaiters::new(durable.lsn),
             owner_checked: tokio::sync::Mutex::default(),

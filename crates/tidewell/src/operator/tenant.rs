@@ -72,7 +72,7 @@ enum Action {
         /// The new owner
         #[arg(long, value_parser = node::number)]
         server: ServerId,
-        /// Say nothing to the old owner; the writer resends what was not durable
+        /// Do not have the old owner flush first; the writer resends what was not durable
         #[arg(long)]
         force: bool,
         #[command(flatten)]

@@ -167,7 +167,8 @@ async fn records_from_a_backup_neither_revive_nor_bury_nor_misplace_a_tenant() {
 
 #[tokio::test]
 async fn old_records_do_not_vouch_for_a_replaced_owner_that_cannot_reach_the_store() {
-    let rig = &Rig::start_with(2, |options| flags(options, "--failover-ms 3600000")).await;
+    let rig =
+        &Rig::start_with_untold_owner(2, |options| flags(options, "--failover-ms 3600000")).await;
     let mut shop = rig.create("shop", 0).await;
     let saved = shop.save(10).await;
     let doomed = shop.append(10).await;

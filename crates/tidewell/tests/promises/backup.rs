@@ -67,7 +67,7 @@ async fn a_restored_controller_spares_a_later_tenant_of_a_name_that_it_was_delet
 
 #[tokio::test]
 async fn a_restored_controller_leads_no_reader_to_a_replaced_owners_tail() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let mut shop = rig.create("shop", 0).await;
     let saved = shop.save(20).await;
     back_up(&rig).await;
@@ -249,7 +249,7 @@ async fn an_attach_serves_nothing_while_its_leader_may_have_been_replaced() {
 
 #[tokio::test]
 async fn a_restored_controller_takes_no_deleted_tenants_old_owner_for_a_creation() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let old = rig.create("shop", 0).await;
     let TenantState { incarnation: deleted, settings, .. } = old.state().await;
     let name = old.tenant.name();

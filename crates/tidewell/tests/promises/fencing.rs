@@ -21,7 +21,7 @@ async fn assert_no_trace(rig: &Rig, shop: &mut Subject) {
 
 #[tokio::test]
 async fn a_replaced_owners_writes_are_never_seen() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let mut shop = rig.create("shop", 0).await;
     let saved = shop.save_layered().await;
     let old = shop.owner().await;
@@ -48,7 +48,7 @@ async fn a_replaced_owners_writes_are_never_seen() {
 #[tokio::test]
 async fn a_replaced_owners_commit_that_lands_late_is_never_seen() {
     for dies in [false, true] {
-        let rig = Rig::start(2).await;
+        let rig = Rig::start_with_stale_owner(2).await;
         let mut shop = rig.create("shop", 0).await;
         let saved = shop.save_layered().await;
         let commits = Hold::before(Method::Put, "indexes/").sent_by("server-0");
@@ -74,7 +74,7 @@ async fn a_replaced_owners_commit_that_lands_late_is_never_seen() {
 
 #[tokio::test]
 async fn a_commit_that_the_new_owner_inherited_keeps_its_objects() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let mut shop = rig.create("shop", 0).await;
     shop.save(20).await;
     let replies = Hold::after(Method::Put, "indexes/").sent_by("server-0");
@@ -95,7 +95,7 @@ async fn a_commit_that_the_new_owner_inherited_keeps_its_objects() {
 
 #[tokio::test]
 async fn a_reader_with_a_stale_route_never_gets_a_replaced_owners_tail() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let mut shop = rig.create("shop", 0).await;
     let saved = shop.save(20).await;
     let stale = rig.new_client().tenant(shop.tenant.name());
@@ -139,7 +139,7 @@ async fn an_owner_that_handed_a_tenant_over_sends_its_clients_on() {
 
 #[tokio::test]
 async fn a_bare_position_at_or_below_durable_never_gets_a_replaced_owners_tail() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let mut shop = rig.create("shop", 0).await;
     let saved = shop.save(20).await;
     let stale = rig.new_client().tenant(shop.tenant.name());
@@ -179,7 +179,7 @@ async fn assert_reads_the_successors_log(
 
 #[tokio::test]
 async fn a_client_that_wrote_a_replaced_owners_tail_never_reads_it_at_a_durable_position() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let mut shop = rig.create("shop", 0).await;
     let saved = shop.save(20).await;
     let handle = rig.new_client().tenant(shop.tenant.name());
@@ -190,7 +190,7 @@ async fn a_client_that_wrote_a_replaced_owners_tail_never_reads_it_at_a_durable_
 
 #[tokio::test]
 async fn a_client_that_wrote_in_an_earlier_generation_never_gets_a_replaced_owners_tail() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let mut shop = rig.create("shop", 0).await;
     let saved = shop.save(20).await;
     let handle = rig.new_client().tenant(shop.tenant.name());
@@ -207,7 +207,7 @@ async fn a_client_that_wrote_in_an_earlier_generation_never_gets_a_replaced_owne
 
 #[tokio::test]
 async fn a_client_that_wrote_to_an_earlier_incarnation_never_gets_a_replaced_owners_tail() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let (client, mut earlier) = (rig.new_client(), rig.create("shop", 0).await);
     write_through(&client.tenant(earlier.tenant.name()), &earlier.compose(200)).await;
     rig.client.delete_tenant(earlier.tenant.name()).await.unwrap();
@@ -223,7 +223,7 @@ async fn a_client_that_wrote_to_an_earlier_incarnation_never_gets_a_replaced_own
 
 #[tokio::test]
 async fn a_new_handle_never_gets_a_deleted_tenants_pages_by_its_clients_cached_route() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let (client, mut earlier) = (rig.new_client(), rig.create("shop", 0).await);
     let name = earlier.tenant.name().clone();
     let abandoned = earlier.save(60).await;

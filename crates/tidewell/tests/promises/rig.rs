@@ -9,9 +9,12 @@ use tidewell_check::{Author, Direct, Model};
 use tidewell_client::{Client, ClientOptions, Tenant};
 use tidewell_emulator::{Control, Faults};
 use tidewell_local::{Cluster, Node, Options};
+use tidewell_protocol::control::DETACH_PATH;
 use tidewell_protocol::http::{CreateTenant, Migrate, TenantState};
 use tidewell_protocol::wire::Pages;
 use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, ServerId, TenantSettings};
+use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 pub const TIDEWELL: &str = env!("CARGO_BIN_EXE_tidewell");
@@ -46,6 +49,29 @@ impl Rig {
         adjust(&mut options);
         let cluster = Cluster::launch(options).await.unwrap();
         Rig { client: connect(&cluster), cluster, dir }
+    }
+
+    /// Server 0 is never told to let go of a tenant, because a relay drops those calls.
+    pub async fn start_with_untold_owner(servers: u32, adjust: impl FnOnce(&mut Options)) -> Rig {
+        let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let advertised = format!("--advertise-url=http://{}", door.local_addr().unwrap());
+        let rig = Rig::start_with(servers, |options| {
+            options.servers[0].args.push(advertised);
+            adjust(options);
+        });
+        let rig = rig.await;
+        let behind = rig.cluster.url_of(Node::Server(0)).replace("http://", "");
+        tokio::spawn(async move {
+            while let Ok((caller, _)) = door.accept().await {
+                tokio::spawn(relay_all_but_detaches(caller, behind.clone()));
+            }
+        });
+        rig
+    }
+
+    /// Server 0 goes on answering for a tenant after it has been replaced, until it reads the index.
+    pub async fn start_with_stale_owner(servers: u32) -> Rig {
+        Rig::start_with_untold_owner(servers, |_| {}).await
     }
 
     /// A client that has cached no route and seen no generation.
@@ -108,6 +134,25 @@ impl Drop for Rig {
                 assert!(!log.contains("panicked at"), "{node} panicked:\n{log}");
             }
         }
+    }
+}
+
+/// The line of a request is sent in one piece, at the start of a write.
+async fn relay_all_but_detaches(mut caller: TcpStream, server: String) -> io::Result<()> {
+    let mut server = TcpStream::connect(server).await?;
+    let ((mut calls, mut to_caller), (mut answers, mut to_server)) =
+        (caller.split(), server.split());
+    let pass_calls = async {
+        let (mut bytes, detach) = (Vec::with_capacity(64 << 10), format!("POST {DETACH_PATH}"));
+        while calls.read_buf(&mut bytes).await? > 0 && !bytes.starts_with(detach.as_bytes()) {
+            to_server.write_all(&bytes).await?;
+            bytes.clear();
+        }
+        Ok(())
+    };
+    tokio::select! {
+        passed = pass_calls => passed,
+        passed = io::copy(&mut answers, &mut to_caller) => passed.map(drop),
     }
 }
 

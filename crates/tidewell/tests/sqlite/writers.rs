@@ -202,11 +202,12 @@ async fn a_reader_notices_commits_that_leave_the_change_counter_alone() {
 
 #[tokio::test]
 async fn a_reader_leaves_a_server_that_does_not_know_it_was_replaced() {
-    let rig = Rig::for_sqlite(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
+    rig.create("inn", 0).await;
     let mut first = rig.open("inn").await;
     first.ok(&format!("CREATE TABLE guests(name); {}", admit("ann"))).await;
     let route = rig.tenant("inn").route().await.unwrap();
-    let migrate = Migrate { server: ServerId(1 - route.server.0), force: true };
+    let migrate = Migrate { server: ServerId(1), force: true };
     rig.client.migrate(&route.tenant, &migrate).await.unwrap();
     rig.open("inn").await.ok(&admit("bo")).await;
     // The bound that the document gives.
