@@ -34,7 +34,7 @@ impl Controllers {
         let answer = tokio::select! {
             biased;
             answer = self.http.follow_openly(call, &asked) => answer,
-            silent = self.silence(&asked), if self.peers.urls().len() > 1 => Err(silent),
+            silent = self.silence(&asked) => Err(silent),
         };
         if answer
             .as_ref()
@@ -47,11 +47,15 @@ impl Controllers {
 
     /// A call may rightly take long, so a frozen controller is found by asking it something quick.
     /// It must be the very one that has the call: the others may have a new leader by now.
+    /// A lone controller is waited for, unless it has redirected the call to another.
     async fn silence(&self, asked: &Mutex<Url>) -> Error {
         let quick = Call::new(Method::GET, "/healthz");
         loop {
             sleep(CHECK_INTERVAL).await;
             let controller = asked.lock().origin().ascii_serialization();
+            if matches!(self.peers.urls(), [only] if is_at(only, &controller)) {
+                continue;
+            }
             if timeout(CHECK_TIMEOUT, self.http.follow::<IgnoredAny>(&quick, &controller))
                 .await
                 .is_err()
@@ -60,4 +64,8 @@ impl Controllers {
             }
         }
     }
+}
+
+fn is_at(url: &str, origin: &str) -> bool {
+    Url::parse(url).is_ok_and(|url| url.origin().ascii_serialization() == origin)
 }

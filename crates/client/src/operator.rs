@@ -1,7 +1,8 @@
 //! The operator's calls on one tenant, over HTTP.
 //!
 //! They go straight to the owner by the cached route, naming incarnation and generation as the
-//! controller's redirect would, so they work while the controller is down. Each is safe to repeat.
+//! controller's redirect would, so a handle that has been used makes them while the controller is
+//! down. Each is safe to repeat.
 
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 use tidewell_protocol::http::{Explanation, LayerInfo, LsnAt, RaiseHorizon, TenantState};
 use tidewell_types::{Error, Generation, Lsn, Mark, PageNo, TenantSettings};
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::http::Call;
 use crate::routes::Owner;
@@ -63,7 +64,9 @@ impl Tenant {
     }
 
     /// Reads a page, and tells which layers that used, where each was, and where the time went.
+    /// The position names no generation, so this needs the controller.
     pub async fn explain(&self, lsn: Lsn, page: PageNo) -> Result<Explanation, Error> {
+        self.confirmed_owner(Instant::now() + self.context.deadline).await?;
         // A short wait, so that the refusal of a position that never comes arrives in time.
         let call = self.call(Method::GET, &format!("/pages/{page}/explain?lsn={lsn}&wait_ms=1000"));
         self.ask_owner(call, |answer: &Explanation| Some(answer.generation)).await

@@ -59,6 +59,14 @@ pub struct Batch {
     pub wire_bytes: usize,
 }
 
+/// The answer to one request of a read.
+#[derive(Default)]
+struct Part {
+    batch: Batch,
+    generation: Generation,
+    is_durable: bool,
+}
+
 /// A read that was refused for good, or that ran out of time.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{error}")]
@@ -89,7 +97,8 @@ impl Tenant {
     /// Reads any number of pages at one [`Lsn`] or [`Position`].
     ///
     /// It waits for a position that has not been ingested yet, follows the tenant if it moves, and
-    /// retries whatever can be retried, until the handle's deadline.
+    /// retries whatever can be retried, until the handle's deadline. All the pages are from one
+    /// history, however many requests they take.
     ///
     /// ```no_run
     /// use tidewell_types::{ErrorCode, Lsn, PageNo};
@@ -120,35 +129,47 @@ impl Tenant {
         let at = at.into();
         self.whereabouts.see(at.generation);
         if at.generation == Generation(0) && !self.has_confirmed_incarnation() {
-            let confirmed = Box::pin(self.confirm_incarnation(deadline)).await;
+            let confirmed = Box::pin(self.confirmed_owner(deadline)).await;
             confirmed.map_err(|error| ReadError { error, retries: 0 })?;
         }
         if (1..=MAX_READ_PAGES).contains(&pages.len()) {
-            self.read_part(at, pages, deadline).await
+            self.read_part(at, pages, deadline).await.map(|part| part.batch)
         } else {
             Box::pin(self.read_in_parts(at, pages, deadline)).await
         }
     }
 
+    /// Each part retries by itself, so different owners may answer. Log that is not durable may be
+    /// written anew in a later generation, so a part that came from such log is then read again.
     async fn read_in_parts(
         &self,
         at: Position,
         pages: &[PageNo],
         deadline: Instant,
     ) -> Result<Batch, ReadError> {
-        let parts: Vec<_> =
-            pages.chunks(MAX_READ_PAGES).map(|part| self.read_part(at, part, deadline)).collect();
-        let mut parts = futures::stream::iter(parts).buffered(PARTS_IN_FLIGHT);
-        let mut whole = Batch { pages: Vec::with_capacity(pages.len()), ..Batch::default() };
-        while let Some(part) = parts.next().await {
-            let part = part.map_err(|failed| ReadError {
-                retries: whole.retries + failed.retries,
-                ..failed
-            })?;
-            whole.pages.extend(part.pages);
-            whole.retries += part.retries;
-            whole.wire_bytes += part.wire_bytes;
+        let requests = Vec::from_iter(pages.chunks(MAX_READ_PAGES));
+        let mut parts = Vec::from_iter(requests.iter().map(|_| Part::default()));
+        let (mut due, mut whole) = (Vec::from_iter(0..parts.len()), Batch::default());
+        while !due.is_empty() {
+            let reads: Vec<_> =
+                due.iter().map(|&index| self.read_part(at, requests[index], deadline)).collect();
+            let mut reads = futures::stream::iter(reads).buffered(PARTS_IN_FLIGHT).enumerate();
+            while let Some((count, part)) = reads.next().await {
+                let part = part.map_err(|failed| ReadError {
+                    retries: whole.retries + failed.retries,
+                    ..failed
+                })?;
+                whole.retries += part.batch.retries;
+                whole.wire_bytes += part.batch.wire_bytes;
+                parts[due[count]] = part;
+            }
+            let newest = parts.iter().map(|part| part.generation).max();
+            let is_in_doubt = |part: &Part| !part.is_durable && Some(part.generation) < newest;
+            due = (0..parts.len()).filter(|&index| is_in_doubt(&parts[index])).collect();
+            whole.retries += due.len() as u32;
         }
+        whole.pages.reserve(pages.len());
+        whole.pages.extend(parts.into_iter().flat_map(|part| part.batch.pages));
         Ok(whole)
     }
 
@@ -171,7 +192,7 @@ impl Tenant {
         at: Position,
         pages: &[PageNo],
         deadline: Instant,
-    ) -> Result<Batch, ReadError> {
+    ) -> Result<Part, ReadError> {
         let attempts = self.persist(Retries::Budgeted, deadline, |owner, timing| async move {
             // An incarnation is the generation that created it, so a lower one was another tenant's.
             if (1..owner.route.incarnation.0).contains(&at.generation.0) {
@@ -191,10 +212,8 @@ impl Tenant {
         let (answer, retries): (Result<Pages, _>, _) = attempts.await;
         let answer = answer.map_err(|error| ReadError { error, retries })?;
         let page = |(bytes, waited_on_store)| PageRead { bytes, waited_on_store, retries };
-        Ok(Batch {
-            pages: answer.iter().map(page).collect(),
-            retries,
-            wire_bytes: answer.frame_bytes(),
-        })
+        let pages = answer.iter().map(page).collect();
+        let batch = Batch { pages, retries, wire_bytes: answer.frame_bytes() };
+        Ok(Part { batch, generation: answer.generation, is_durable: answer.is_durable() })
     }
 }

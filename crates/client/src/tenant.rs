@@ -5,7 +5,9 @@
 //! first hears of one at first hand, and never follows the name to a later tenant.
 //!
 //! A cached route may lead to a server that still serves a deleted tenant of the name. A position
-//! with a generation rules that server out, and for a bare position only the controller can.
+//! with a generation rules that server out, and for any other first request only the controller can.
+//! The route may also lead to a replaced owner, so a refusal that rests on the server's own log is
+//! final only once the controller has confirmed that route.
 
 use std::cmp::Ordering;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -66,7 +68,9 @@ impl Context {
 /// A handle to one tenant, from [`Client::tenant`](crate::Client::tenant). It is cheap to clone.
 ///
 /// Once it has reached a tenant it stays with that one: if the tenant is deleted, the handle gets
-/// `no_such_tenant` even after the name has been used again. While idle it costs no wake-ups.
+/// `no_such_tenant` even after the name has been used again. Its first call asks the controller
+/// which tenant that is, unless the call is a read at a position that names a generation. While idle
+/// it costs no wake-ups.
 #[derive(Clone, Debug)]
 pub struct Tenant {
     pub(crate) context: Context,
@@ -133,7 +137,7 @@ impl Tenant {
     pub async fn route(&self) -> Result<Route, Error> {
         let Context { router, backoff, deadline, .. } = &self.context;
         let attempt = || async {
-            let owner = self.ask_for_owner().await?;
+            let (owner, _) = self.ask_for_owner().await?;
             let bound = self.binding.incarnation.get();
             bound.map(|_| owner.route.clone()).ok_or_else(|| self.unsure())
         };
@@ -144,12 +148,12 @@ impl Tenant {
         self.binding.is_confirmed.load(SeqCst)
     }
 
-    /// Waits until the controller has confirmed which tenant has the handle's name.
-    pub(crate) async fn confirm_incarnation(&self, deadline: Instant) -> Result<(), Error> {
+    /// Waits until the controller has confirmed which tenant has the handle's name, and its owner.
+    pub(crate) async fn confirmed_owner(&self, deadline: Instant) -> Result<Arc<Owner>, Error> {
         let Context { router, backoff, .. } = &self.context;
         let attempt = || async {
-            self.ask_for_owner().await?;
-            if self.has_confirmed_incarnation() { Ok(()) } else { Err(self.unsure()) }
+            let (owner, is_confirmed) = self.ask_for_owner().await?;
+            if is_confirmed { Ok(owner) } else { Err(self.unsure()) }
         };
         backoff.retry(&router.controllers.name, deadline, attempt).await
     }
@@ -169,18 +173,19 @@ impl Tenant {
 
     pub(crate) async fn look_up(&self, deadline: Instant) -> Result<Arc<Owner>, Error> {
         let Context { router, backoff, .. } = &self.context;
-        backoff.retry(&router.controllers.name, deadline, || self.ask_for_owner()).await
+        Ok(backoff.retry(&router.controllers.name, deadline, || self.ask_for_owner()).await?.0)
     }
 
-    async fn ask_for_owner(&self) -> Result<Arc<Owner>, Error> {
+    /// Also says whether the controller has confirmed that owner.
+    async fn ask_for_owner(&self) -> Result<(Arc<Owner>, bool), Error> {
         let found = self.context.router.look_up(&self.whereabouts).await?;
         // An unconfirmed route may be to a tenant that was deleted long ago.
         if let (Some(owner), true) = self.whereabouts.last_answer() {
             self.bind(&owner)?;
             self.binding.is_confirmed.store(true, SeqCst);
-            return Ok(owner);
+            return Ok((owner, true));
         }
-        self.check(&found).map(|()| found)
+        self.check(&found).map(|()| (found, false))
     }
 
     fn bind(&self, owner: &Owner) -> Result<(), Error> {
@@ -313,6 +318,13 @@ impl Tenant {
         deadline: Instant,
         mut attempt: impl FnMut(Arc<Owner>, Timing) -> F,
     ) -> (Result<T, Error>, u32) {
+        // A read has a position that names a generation, or has had the incarnation confirmed.
+        if retries == Retries::Unbudgeted
+            && self.binding.incarnation.get().is_none()
+            && let Err(error) = Box::pin(self.confirmed_owner(deadline)).await
+        {
+            return (Err(error), 0);
+        }
         let began = Instant::now();
         let margin = LONGEST_MARGIN.min(deadline.saturating_duration_since(began) / 10);
         let is_budgeted = retries == Retries::Budgeted;
@@ -370,6 +382,11 @@ impl Tenant {
         if error.code == ErrorCode::NoSuchTenant && self.binding.incarnation.get().is_none() {
             // The cached route may be that of an earlier tenant, which this handle never meant.
             Box::pin(self.look_up(run.cutoff)).await?;
+        } else if matches!(error.code, ErrorCode::Conflict | ErrorCode::Invalid) {
+            // A replaced owner's log may lack what its successor has made durable.
+            if Arc::ptr_eq(owner, &Box::pin(self.confirmed_owner(run.cutoff)).await?) {
+                return Err(error);
+            }
         } else if error.code.is_retryable() {
             let cutoff = run.cutoff;
             let pause = async {

@@ -5,4 +5,5 @@ mod connection;
 mod operator;
 mod peers;
 mod reads;
+mod stale;
 mod writer;

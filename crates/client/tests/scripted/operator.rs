@@ -175,3 +175,15 @@ async fn what_is_not_a_controller_gives_a_clear_error_and_no_verdict_on_any_tena
     assert!(client.servers().await.unwrap_err().message.contains("unexpected answer"));
     assert_eq!(client.tenant(&name("t")).state().await.unwrap_err().code, ErrorCode::Invalid);
 }
+
+#[tokio::test]
+async fn a_client_with_one_url_leaves_the_frozen_leader_that_it_was_redirected_to() {
+    let (frozen, _serving) = serve_http(Router::new().fallback(std::future::pending::<()>)).await;
+    let attempts = Arc::new(AtomicUsize::new(0));
+    let list = async move || match attempts.fetch_add(1, SeqCst) {
+        0 => Redirect::temporary(&format!("{frozen}/v1/servers")).into_response(),
+        _ => Json(Vec::<ServerInfo>::new()).into_response(),
+    };
+    let controller = Controller::start(Router::new().route("/v1/servers", get(list))).await;
+    assert!(controller.client(ClientOptions::default()).servers().await.unwrap().is_empty());
+}

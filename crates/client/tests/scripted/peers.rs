@@ -71,10 +71,15 @@ impl Asked {
 
     /// Fills each page with the low byte of its number. Odd pages have waited on the store.
     pub fn serve(&self, generation: u64) {
+        self.serve_with(generation, 0);
+    }
+
+    /// The same, with `flags` set for every page.
+    pub fn serve_with(&self, generation: u64, flags: u8) {
         let Operation::Read { pages, .. } = &self.operation else { panic!("{:?}", self.operation) };
         let mut slots = Vec::new();
         for page in pages {
-            slots.push(page.0 as u8 & Pages::WAITED_ON_STORE);
+            slots.push(page.0 as u8 & Pages::WAITED_ON_STORE | flags);
             slots.extend([page.0 as u8; PAGE_BYTES]);
         }
         self.answer(Response::Pages(Pages::new(Generation(generation), slots.into()).unwrap()));

@@ -1,0 +1,92 @@
+//! What is believed of a server that the cached route leads to, and that may have been replaced.
+
+use std::time::Duration;
+
+use tidewell_client::{ClientOptions, Position, ReadConnections};
+use tidewell_protocol::http::Route;
+use tidewell_protocol::wire::{Operation, Pages, Response};
+use tidewell_types::{Digest, Error, ErrorCode, Generation, Incarnation, Lsn, Mark, PageNo};
+
+use crate::peers::{Scene, Server, marks, name, route, soon};
+
+const EMPTY: Mark = Mark { lsn: Lsn(0), digest: Digest(0) };
+const LATER: Mark = Mark { lsn: Lsn(30), digest: Digest(7) };
+
+/// Answers every request with what `answer` makes, for ever.
+async fn repeat(server: &mut Server, answer: impl Fn() -> Response) -> ! {
+    loop {
+        server.next().await.answer(answer());
+    }
+}
+
+fn lost() -> Response {
+    Response::Refused { error: Error::conflict("lost"), marks: Some(marks(1, EMPTY, EMPTY)) }
+}
+
+#[tokio::test]
+async fn a_new_handle_asks_the_controller_before_it_asks_for_marks() {
+    let mut scene = Scene::new().await;
+    scene.tenant.route().await.unwrap();
+    let mut present = Server::start().await;
+    scene.controller.set(Route { incarnation: Incarnation(3), ..route("t", &present.address, 3) });
+    let handle = scene.client.tenant(&name("t"));
+    tokio::select! {
+        told = handle.marks() => assert_eq!(told, Ok(marks(3, LATER, LATER))),
+        _ = repeat(&mut scene.server, || Response::Marks(marks(1, EMPTY, EMPTY))) => {}
+        _ = repeat(&mut present, || Response::Marks(marks(3, LATER, LATER))) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_conflict_from_a_replaced_owner_is_put_to_the_present_one() {
+    let mut scene = Scene::new().await;
+    scene.tenant.route().await.unwrap();
+    let mut old = scene.replace_server(2).await;
+    tokio::select! {
+        saved = scene.tenant.save(LATER) => assert_eq!(saved, Ok(marks(2, LATER, LATER))),
+        _ = repeat(&mut old, lost) => {}
+        _ = repeat(&mut scene.server, || Response::Marks(marks(2, LATER, LATER))) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_conflict_is_not_final_while_the_controller_cannot_vouch_for_its_server() {
+    let mut scene = Scene::new().await;
+    scene.tenant.route().await.unwrap();
+    scene.controller.directory.send_modify(|directory| directory.is_down = true);
+    let hasty = scene.tenant.with_deadline(Duration::from_millis(300));
+    tokio::select! {
+        saved = hasty.save(LATER) => assert_eq!(saved.unwrap_err().code, ErrorCode::Unavailable),
+        _ = repeat(&mut scene.server, lost) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_part_of_a_long_read_from_log_that_a_later_owner_may_lack_is_read_again() {
+    for (flags, again) in [(Pages::NOT_DURABLE, 1), (0, 0)] {
+        let read_connections = ReadConnections::PerTenant;
+        let mut scene = Scene::with(ClientOptions { read_connections, ..Default::default() }).await;
+        let (tenant, pages) = (scene.tenant.clone(), Vec::from_iter((0..=256).map(PageNo)));
+        let at = Position { lsn: Lsn(5), generation: Generation(1) };
+        let script = async {
+            let mut parts = [scene.server.next().await, scene.server.next().await];
+            let is_last =
+                |it: &Operation| matches!(it, Operation::Read { pages, .. } if pages.len() == 1);
+            parts.sort_by_key(|part| is_last(&part.operation));
+            parts[0].serve_with(1, flags);
+            // One connection carries all reads, so this one ends after the client has taken that part.
+            let barrier = async { scene.server.next().await.serve(1) };
+            tokio::join!(scene.tenant.read_page(at, PageNo(0)), barrier).0.unwrap();
+            parts[1].serve(2);
+            loop {
+                let asked = scene.server.next().await;
+                assert_eq!(asked.target.generation, Generation(2));
+                asked.serve(2);
+            }
+        };
+        tokio::select! {
+            batch = soon(tenant.read(at, &pages)) => assert_eq!(batch.unwrap().retries, again),
+            () = script => {}
+        }
+    }
+}
