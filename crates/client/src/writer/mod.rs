@@ -35,7 +35,11 @@ pub use state::{OnProgress, WriterOptions};
 /// its waits have no deadline; [`LogWriter::trouble`] tells what is holding them up.
 ///
 /// It fails for good if the server's log is not the one that it wrote (`conflict`: there is a
-/// second writer), or on another error that cannot be retried, such as the tenant's deletion.
+/// second writer), if the tenant is deleted, or if its log is `invalid`.
+///
+/// `unauthorized` and `corrupt` may pass, as when a token is renewed. A call that is waiting returns
+/// such a refusal, but the writer keeps its log and goes on trying. So repeat the wait, and not an
+/// append that was taken.
 ///
 /// Dropping it stops the resending, so whatever is not durable by then may be lost.
 ///

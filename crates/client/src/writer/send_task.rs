@@ -24,6 +24,8 @@ const APPEND_WAIT: Duration = Duration::from_secs(2);
 const DURABILITY_WAIT: Duration = Duration::from_secs(10);
 /// How long after its wait a request is given up, on a connection that still answers pings.
 const GRACE: Duration = Duration::from_secs(30);
+/// How often a request is repeated after a refusal that only a person is likely to end.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
 /// With no wait, this reads the marks.
 pub(super) const READ_MARKS: Operation = Operation::Watch { durable_above: Lsn(0) };
@@ -46,6 +48,8 @@ pub(super) struct SendTask {
     state: Arc<WriterState>,
     /// Whether the next request might reach another attachment than the one last heard from.
     in_doubt: bool,
+    /// Whether a request has been `invalid` since the log last moved on.
+    was_invalid: bool,
     retries: u32,
 }
 
@@ -57,7 +61,7 @@ impl Drop for SendTask {
 
 impl SendTask {
     pub fn new(tenant: Tenant, state: Arc<WriterState>) -> Self {
-        SendTask { tenant, state, in_doubt: false, retries: 0 }
+        SendTask { tenant, state, in_doubt: false, was_invalid: false, retries: 0 }
     }
 
     /// Keeps one append in flight for as long as there is log that the server lacks.
@@ -122,24 +126,29 @@ impl SendTask {
         let deadline = started + wait + GRACE;
         let owner = match self.tenant.owner(deadline).await {
             Ok(owner) => owner,
-            Err(error) => return self.note(error),
+            Err(error) => return self.note(error).await,
         };
         let timing = Timing { began: started, started, wait, deadline };
         match ask_for_marks(&self.tenant, &owner, operation, timing).await {
             Ok(marks)
             | Err(Setback::Refused(Error { code: ErrorCode::Conflict, .. }, Some(marks))) => {
                 self.state.set_trouble(None);
-                let is_news = self.state.observe(marks)?;
+                let is_news = match self.state.observe(marks) {
+                    Err(error) if error.code == ErrorCode::Corrupt => {
+                        return self.note(error).await;
+                    }
+                    is_news => is_news?,
+                };
                 if std::mem::take(&mut self.in_doubt) {
                     return Ok(());
                 }
                 if is_news {
-                    self.retries = 0;
+                    (self.retries, self.was_invalid) = (0, false);
                     return Ok(());
                 }
             }
-            Err(Setback::Refused(error, _) | Setback::Astray(error)) => self.note(error)?,
-            Err(Setback::TimedOut) => self.note(late(&owner))?,
+            Err(Setback::Refused(error, _) | Setback::Astray(error)) => self.note(error).await?,
+            Err(Setback::TimedOut) => self.note(late(&owner)).await?,
         }
         // A writer takes no turns: the reads ahead of it might be waiting for its log.
         self.tenant.pause(&owner, self.retries, started, false).await;
@@ -147,12 +156,20 @@ impl SendTask {
         Ok(())
     }
 
-    fn note(&mut self, error: Error) -> Result<(), Error> {
-        if !error.code.is_retryable() {
+    /// Fails only if no later request could save the log, since the writer then lets go of it.
+    async fn note(&mut self, error: Error) -> Result<(), Error> {
+        let may_pass = matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt);
+        // An append that is garbled in transit may be malformed, so it takes two to be believed.
+        let may_be_garbled =
+            error.code == ErrorCode::Invalid && !std::mem::replace(&mut self.was_invalid, true);
+        if !(error.code.is_retryable() || may_pass || may_be_garbled) {
             return Err(error);
         }
         self.in_doubt |= error.code != ErrorCode::Overloaded;
-        self.state.set_trouble(Some(error));
+        self.state.set_trouble(Some(error.clone()));
+        if may_pass {
+            self.state.refuse(error, REFUSAL_PAUSE).await;
+        }
         Ok(())
     }
 }

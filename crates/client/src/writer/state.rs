@@ -3,15 +3,18 @@
 //!
 //! Every change goes through [`WriterState::change`], which keeps the budget's accounts, asks for a
 //! flush when memory calls for one, and wakes only those who have something new to do. A writer
-//! that has failed stays failed, and holds no log.
+//! that has failed stays failed, and holds no log. A refusal that may pass ends only the waits that
+//! had begun before it came.
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_protocol::wire::{Marks, Operation};
 use tidewell_types::{Entry, Error, Mark};
 use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use super::budget::{LogBudget, Share};
 use super::resend_buffer::{NextAction, Progress, ResendBuffer};
@@ -59,24 +62,36 @@ pub(super) struct WriterState {
     unsent: Notify,
     /// Wakes the task that sees to durability.
     action_changed: Notify,
+    /// Wakes a task that pauses after a refusal, because the user has begun to wait.
+    awaited: Notify,
 }
 
 struct Guarded {
     buffer: ResendBuffer,
     failure: Option<Error>,
     trouble: Option<Error>,
+    /// The last refusal that may pass, and how many have come.
+    refusal: Option<Error>,
+    refusals: u64,
 }
 
 impl WriterState {
     pub fn new(buffer: ResendBuffer, options: WriterOptions) -> Self {
         WriterState {
-            guarded: Mutex::new(Guarded { buffer, failure: None, trouble: None }),
+            guarded: Mutex::new(Guarded {
+                buffer,
+                failure: None,
+                trouble: None,
+                refusal: None,
+                refusals: 0,
+            }),
             capacity_bytes: options.capacity_bytes.max(1),
             share: Share::of(options.budget.unwrap_or_else(|| LogBudget::new(usize::MAX))),
             on_progress: Mutex::new(options.on_progress),
             progressed: Notify::new(),
             unsent: Notify::new(),
             action_changed: Notify::new(),
+            awaited: Notify::new(),
         }
     }
 
@@ -124,11 +139,13 @@ impl WriterState {
     }
 
     pub async fn push<D: AsRef<[u8]>>(&self, entries: &[Entry<D>]) -> Result<(), Error> {
+        let mut refusals = None;
         loop {
             let (own, shared) = (self.progressed.notified(), self.share.room().notified());
             if self.try_push(entries)? {
                 return Ok(());
             }
+            self.go_on_waiting(&self.guarded.lock(), &mut refusals)?;
             tokio::select! { biased; () = own => {} () = shared => {} }
         }
     }
@@ -144,6 +161,7 @@ impl WriterState {
 
     /// Waits until `reached` holds, or the writer has failed short of it.
     pub async fn wait(&self, reached: impl Fn(&Progress) -> bool) -> Result<Progress, Error> {
+        let mut refusals = None;
         loop {
             let progressed = self.progressed.notified();
             {
@@ -152,10 +170,32 @@ impl WriterState {
                 if reached(&progress) {
                     return Ok(progress);
                 }
-                guarded.failure.clone().map_or(Ok(()), Err)?;
+                self.go_on_waiting(&guarded, &mut refusals)?;
             }
             progressed.await;
         }
+    }
+
+    /// Fails if the writer has failed, or has been refused since this wait first called.
+    fn go_on_waiting(&self, guarded: &Guarded, refusals: &mut Option<u64>) -> Result<(), Error> {
+        if refusals.is_none() && guarded.refusals > 0 {
+            self.awaited.notify_waiters();
+        }
+        let has_come = guarded.refusals > *refusals.get_or_insert(guarded.refusals);
+        let refusal = guarded.refusal.as_ref().filter(|_| has_come);
+        guarded.failure.as_ref().or(refusal).cloned().map_or(Ok(()), Err)
+    }
+
+    /// Ends the user's waits with a refusal that may pass. Then pauses, until the user waits again.
+    pub async fn refuse(&self, refusal: Error, longest_pause: Duration) {
+        let awaited = self.awaited.notified();
+        {
+            let mut guarded = self.guarded.lock();
+            guarded.refusal = Some(refusal);
+            guarded.refusals += 1;
+        }
+        self.progressed.notify_waiters();
+        _ = timeout(longest_pause, awaited).await;
     }
 
     /// Waits until there is log that the server is not believed to hold.

@@ -319,3 +319,55 @@ async fn a_long_append_comes_on_another_connection_than_a_short_one() {
     let long = scene.server.next_work(known).await.appends(1, last);
     assert_ne!(long.connection, short.connection);
 }
+
+#[tokio::test]
+async fn a_writer_keeps_its_log_through_a_refusal_that_passes() {
+    for refusal in [Error::unauthorized("expired"), Error::corrupt("the index is damaged")] {
+        let mut scene = Scene::new().await;
+        let writer = open(&mut scene).await;
+        ingest(&writer, &mut scene.server, 2).await.refuse(refusal.clone());
+        let refuse = async {
+            loop {
+                scene.server.next().await.refuse(refusal.clone());
+            }
+        };
+        tokio::select! {
+            saved = soon(writer.flush()) => assert_eq!(saved.unwrap_err().code, refusal.code),
+            () = refuse => {}
+        }
+        assert_eq!(writer.progress().held_bytes, 2 * ENTRY_BYTES);
+
+        // The refusal has passed, and the server has restarted meanwhile. Nobody calls the writer.
+        let restarted = marks(2, EMPTY, EMPTY);
+        let resent = scene.server.next_work(restarted).await.appends(0, 2);
+        resent.tell(marks(2, mark(2), mark(2)));
+        assert_eq!(soon(writer.flush()).await.map(|saved| saved.lsn), Ok(Lsn(2)));
+    }
+}
+
+#[tokio::test]
+async fn an_append_that_was_garbled_into_nonsense_is_sent_again_and_an_invalid_one_is_not() {
+    let mut scene = Scene::new().await;
+    let writer = open(&mut scene).await;
+    let (empty, first) = (marks(1, EMPTY, EMPTY), marks(1, mark(1), EMPTY));
+    writer.append(&entry(1)).await.unwrap();
+    scene.server.next().await.appends(0, 1).refuse(Error::invalid("malformed"));
+    tokio::select! {
+        again = scene.server.next_work(empty) => again.appends(0, 1).tell(first),
+        stopped = writer.wait_ingested(Lsn(1)) => panic!("{stopped:?}"),
+    }
+    soon(writer.wait_ingested(Lsn(1))).await.unwrap();
+
+    writer.append(&entry(2)).await.unwrap();
+    let refuse = async {
+        loop {
+            scene.server.next_work(first).await.appends(1, 2).refuse(Error::invalid("too far"));
+        }
+    };
+    tokio::select! {
+        stopped = soon(writer.wait_ingested(Lsn(2))) => {
+            assert_eq!(stopped.unwrap_err().code, ErrorCode::Invalid);
+        }
+        () = refuse => {}
+    }
+}

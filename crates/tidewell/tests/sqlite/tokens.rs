@@ -57,9 +57,11 @@ async fn a_connection_whose_token_ran_out_carries_on_once_the_file_is_renewed() 
     shell.ok("PRAGMA synchronous=NORMAL; BEGIN; UPDATE t SET n = n + 100;").await;
     rig.restart(tidewell_local::Node::Server(0)).await;
     assert!(shell.run("COMMIT;").await.is_err());
+    assert!(shell.ok("PRAGMA tidewell_error;").await.contains("may or may not have happened"));
     shell.fails("SELECT n FROM t;", REFUSED).await;
 
     issue(&rig, "token", Scope::Write(shop), AN_HOUR);
     sleep(Duration::from_secs(2)).await;
-    assert_eq!(shell.ok("UPDATE t SET n = n + 1; SELECT n FROM t;").await, "1");
+    // The writer has kept its log, so the commit that was in doubt takes effect, and only once.
+    assert_eq!(shell.ok("UPDATE t SET n = n + 1; SELECT n FROM t;").await, "101");
 }
