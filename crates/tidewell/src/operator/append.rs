@@ -2,18 +2,20 @@
 //!
 //! It ends only once they are durable: until then the writer must be there to send them again.
 
+use std::fmt::Display;
 use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use clap::ArgGroup;
-use tidewell_client::WriterOptions;
+use serde_json::json;
+use tidewell_client::{Tenant, WriterOptions};
 use tidewell_protocol::http::JsonEntry;
-use tidewell_types::{Change, Entry, Lsn, PageNo, TenantName};
+use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, Mark, PageNo, TenantName};
 
 use super::connect::Connect;
-use crate::output::doing;
+use crate::output::{doing, say};
 
 #[derive(clap::Args)]
 #[command(group = ArgGroup::new("what").required(true))]
@@ -58,11 +60,50 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let saving = doing("appending", saving);
     let Ok(saved) = tokio::time::timeout(args.connect.patience(), saving).await else {
-        let why = writer.trouble().map_or("no answer".into(), |why| why.to_string());
-        bail!("the entries may or may not be saved ({why}); look at `tidewell tenant show`");
+        return Err(in_doubt(writer.trouble().map_or("no answer".into(), |why| why.to_string())));
     };
-    let text = format!("{} is durable up to position {}", args.tenant, saved?.lsn);
-    args.connect.format.print(&tenant.state().await?, text)
+    let end = writer.progress().appended;
+    match saved {
+        Ok(_) => {}
+        Err(rival) if rival.code == ErrorCode::Conflict => settle(&tenant, end, rival).await?,
+        Err(error) => return Err(error.into()),
+    }
+    let text = format!("{} is durable up to position {}", args.tenant, end.lsn);
+    if !args.connect.format.json {
+        return say(text);
+    }
+    // Whoever is told of a failure may append the entries again, so nothing fails from here on.
+    match tenant.state().await {
+        Ok(state) => args.connect.format.print(&state, text),
+        Err(_) => {
+            let known = json!({"tenant": args.tenant, "durable_lsn": end.lsn, "durable_digest": end.digest});
+            args.connect.format.print(&known, text)
+        }
+    }
+}
+
+/// Succeeds if the rival that has stopped the writer built on the log through `end`.
+async fn settle(tenant: &Tenant, end: Mark, rival: Error) -> Result<()> {
+    match tenant.save(end).await {
+        Ok(_) => return Ok(()),
+        Err(error) if error.code != ErrorCode::Conflict => return Err(in_doubt(error)),
+        Err(_) => {}
+    }
+    // A server remembers only its recent marks, so a log that is longer may yet hold these entries.
+    match tenant.marks().await {
+        Ok(marks) if marks.ingested.lsn <= end.lsn && marks.ingested != end => Err(rival.into()),
+        _ => Err(in_doubt(rival)),
+    }
+}
+
+fn in_doubt(why: impl Display) -> anyhow::Error {
+    anyhow!("the entries may or may not be saved ({why}); look at `tidewell tenant show`")
+}
+
+/// Two changes that cancel out, and make an entry's digest unlike that of any other writer's.
+fn signature(page: PageNo) -> Result<[(PageNo, Change); 2]> {
+    let value = getrandom::u64().map_err(|why| anyhow!("no random number: {why}"))?;
+    Ok([value, value.wrapping_neg()].map(|value| (page, Change::Add { offset: 0, value })))
 }
 
 impl Args {
@@ -76,8 +117,15 @@ impl Args {
             Args { image: Some(file), .. } => Change::Image { data: read(file)?.into() },
             _ => bail!("give one of --file, --patch, --shift, --add and --image"),
         };
-        let lsn = self.lsn.unwrap_or(Lsn(newest.0.saturating_add(1)));
-        Ok(vec![Entry { lsn, changes: vec![(self.page.context("give --page")?, change)] }])
+        let page = self.page.context("give --page")?;
+        // Two commands that choose the same position must not take each other's entry for their own.
+        // Equal entries for a position that the user has named are one entry.
+        let (lsn, mut changes) = match self.lsn {
+            Some(lsn) => (lsn, Vec::new()),
+            None => (Lsn(newest.0.saturating_add(1)), signature(page)?.into()),
+        };
+        changes.push((page, change));
+        Ok(vec![Entry { lsn, changes }])
     }
 }
 

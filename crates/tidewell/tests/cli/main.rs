@@ -1,5 +1,6 @@
 //! The binary, run as a user runs it.
 
+mod append;
 mod browser;
 mod bucket;
 mod commands;

@@ -1,0 +1,107 @@
+//! `tidewell append` succeeds if its own entries are durable, and only then.
+
+use std::fs::File;
+use std::io::Write;
+
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use futures::future::join_all;
+use serde_json::json;
+use tidewell_client::{Client, ClientOptions};
+use tidewell_emulator::{Control, Hold, Method};
+use tidewell_local::Node;
+use tidewell_protocol::http::Route;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Command;
+use tokio::task::{JoinSet, spawn_blocking};
+
+use crate::shell::{FOR_EVER, Shell, Site};
+
+#[tokio::test]
+async fn an_append_does_not_take_a_rivals_equal_entry_for_its_own() {
+    let Site { shell, dir, .. } = &Site::new(1).await;
+    shell.text("tenant create a").await;
+    let pipe = dir.path().join("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe).status().await.unwrap().success());
+    // The command opens its input once it has found the end of the log.
+    let slow = shell.spawn(&format!("append a --page 7 --image {}", pipe.display()));
+    let mut input = spawn_blocking(|| File::create(pipe).unwrap()).await.unwrap();
+    assert!(shell.run("append a --page 7 --image -", &[1; 8192]).await.status.success());
+    input.write_all(&[1; 8192]).unwrap();
+    drop(input);
+
+    let confirmed = 1 + u64::from(slow.wait_with_output().await.unwrap().status.success());
+    assert_eq!(shell.json("tenant show a").await["durable_lsn"], confirmed);
+}
+
+#[tokio::test]
+async fn every_addition_that_is_confirmed_is_counted() {
+    let Site { shell, .. } = &Site::new(1).await;
+    shell.text("tenant create a").await;
+    let mut confirmed = 0;
+    for _ in 0..10 {
+        let runs = join_all([(); 4].map(|()| shell.run("append a --page 1 --add 1", b""))).await;
+        confirmed += runs.iter().filter(|run| run.status.success()).count();
+    }
+    let mut counter = vec![0; 8192];
+    counter[0] = confirmed as u8;
+    assert!(confirmed >= 10 && shell.bytes("get a 1").await == counter, "{confirmed} confirmed");
+}
+
+/// A shell whose controller gives the route of `a` as `change` makes it of the true one.
+async fn misled(site: &Site, change: impl FnOnce(Route) -> Route) -> Shell {
+    let client = Client::new(&site.cluster.url(), ClientOptions::default()).unwrap();
+    let route = client.with_deadline(FOR_EVER).route(&"a".parse().unwrap()).await.unwrap();
+    let paths = Router::new()
+        .route("/v1/servers", get(Json(json!([]))))
+        .route("/v1/routes", post(Json(vec![change(route)])));
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let shell = Shell::at(&format!("http://{}", door.local_addr().unwrap()));
+    tokio::spawn(axum::serve(door, paths).into_future());
+    shell
+}
+
+#[tokio::test]
+async fn an_append_that_is_durable_succeeds_though_its_server_answers_nothing_more() {
+    let site = Site::new(1).await;
+    site.shell.text("tenant create a").await;
+    let shell = misled(&site, |route| Route { url: "http://127.0.0.1:1".into(), ..route }).await;
+    assert!(shell.text("append a --page 7 --patch one").await.contains("up to position 1"));
+    assert_eq!(shell.json("append a --page 7 --patch two").await["durable_lsn"], 2);
+}
+
+/// Passes connections on to `server` until `work` ends, and then cuts them.
+async fn relaying<T>(door: &TcpListener, server: &str, work: impl Future<Output = T>) -> T {
+    let mut connections = JoinSet::new();
+    let relay = async {
+        loop {
+            let (mut near, _) = door.accept().await.unwrap();
+            let mut far = TcpStream::connect(server).await.unwrap();
+            connections.spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        }
+    };
+    let outcome = tokio::select! { outcome = work => outcome, never = relay => never };
+    connections.shutdown().await;
+    outcome
+}
+
+#[tokio::test]
+async fn an_append_succeeds_if_another_writer_built_on_it_while_its_answer_was_lost() {
+    let site @ Site { cluster, .. } = &Site::new(1).await;
+    site.shell.text("tenant create a").await;
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = door.local_addr().unwrap().to_string();
+    let shell = misled(site, |route| Route { address, ..route }).await;
+    let server = cluster.address_of(Node::Server(0)).unwrap();
+    let store = Control::new(&cluster.url_of(Node::Emulator)).unwrap();
+    let commits = store.hold(Hold::before(Method::Put, "indexes/")).await.unwrap();
+
+    let first = shell.spawn("append a --page 7 --add 1 --timeout 2m");
+    relaying(&door, &server, store.wait_until_held(commits, 1)).await.unwrap();
+    store.release(commits).await.unwrap();
+    site.shell.text("append a --page 7 --add 1").await;
+    let first = relaying(&door, &server, first.wait_with_output()).await.unwrap();
+    assert!(first.status.success(), "{}", String::from_utf8_lossy(&first.stderr));
+    assert_eq!(site.shell.bytes("get a 7").await[0], 2);
+}
