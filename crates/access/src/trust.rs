@@ -1,17 +1,89 @@
 //! Whose certificates are believed.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use rustls::RootCertStore;
+use parking_lot::Mutex;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::{DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 use tidewell_net::Network;
 
 use crate::files::{KeyError, read_pem};
 
 /// A network that speaks only TLS, and only to those whom an authority in this file has certified.
+///
+/// The file is read again before a certificate is refused, so a process that runs on, such as a
+/// writer with unsaved log, takes up a new authority.
 pub fn trusting(authorities: &Path) -> Result<Network, KeyError> {
+    let known = Mutex::new(read_verifier(authorities)?);
+    let path = std::path::absolute(authorities).unwrap_or_else(|_| authorities.into());
+    Ok(Network::default().with_tls(Some(Arc::new(Authorities { path, known })))?)
+}
+
+fn read_verifier(path: &Path) -> Result<Arc<WebPkiServerVerifier>, KeyError> {
     let mut roots = RootCertStore::empty();
-    for certificate in read_pem(authorities, "a certificate")? {
+    for certificate in read_pem(path, "a certificate")? {
         roots.add(certificate)?;
     }
-    Ok(Network::default().with_tls(Some(roots))?)
+    WebPkiServerVerifier::builder_with_provider(roots.into(), default_provider().into())
+        .build()
+        .map_err(|_| KeyError::Contents(path.into(), "a certificate"))
+}
+
+/// Leaves every judgement to the standard verifier, and replaces only the authorities that it has.
+#[derive(Debug)]
+struct Authorities {
+    path: PathBuf,
+    known: Mutex<Arc<WebPkiServerVerifier>>,
+}
+
+impl Authorities {
+    fn known(&self) -> Arc<WebPkiServerVerifier> {
+        self.known.lock().clone()
+    }
+}
+
+impl ServerCertVerifier for Authorities {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        intermediates: &[CertificateDer],
+        name: &ServerName,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let verify = |by: &WebPkiServerVerifier| {
+            by.verify_server_cert(certificate, intermediates, name, ocsp, now)
+        };
+        verify(&self.known()).or_else(|refusal| {
+            // A file that is being rewritten must not replace authorities that are still good.
+            let fresh = read_verifier(&self.path).map_err(|_| refusal)?;
+            verify(&fresh).inspect(|_| *self.known.lock() = fresh.clone())
+        })
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.known().verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        self.known().verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.known().supported_verify_schemes()
+    }
 }

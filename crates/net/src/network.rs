@@ -4,7 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use rustls::{ClientConfig, RootCertStore};
+use rustls::ClientConfig;
+use rustls::client::danger::ServerCertVerifier;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
@@ -32,9 +33,12 @@ impl Network {
     }
 
     /// The same network, on which every connection and every HTTP call that is made uses TLS. It
-    /// trusts these authorities, or without them the machine's.
-    pub fn with_tls(self, roots: Option<RootCertStore>) -> Result<Network, rustls::Error> {
-        Ok(Network { tls: Some(Arc::new(client_config(roots)?)), ..self })
+    /// trusts whom `verifier` does, or without one the machine's authorities.
+    pub fn with_tls(
+        self,
+        verifier: Option<Arc<dyn ServerCertVerifier>>,
+    ) -> Result<Network, rustls::Error> {
+        Ok(Network { tls: Some(Arc::new(client_config(verifier)?)), ..self })
     }
 
     /// Whether it has come from [`Network::with_tls`].

@@ -4,9 +4,10 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::ServerName;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ServerConfig};
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::io::{BufReader, Empty, empty};
 use tokio::net::TcpStream;
@@ -25,11 +26,13 @@ type Transport = BufReader<Either<Stream, Empty>>;
 #[derive(Debug)]
 pub struct Session(pub(crate) TlsStream<Transport>);
 
-pub(crate) fn client_config(roots: Option<RootCertStore>) -> Result<ClientConfig, rustls::Error> {
+pub(crate) fn client_config(
+    verifier: Option<Arc<dyn ServerCertVerifier>>,
+) -> Result<ClientConfig, rustls::Error> {
     let builder = ClientConfig::builder_with_provider(default_provider().into());
     let builder = builder.with_safe_default_protocol_versions()?;
-    let builder = match roots {
-        Some(roots) => builder.with_root_certificates(roots),
+    let builder = match verifier {
+        Some(verifier) => builder.dangerous().with_custom_certificate_verifier(verifier),
         None => builder.with_platform_verifier()?,
     };
     Ok(builder.with_no_client_auth())

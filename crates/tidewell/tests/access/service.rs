@@ -114,3 +114,26 @@ async fn a_client_gives_its_token_to_nobody_whom_its_authority_has_not_certified
     let http = Network::default().http(&HttpOptions::default()).unwrap();
     assert_eq!(http.send(http.get(&plain)).await.unwrap().status(), 200);
 }
+
+#[tokio::test]
+async fn a_running_client_takes_up_an_authority_that_is_added_to_its_file() {
+    let (rig, dir) = (Rig::start().await, scratch());
+    let former = Keyring::at(dir.path());
+    former.generate().unwrap();
+    let (file, address) = (former.authority(), rig.cluster.address_of(SERVER).unwrap());
+    let network = trusting(&file).unwrap();
+    let options = ClientOptions {
+        network: network.clone(),
+        credentials: rig.cluster.credentials(),
+        ..Default::default()
+    };
+    let client = Client::new(&rig.cluster.url(), options).unwrap();
+    assert!(network.connect(&address).await.is_err());
+
+    let both = [&file, &rig.keyring().authority()].map(|path| std::fs::read(path).unwrap());
+    std::fs::write(&file, both.concat()).unwrap();
+    network.connect(&address).await.unwrap();
+    // A file that is being rewritten takes no authority away.
+    std::fs::write(&file, "").unwrap();
+    client.with_deadline(PATIENCE).servers().await.unwrap();
+}
