@@ -12,6 +12,16 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### Clients
 
+- [A new handle took a deleted tenant or a replaced owner for the present one](bug-a-new-handle-believed-a-stale-route.md)
+- [A long read returned halves of two histories](bug-a-long-read-mixed-two-histories.md)
+- [The Python example returned another page after Ctrl-C](bug-python-returned-another-page.md)
+- [`tidewell append` confirmed entries that it had not written, and failed for some that it had](bug-append-took-a-rivals-entry-for-its-own.md)
+- [An append that was garbled in transit was saved](bug-a-garbled-append-was-saved.md)
+- [A delayed deletion that named no incarnation deleted the next tenant](bug-a-late-deletion-deleted-the-next-tenant.md)
+- [The library's writer dropped its unsaved log on a refusal that passed](bug-the-writer-dropped-its-log-on-a-passing-refusal.md)
+- [Clients read the certificate authority only once](bug-the-authority-was-read-only-once.md)
+- [A client with one URL waited for its whole deadline at a frozen leader](bug-a-call-waited-at-a-frozen-leader.md)
+
 ### The controller
 
 ### SQLite

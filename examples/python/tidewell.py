@@ -10,6 +10,7 @@ That creates the tenant, so on a cluster with keys TIDEWELL_TOKEN must be an adm
 TIDEWELL_TLS_CA names the authorities to trust.
 """
 
+import contextlib
 import http.client
 import json
 import os
@@ -27,7 +28,7 @@ from xxh3 import xxh3_64
 
 PAGE_BYTES = 8192
 GREETING = b"TIDEWELL" + struct.pack("<I", 1)
-READ, APPEND, FLUSH, WATCH, TOKEN, REFUSED = 0x02, 0x03, 0x04, 0x05, 0x06, 0xFF
+READ, FLUSH, WATCH, TOKEN, CHECKED_APPEND, REFUSED = 0x02, 0x04, 0x05, 0x06, 0x07, 0xFF
 ABOVE_DURABLE = 0b10
 WAIT_MS = 2000
 RETRYABLE = ("not_yet_ingested", "unavailable", "overloaded", "moved")
@@ -74,13 +75,15 @@ def _marks(body):
 class Tenant:
     """One tenant, wherever it is served. Requests are retried for `patience` seconds.
 
-    `authorities` is a file of certificates. To renew the token, set `token`.
+    `authorities` is a file of certificates, which is read again after a failure. To renew
+    the token, set `token`.
     """
 
     def __init__(self, controller, name, create=False, token=None, authorities=None, patience=60):
         self.token, self.tls = token, ssl.create_default_context(cafile=authorities)
         self.url, self.name, self.patience = f"{controller}/v1/tenants/{name}", name, patience
         self.route = self.socket = None
+        self.authorities, self.last_id = authorities, 0
         self.answered_in = 0  # The highest generation in which a server has answered.
         if create:
             self.retry(lambda: self._http("PUT", self.url))
@@ -149,11 +152,18 @@ class Tenant:
             raise ConnectionError("the server's greeting differs")
 
     def _exchange(self, kind, body):
-        if not self.socket:
-            self._connect()
-        self.socket.sendall(struct.pack("<IBQ", 9 + len(body), kind, 1) + body)
-        length, kind, _id = struct.unpack("<IBQ", self._receive(13))
-        return kind, self._receive(length - 9)
+        try:
+            if not self.socket:
+                self._connect()
+            self.last_id += 1
+            self.socket.sendall(struct.pack("<IBQ", 9 + len(body), kind, self.last_id) + body)
+            length, kind, answered = struct.unpack("<IBQ", self._receive(13))
+            if answered not in (self.last_id, 0):  # With id 0, the server says why it is closing.
+                raise ConnectionError("the answer is another request's")
+            return kind, self._receive(length - 9)
+        except BaseException:  # Ctrl-C too: what is left of this answer must not pass for the next.
+            self.close()
+            raise
 
     def _receive(self, count):
         data = self.stream.read(count)
@@ -200,7 +210,10 @@ class Tenant:
                     if final or time.monotonic() > deadline:
                         self.close()
                         raise
-            self.close()  # An answer that comes late must not be taken for the next request's.
+            self.close()
+            if self.authorities:
+                with contextlib.suppress(OSError):
+                    self.tls = ssl.create_default_context(cafile=self.authorities)
             time.sleep(random.uniform(0.02, 0.1))
             steps = [self._look_up, attempt] if self.route else [attempt]
 
@@ -212,19 +225,37 @@ class Writer:
         self.tenant = tenant
         self.unsaved = []  # Rule 4: each entry above `durable`, and the mark at its end.
         self.durable = self.sent = tenant.retry(self._inherit)
+        self.in_doubt = None  # The changes of the last append, if it raised and may have been applied.
 
     def append(self, *changes):
-        """Adds an entry, and returns its position once it can be read. It is not saved yet."""
-        last = self._last()
-        entry = struct.pack("<QI", last.lsn + 1, len(changes)) + b"".join(changes)
-        self.unsaved.append((Mark(last.lsn + 1, xxh3_64(entry, last.digest)), entry))
-        try:
-            self.tenant.retry(self._send)
-        except Refused as error:
-            if error.code == "invalid":  # It was not applied, and never can be.
-                self.unsaved.pop()
-            raise
-        return last.lsn + 1
+        """Adds an entry, and returns its position once it can be read. It is not saved yet.
+
+        If this raises and leaves `in_doubt` set, the entry may have been applied, and any later call
+        sends it again. An append of the same changes is then taken for a repeat, and adds nothing.
+        """
+        may_have_arrived = changes == self.in_doubt
+        if not may_have_arrived:
+            last = self._last()
+            entry = struct.pack("<QI", last.lsn + 1, len(changes)) + b"".join(changes)
+            mark = Mark(last.lsn + 1, xxh3_64(entry, last.digest))
+            self.in_doubt = changes
+            self.unsaved += [(mark, entry)]
+
+        def attempt():
+            nonlocal may_have_arrived
+            try:
+                self._send()
+            except Refused as error:
+                if error.code == "invalid" or error.code == "unauthorized" and not may_have_arrived:
+                    self.unsaved.pop()  # It was not applied, and must not go with the next.
+                    self.in_doubt = None
+                raise
+            finally:
+                may_have_arrived = True
+
+        self.tenant.retry(attempt)
+        lsn, self.in_doubt = self._last().lsn, None
+        return lsn
 
     def flush(self):
         """Returns once every entry is durable."""
@@ -253,8 +284,8 @@ class Writer:
 
     def _send(self):
         while self.sent != self._last():
-            entry = next(entry for mark, entry in self.unsaved if mark.lsn > self.sent.lsn)
-            self._ask(APPEND, struct.pack("<QQ", *self.sent) + entry)
+            end, entry = next(it for it in self.unsaved if it[0].lsn > self.sent.lsn)
+            self._ask(CHECKED_APPEND, struct.pack("<QQQ", *self.sent, end.digest) + entry)
 
     def _ask(self, kind, rest):
         """Makes a request, and believes the marks that come back only if they are ours (rule 5)."""

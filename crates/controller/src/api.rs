@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::header::LOCATION;
-use axum::http::{Method, Uri};
+use axum::http::header::{HOST, LOCATION};
+use axum::http::{HeaderMap, Method, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get, post, put};
 use axum::{Extension, Json, Router};
@@ -169,10 +169,29 @@ async fn create(api: Shared, Named(name): Named, body: Body) -> Answer<TenantSta
     Ok(Json(api.lifecycle.create(&name, &parse(body).await?).await?))
 }
 
-async fn delete(api: Shared, Named(name): Named, uri: Uri) -> Answer<Deleted> {
+/// A request that names no incarnation may have been delayed past the tenant that its sender meant.
+/// It is redirected to the present one, so it deletes that only if the sender is still waiting.
+async fn delete(
+    api: Shared,
+    Named(name): Named,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Response, Refusal> {
     let Query(meant) = Query::<DeleteQuery>::try_from_uri(&uri).map_err(Error::invalid)?;
-    api.lifecycle.delete(&name, meant.incarnation, meant.force == Some(true)).await?;
-    Ok(Json(Deleted { tenant: name, deleted: true }))
+    let force = meant.force == Some(true);
+    if meant.incarnation.is_none() {
+        let present = api.lifecycle.incarnation_to_delete(&name).await?;
+        // The sender has reached this host, and sends its token to no other.
+        let host = headers.get(HOST).and_then(|host| host.to_str().ok());
+        let base = match api.url.split_once("://").zip(host) {
+            Some(((scheme, _), host)) => format!("{scheme}://{host}"),
+            None => api.url.clone(),
+        };
+        let force = if force { "&force=true" } else { "" };
+        return Ok(moved_to(format!("{base}{}?incarnation={present}{force}", uri.path())));
+    }
+    api.lifecycle.delete(&name, meant.incarnation, force).await?;
+    Ok(Json(Deleted { tenant: name, deleted: true }).into_response())
 }
 
 async fn migrate(api: Shared, Named(name): Named, body: Body) -> Answer<TenantState> {

@@ -74,6 +74,15 @@ impl Lifecycle {
         }
     }
 
+    /// Which tenant a deletion that names none is about.
+    pub(crate) async fn incarnation_to_delete(
+        &self,
+        name: &TenantName,
+    ) -> Result<Incarnation, Error> {
+        let deadline = Instant::now() + self.timing.operation;
+        self.ledger.wait_for(name, deadline, |it| it.incarnation_to_delete(name)).await
+    }
+
     /// Answers once the tombstone is in the store. Another tenant than is `meant` is spared.
     pub(crate) async fn delete(
         &self,

@@ -57,6 +57,7 @@ pub struct TargetQuery {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 pub struct DeleteQuery {
     /// Which tenant of that name (0 if it has no route), so that a delayed request spares the next.
+    /// A request without it deletes nothing, and is redirected to one that names the present tenant.
     pub incarnation: Option<Incarnation>,
     /// Deletes the tenant even if its index cannot be read, which is otherwise refused as `corrupt`.
     pub force: Option<bool>,
@@ -134,6 +135,10 @@ pub struct AppendLog {
     pub prev_lsn: Lsn,
     /// The digest that they continue, if the caller wants it checked.
     pub prev_digest: Option<Digest>,
+    /// The digest that they must lead to, so that entries which were garbled in transit are refused.
+    /// It needs `prev_digest`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub end_digest: Option<Digest>,
     /// The entries.
     pub entries: Vec<JsonEntry>,
 }

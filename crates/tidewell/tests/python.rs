@@ -4,6 +4,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use tempfile::TempDir;
+use tidewell_access::Keyring;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_local::{Cluster, Node, Options};
 use tidewell_protocol::http::Migrate;
@@ -148,4 +149,113 @@ async fn it_takes_no_route_or_position_of_an_earlier_incarnation_for_the_present
     let (cluster, _dir) = launch(false).await;
     let output = python().args(["-c", WITH_OLD_RECORDS, &cluster.url()]).output().await.unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+}
+
+/// Runs `script` on a new tenant, with a `writer` and a `reader` of their own connections.
+async fn assert_passes(script: &str) {
+    const PRELUDE: &str = r#"
+import sys
+from tidewell import *
+
+class Faulty(Tenant):
+    """Raises `fault` once, in place of the next answer."""
+    fault = None
+
+    def _receive(self, count):
+        fault, self.fault = self.fault, None
+        if fault:
+            raise fault
+        return super()._receive(count)
+
+def raises(kind, call, *arguments):
+    try:
+        call(*arguments)
+    except kind:
+        return
+    sys.exit(f"no {kind} was raised")
+
+reader = Faulty(sys.argv[1], "shop", create=True)
+writer = Writer(Faulty(sys.argv[1], "shop"))
+"#;
+    let (cluster, _dir) = launch(false).await;
+    let script = format!("{PRELUDE}{script}");
+    let output = python().args(["-c", &script, &cluster.url()]).output().await.unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+}
+
+#[tokio::test]
+async fn a_read_that_follows_an_interrupted_one_gets_its_own_page() {
+    let script = r#"
+writer.append(*(patch(page, 0, bytes([page])) for page in (1, 2, 3)))
+writer.flush()
+reader.read(1, 1)
+reader.fault = KeyboardInterrupt()
+raises(KeyboardInterrupt, reader.read, 1, 1)
+assert [reader.read(1, page)[0][0] for page in (2, 3)] == [2, 3]
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn an_append_that_raised_and_is_repeated_is_applied_once() {
+    let script = r#"
+for lsn, fault in enumerate([KeyboardInterrupt(), TimeoutError()], start=1):
+    writer.tenant.marks()
+    writer.tenant.fault, writer.tenant.patience = fault, 0
+    raises(type(fault), writer.append, add(0, 0, 1))
+    writer.tenant.patience = 60
+    assert writer.append(add(0, 0, 1)) == lsn
+assert writer.append(add(0, 0, 1)) == 3
+writer.flush()
+assert reader.read(reader.marks().durable.lsn, 0)[0][0] == 3
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn an_append_that_was_refused_is_not_sent_with_the_next() {
+    let script = r#"
+writer.tenant._exchange = lambda *_: (REFUSED, b"\x09\x00the token has expired")
+raises(Refused, writer.append, add(0, 0, 100))
+del writer.tenant._exchange
+assert reader.read(writer.append(add(0, 0, 1)), 0)[0][0] == 1
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn an_append_that_is_garbled_in_transit_is_sent_again() {
+    let script = r#"
+def garble_once(kind, body):
+    del writer.tenant._exchange
+    return writer.tenant._exchange(kind, body.replace(b"hello", b"jello"))
+
+writer.tenant._exchange = garble_once
+assert reader.read(writer.append(patch(7, 0, b"hello")), 7)[0].startswith(b"hello")
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn it_takes_up_an_authority_that_is_added_to_its_file() {
+    let script = r#"
+import shutil, sys
+from tidewell import *
+
+url, token, file, added = sys.argv[1:]
+
+class Renewed(Tenant):
+    def _http(self, *request):
+        shutil.copy(added, file)
+        return super()._http(*request)
+
+Renewed(url, "shop", create=True, token=open(token).read().strip(), authorities=file)
+"#;
+    let ((cluster, _dir), elsewhere) = (launch(true).await, tempfile::tempdir().unwrap());
+    let (keys, former) = (cluster.keys().unwrap(), Keyring::at(elsewhere.path()));
+    former.generate().unwrap();
+    let mut command = python();
+    command.args(["-c", script, &cluster.url()]);
+    command.args([keys.admin_token.clone(), former.authority(), keys.keyring.authority()]);
+    assert_eq!(String::from_utf8_lossy(&command.output().await.unwrap().stderr), "");
 }

@@ -26,6 +26,29 @@ impl Deletion {
 }
 
 impl Placement {
+    /// What a deletion must name to delete the present tenant: 0 for one whose index is unreadable
+    /// and that has no confirmed route. `None` while the request must wait for the record to change.
+    pub(crate) fn incarnation_to_delete(
+        &mut self,
+        name: &TenantName,
+    ) -> Result<Option<Incarnation>, Error> {
+        let record = self.record(name).filter(|record| record.life != Life::Deleted).cloned();
+        let Some(record) = record else {
+            return if self.knows(name) { Err(no_such_tenant(name)) } else { Ok(None) };
+        };
+        Ok(match record.life {
+            Life::Attaching(it) | Life::Attached(it) if self.is_confirmed(name) => Some(it),
+            _ if self.index_damage(name).is_some() => Some(Incarnation(0)),
+            Life::Deleting(it) => Some(it),
+            // Only an owner can delete it, so any server that is well may now finish the creation.
+            Life::Creating(_) if record.pin.is_some() => {
+                self.put(name, TenantRecord { pin: None, ..record });
+                None
+            }
+            _ => None,
+        })
+    }
+
     /// Takes the next step of a deletion. True once the tenant is gone, and false while the request
     /// must wait for the record to change.
     pub(crate) fn delete(

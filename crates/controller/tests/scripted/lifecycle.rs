@@ -58,7 +58,7 @@ async fn a_delete_is_answered_at_the_tombstone_and_its_purge_survives_a_restart(
     let mut rig = Rig::new(TIMELESS).await;
     let mut server = rig.add_server(0).await;
     rig.create(&mut server).await;
-    let deleting = rig.start("DELETE", TENANT, Value::Null);
+    let deleting = rig.start("DELETE", &format!("{TENANT}?incarnation=1"), Value::Null);
     let tombstone = server.expect(DELETE_PATH, Some(1)).await;
     // Until the tombstone is confirmed the tenant may live on, so it is neither routed nor denied.
     let routes = rig.ask("POST", "/v1/routes", json!(["a"])).await;
@@ -83,7 +83,7 @@ async fn a_create_that_races_a_delete_neither_revives_nor_adopts_the_old_tenant(
     let mut server = rig.add_server(0).await;
     let first = rig.start("PUT", TENANT, Value::Null);
     let attach = server.expect(ATTACH_PATH, Some(1)).await;
-    let deleting = rig.start("DELETE", TENANT, Value::Null);
+    let deleting = rig.start("DELETE", &format!("{TENANT}?incarnation=1"), Value::Null);
     // Only an owner deletes, so the creation is finished first. Its state is never told.
     attach.answer(attached(1));
     let mut unanswered = Vec::new();
@@ -208,7 +208,7 @@ async fn a_delete_that_finds_a_later_tenant_spares_it_and_says_so() {
     let rig = Rig::new(TIMELESS).await;
     let mut server = rig.add_server(0).await;
     rig.create(&mut server).await;
-    let deleting = rig.start("DELETE", TENANT, Value::Null);
+    let deleting = rig.start("DELETE", &format!("{TENANT}?incarnation=1"), Value::Null);
     server.expect(DELETE_PATH, Some(1)).await.answer(json!({"outcome": "superseded", "stored": 2}));
     // No order is raised past the index. The tenant is attached again, and its new owner is asked.
     server.attaches(3, 1).await;

@@ -142,14 +142,19 @@ pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body
     let parts = read_parts(body, MAX_LOG_BODY_BYTES).await?;
     let body_bytes = parts.iter().map(|part| part.len()).sum();
     let decode = move || {
-        let AppendLog { prev_lsn, prev_digest, entries } = parse_json(&{ parts }.concat())?;
+        let AppendLog { prev_lsn, prev_digest, end_digest, entries } =
+            parse_json(&{ parts }.concat())?;
+        // Or a repeat of an append that was applied would pass for garbled, and not for a conflict.
+        if end_digest.is_some() && prev_digest.is_none() {
+            return Err(Error::invalid("an append with end_digest needs prev_digest too"));
+        }
         let mut encoded = Vec::new();
         for entry in entries {
             Entry::try_from(entry)?.encode(&mut encoded)?;
         }
-        Ok((prev_lsn, prev_digest, encoded))
+        Ok((prev_lsn, prev_digest, end_digest, encoded))
     };
-    let (prev_lsn, prev_digest, encoded) = run_json_work(body_bytes, decode).await?;
+    let (prev_lsn, prev_digest, end_digest, encoded) = run_json_work(body_bytes, decode).await?;
     let highest = match scope {
         Scope::Admin => Lsn(u64::MAX),
         _ => highest_lsn_for_writer(prev_lsn, encoded.len()),
@@ -157,7 +162,7 @@ pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body
     asked
         .run(async |tenant, wait| {
             tenant
-                .append_up_to(highest, prev_lsn, prev_digest, None, &encoded, wait)
+                .append_up_to(highest, prev_lsn, prev_digest, end_digest, &encoded, wait)
                 .await
                 .map(Some)
         })

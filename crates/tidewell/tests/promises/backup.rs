@@ -293,7 +293,7 @@ async fn begin_creation(rig: &Rig, create: &CreateTenant) {
 async fn a_backup_from_the_middle_of_a_deletion_deletes_no_tenant_that_was_made_afterwards() {
     let rig = Rig::start(1).await;
     begin_creation(&rig, &CreateTenant::default()).await;
-    let url = format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Controller));
+    let url = format!("{}/v1/tenants/shop?incarnation=1", rig.cluster.url_of(Node::Controller));
     reqwest::Client::new().delete(url).timeout(5 * A_MOMENT).send().await.unwrap_err();
     back_up(&rig).await;
 

@@ -231,7 +231,7 @@ async fn a_deletion_of_what_is_not_created_yet_orders_nothing_that_could_outlive
     let create = CreateTenant { server: Some(ServerId(1)), ..Default::default() };
     let name = "shop".parse().unwrap();
     let late = site.kept_from(ATTACH_PATH, rig.client.create_tenant(&name, &create)).await;
-    let url = format!("{}/v1/tenants/shop", rig.cluster.url_of(Node::Controller));
+    let url = format!("{}/v1/tenants/shop?incarnation=1", rig.cluster.url_of(Node::Controller));
     reqwest::Client::new().delete(url).timeout(5 * A_MOMENT).send().await.unwrap_err();
     assert!(site.delays.borrow().kept.iter().all(|call| call.url.ends_with(ATTACH_PATH)));
 

@@ -247,3 +247,39 @@ async fn the_controller_serves_its_openapi_document_and_a_console() {
     assert_eq!(statuses, [200, 200]);
     assert!(curl.ok("GET /openapi.json", "").await["paths"].is_object());
 }
+
+#[tokio::test]
+async fn a_checked_append_that_was_garbled_is_ingested_in_no_part() {
+    let (curl, append) = (Curl::start(1).await, "POST /v1/tenants/shop/log");
+    curl.ok("PUT /v1/tenants/shop", "").await;
+    let unseeded = FIRST.replacen('{', r#"{"end_digest": "5e860b3989cdfc32","#, 1);
+    let checked = unseeded.replacen('{', r#"{"prev_digest": "0000000000000000","#, 1);
+    for (sent, arrived) in [("aGVsbG8=", "aGVsbH8="), ("\"page\": 7", "\"page\": 6")] {
+        curl.refused(append, &checked.replace(sent, arrived), 503, "unavailable").await;
+    }
+    curl.refused(append, &checked.replace("end_digest", "end_digesu"), 400, "invalid").await;
+    curl.refused(append, &unseeded, 400, "invalid").await;
+    assert_has(&curl.ok(append, &checked).await, json!({"ingested_lsn": 10}));
+    curl.refused(append, &checked, 409, "conflict").await;
+    curl.assert_page(10, "hello").await;
+}
+
+#[tokio::test]
+async fn a_deletion_that_names_no_incarnation_and_comes_late_spares_the_next_tenant() {
+    let curl = Curl::with_shop(1).await;
+    // Whoever sent a delayed request has gone, so nobody acts on its answer.
+    let gone = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build().unwrap();
+    let url = curl.rig.cluster.url_of(Node::Controller) + "/v1/tenants/shop";
+    for query in ["", "?force=true"] {
+        curl.ok("DELETE /v1/tenants/shop", "").await;
+        let next = curl.ok("PUT /v1/tenants/shop", "").await;
+        let late = gone.delete(format!("{url}{query}")).send().await.unwrap();
+        assert_eq!(curl.ok("GET /v1/tenants/shop", "").await["incarnation"], next["incarnation"]);
+
+        // The request that a redirect leads to may be delayed too.
+        let bound = late.headers()["location"].to_str().unwrap();
+        curl.ok("DELETE /v1/tenants/shop", "").await;
+        curl.ok("PUT /v1/tenants/shop", "").await;
+        assert_eq!(gone.delete(bound).send().await.unwrap().status(), 409);
+    }
+}

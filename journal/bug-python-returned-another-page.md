@@ -1,0 +1,24 @@
+# The Python example returned another page after Ctrl-C
+
+## How it showed
+
+After a `KeyboardInterrupt` in a read, each later read returned the page of the one before. An append that had raised was sent
+with the next call, so a caller who repeated it applied it twice, and one that was refused as `unauthorized` was applied later.
+
+## The cause
+
+Every request had id 1, and the socket was closed for only three kinds of exception, so the late answer passed for the next.
+The writer kept the entry of a failed append, and did not remember that the append had failed.
+
+## The fix
+
+Requests have their own ids, which are checked, and any exception in an exchange closes the socket. The writer drops an entry that
+was refused and cannot have arrived. It keeps one that may have arrived as `in_doubt`, and takes the next append for a repeat if that has the same changes.
+
+## The test
+
+In `tidewell/tests/python.rs`: `a_read_that_follows_an_interrupted_one…`, `an_append_that_raised…` and `an_append_that_was_refused…`.
+
+## What the fix cost
+
+Nothing.
