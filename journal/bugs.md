@@ -26,6 +26,19 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### SQLite
 
+- [A failed COMMIT over two databases corrupted the first](bug-failed-commit-over-two-databases-corrupted-the-first.md)
+- [A COMMIT that said "database is locked" had happened in another database](bug-busy-commit-had-happened-in-another-database.md)
+- [The SQLite extension panicked in exit handlers, and closing saved nothing](bug-sqlite-panicked-at-exit.md)
+- [A SQLite connection did not take up a token that was renewed in time](bug-sqlite-ignored-a-renewed-token.md)
+- [A denied read left half a statement, which COMMIT saved](bug-denied-read-left-half-a-statement.md)
+- [One ATTACH sent the process's token to any host](bug-attach-sent-the-token-to-any-host.md)
+- [An attached tenant's journal could be turned off](bug-attached-tenant-lost-its-journal.md)
+- [Two commits under FULL left their result undurable](bug-full-commit-was-not-durable.md)
+- [A commit that took over 5 s to send lost its lock, every time](bug-large-commit-lost-its-lock.md)
+- [One failed commit ended a connection in exclusive mode](bug-failed-commit-ended-an-exclusive-connection.md)
+- [A SQLite writer that slept past the horizon failed every read of the present](bug-sqlite-writer-stuck-below-the-horizon.md)
+- [`tidewell_lsn` just after BEGIN was not the position that the transaction read](bug-position-after-begin-was-not-the-one-read.md)
+
 ### The store's answers
 
 ### Which bucket, and which index

@@ -37,6 +37,14 @@ impl Credentials {
         Ok(())
     }
 
+    /// Makes this the only token. After [`Credentials::add`], an expired token for a tenant would
+    /// still be preferred to a new one that is not for a tenant.
+    pub fn replace(&self, token: Token) -> Result<(), Error> {
+        let only = Credentials::of(token)?;
+        *self.0.write() = std::mem::take(&mut only.0.write());
+        Ok(())
+    }
+
     /// The token for `tenant`, or else the one that is not for a tenant.
     pub fn token(&self, tenant: Option<&TenantName>) -> Option<Token> {
         let Tokens { general, tenants } = &*self.0.read();

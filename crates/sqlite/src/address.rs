@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use tidewell_access::Token;
+use tidewell_protocol::peers::Peers;
 use tidewell_types::{Lsn, PAGE_BYTES, TenantName, unix_seconds};
 
 use crate::failure::Failure;
@@ -48,13 +49,14 @@ impl Address {
         environment: impl Fn(&str) -> Option<String>,
         now: SystemTime,
     ) -> Result<Address, Failure> {
-        let (mut url, mut past) = (environment("TIDEWELL_URL"), Vec::new());
+        let own_url = environment("TIDEWELL_URL").unwrap_or_else(|| DEFAULT_URL.into());
+        let (mut url, mut past) = (own_url.clone(), Vec::new());
         let (mut timeout_seconds, mut cache_mb) = (DEFAULT_TIMEOUT_SECONDS, DEFAULT_CACHE_MB);
         let (mut token_file, mut tls_ca) = (None, environment("TIDEWELL_TLS_CA"));
         for (key, value) in parameters {
             let unfit = |what| Failure::BadAddress(format!("the parameter {key} is not {what}"));
             match key.as_str() {
-                "url" => url = Some(value.clone()),
+                "url" => url = value.clone(),
                 "token_file" => token_file = Some(value.clone()),
                 "tls_ca" => tls_ca = Some(value.clone()),
                 "lsn" => past.push(Past::Position(Lsn(number(key, value)?))),
@@ -77,14 +79,17 @@ impl Address {
             return Err(Failure::BadAddress("give only one of lsn and at".into()));
         }
         let token = match (token_file, environment("TIDEWELL_TOKEN")) {
+            (Some(file), _) => Some(TokenSource::File(file.into())),
+            // Any statement can be an `ATTACH` that names a host of its own.
+            (None, _) if !is_among(&url, &own_url) => None,
             (None, Some(text)) => Some(TokenSource::Given(text.trim().parse()?)),
-            (file, _) => {
-                file.or(environment("TIDEWELL_TOKEN_FILE")).map(|it| TokenSource::File(it.into()))
+            (None, None) => {
+                environment("TIDEWELL_TOKEN_FILE").map(|it| TokenSource::File(it.into()))
             }
         };
         Ok(Address {
             tenant: name.parse()?,
-            url: url.unwrap_or_else(|| DEFAULT_URL.into()),
+            url,
             token,
             tls_ca: tls_ca.map(PathBuf::from),
             past: past.pop(),
@@ -92,6 +97,14 @@ impl Address {
             cache_pages: usize::from(cache_mb.max(1)) * ((1 << 20) / PAGE_BYTES),
         })
     }
+}
+
+/// Whether each controller in the list `urls` is also in the list `known`.
+fn is_among(urls: &str, known: &str) -> bool {
+    let (Ok(urls), Ok(known)) = (urls.parse::<Peers>(), known.parse::<Peers>()) else {
+        return false;
+    };
+    urls.urls().iter().all(|url| known.urls().contains(url))
 }
 
 fn number<T: FromStr>(key: &str, value: &str) -> Result<T, Failure> {

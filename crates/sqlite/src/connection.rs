@@ -5,22 +5,24 @@
 //! | takes a shared lock | move to the newest commit, and stay there |
 //! | takes a reserved lock | take the write lock, or say "busy" |
 //! | writes, truncates | change the draft |
-//! | is about to sync | commit the draft |
+//! | is about to sync | commit the draft, or only prepare to: see [`Turn`] |
+//! | ends a commit | commit the draft, if that is still to do |
 //! | unlocks | drop the draft, and give up the write lock |
 //!
 //! SQLite also syncs after it has undone a transaction. That draft is commonly the snapshot again,
 //! and commits nothing. But once a write or a commit has failed, the draft cannot be trusted to be
-//! either, so everything fails until SQLite unlocks; it then drops its own cache too.
+//! either, so everything fails until SQLite unlocks; it then drops its own cache too. In exclusive
+//! mode it never unlocks. It plays its journal back instead, which is ignored, and reads the version.
 
 use std::mem;
 
-use tidewell_types::{Error, Lsn};
-use tokio::runtime::{Builder, Runtime};
+use tidewell_types::Lsn;
 
 use crate::address::Address;
 use crate::database::{Confirm, Database};
 use crate::draft::Draft;
 use crate::failure::Failure;
+use crate::runtime::Runtime;
 use crate::snapshot::Fetched;
 
 /// What SQLite reads after each shared lock, to see whether its cache is still good.
@@ -37,6 +39,31 @@ pub enum Lock {
     Write,
 }
 
+/// A database's turn in a `COMMIT`. SQLite syncs each database that was written, in the order in
+/// which they were attached, and then ends each one's commit. If a sync fails, it says that nothing
+/// has happened. So no tenant may commit before the last sync, which alone can still be "busy".
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// No other database was written. It commits at its sync.
+    Only,
+    /// It commits at its sync, and refuses to undo that if another then fails.
+    Last,
+    /// It makes sure of its lock at its sync, and commits at the end.
+    Earlier,
+    /// With a super-journal, which it takes two plain files to need, SQLite ignores errors at the
+    /// end. So it commits at its sync wherever that comes, and lets SQLite undo it.
+    UnderSuperJournal,
+}
+
+/// How far the transaction has got while SQLite may still roll it back because of another database.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Open,
+    Committed,
+    /// Committed under a super-journal. The next sync, if there is one, commits the undo.
+    Revocable,
+}
+
 pub struct Connection {
     database: Database,
     /// Its thread resends log and renews the lock while the caller is elsewhere. Each connection
@@ -45,6 +72,7 @@ pub struct Connection {
     lock: Lock,
     draft: Draft,
     is_doomed: bool,
+    stage: Stage,
     /// SQLite trusts its cache while the version in the header stays the same. A writer in
     /// exclusive mode does not change it, so after anyone else's commit SQLite is shown a false one.
     is_cache_stale: bool,
@@ -57,16 +85,14 @@ impl Connection {
         may_create: bool,
         on_thread_start: fn(),
     ) -> Result<Connection, Failure> {
-        let mut builder = Builder::new_multi_thread();
-        builder.worker_threads(1).thread_name("tidewell").on_thread_start(on_thread_start);
-        let runtime = builder.enable_all().build();
-        let runtime = runtime.map_err(|why| Error::unavailable(format!("no thread: {why}")))?;
+        let runtime = Runtime::start(on_thread_start)?;
         Ok(Connection {
             database: runtime.block_on(Database::open(address, may_create))?,
             runtime,
             lock: Lock::None,
             draft: Draft::default(),
             is_doomed: false,
+            stage: Stage::Open,
             is_cache_stale: false,
             confirm: Confirm::Durable,
         })
@@ -88,8 +114,7 @@ impl Connection {
 
     pub fn unlock(&mut self, to: Lock) {
         if self.lock == Lock::Write && to < Lock::Write {
-            self.draft = Draft::default();
-            self.runtime.block_on(self.database.unlock());
+            self.end_writing();
         }
         if to == Lock::None {
             self.is_cache_stale |= mem::take(&mut self.is_doomed);
@@ -107,6 +132,15 @@ impl Connection {
         self.database.snapshot.fetched
     }
 
+    pub fn is_doomed(&self) -> bool {
+        self.is_doomed
+    }
+
+    /// The length of the file without the draft.
+    pub fn committed_file_bytes(&mut self) -> Result<u64, Failure> {
+        Ok(self.runtime.block_on(self.database.snapshot.file_bytes())?)
+    }
+
     pub fn file_bytes(&mut self) -> Result<u64, Failure> {
         self.check()?;
         self.runtime.block_on(self.draft.file_bytes(&mut self.database.snapshot))
@@ -114,8 +148,13 @@ impl Connection {
 
     /// Fills `buffer` as far as the file goes, and returns how far that is.
     pub fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Failure> {
-        self.check()?;
         let is_version = (offset, buffer.len()) == (VERSION_OFFSET, VERSION_BYTES);
+        if is_version && self.is_doomed {
+            self.end_writing();
+            self.runtime.block_on(self.database.refresh())?;
+            (self.is_doomed, self.is_cache_stale) = (false, true);
+        }
+        self.check()?;
         if is_version && mem::take(&mut self.is_cache_stale) {
             buffer.fill(NO_VERSION);
             return Ok(VERSION_BYTES);
@@ -124,20 +163,80 @@ impl Connection {
     }
 
     pub fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Failure> {
-        self.check()?;
-        let write = self.draft.write(&mut self.database.snapshot, offset, data);
-        self.runtime.block_on(write).inspect_err(|_| self.is_doomed = true)
+        self.change(|this| {
+            if this.stage == Stage::Committed {
+                return Err(Failure::Committed);
+            }
+            this.runtime.block_on(this.draft.write(&mut this.database.snapshot, offset, data))
+        })
     }
 
     pub fn truncate(&mut self, file_bytes: u64) -> Result<(), Failure> {
         self.check().map(|()| self.draft.truncate(file_bytes))
     }
 
-    pub fn commit(&mut self) -> Result<(), Failure> {
-        self.check()?;
+    pub fn sync(&mut self, turn: Turn, has_journal: bool) -> Result<(), Failure> {
+        self.change(|this| match turn {
+            _ if this.stage == Stage::Committed => Err(Failure::Committed),
+            _ if !has_journal => Err(Failure::NoJournal),
+            Turn::UnderSuperJournal => {
+                this.stage = Stage::Revocable;
+                this.commit().map_err(Failure::after_others)
+            }
+            _ if this.stage == Stage::Revocable => this.commit_undo(),
+            Turn::Only => this.commit(),
+            Turn::Last => this.commit().map(|()| this.stage = Stage::Committed),
+            Turn::Earlier => this.prepare(),
+        })
+    }
+
+    /// SQLite ends every commit, also one that changed nothing and so had no sync. Under `FULL`
+    /// that too must save the commits before it.
+    pub fn end_commit(&mut self) -> Result<(), Failure> {
+        self.change(|this| {
+            this.commit().map_err(Failure::after_others)?;
+            (this.draft, this.stage) = (Draft::default(), Stage::Open);
+            if this.confirm == Confirm::Ingested {
+                return Ok(());
+            }
+            this.runtime.block_on(this.database.save_confirmed()).map_err(Failure::after_others)
+        })
+    }
+
+    fn prepare(&mut self) -> Result<(), Failure> {
+        if !self.runtime.block_on(self.database.prepare(&self.draft))? {
+            self.draft.take();
+        }
+        Ok(())
+    }
+
+    fn commit(&mut self) -> Result<(), Failure> {
+        if self.draft.is_empty() {
+            return Ok(());
+        }
         self.is_cache_stale |= self.draft.clear_wal_flags();
-        let commit = self.database.commit(mem::take(&mut self.draft), self.confirm);
-        self.runtime.block_on(commit).inspect_err(|_| self.is_doomed = true)
+        self.runtime.block_on(self.database.commit(self.draft.take(), self.confirm))
+    }
+
+    fn commit_undo(&mut self) -> Result<(), Failure> {
+        self.stage = Stage::Open;
+        let outdate = self.draft.outdate_schema(&mut self.database.snapshot);
+        self.is_cache_stale |= self.runtime.block_on(outdate)?;
+        self.commit()
+    }
+
+    /// Runs a step whose failure dooms the transaction.
+    fn change(
+        &mut self,
+        step: impl FnOnce(&mut Self) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        self.check()?;
+        step(self).inspect_err(|_| self.is_doomed = true)
+    }
+
+    fn end_writing(&mut self) {
+        (self.draft, self.stage) = (Draft::default(), Stage::Open);
+        self.runtime.block_on(self.database.unlock());
     }
 
     fn refresh_unless_locked(&mut self) -> Result<(), Failure> {

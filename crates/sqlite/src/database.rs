@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tidewell_client::{Position, Tenant};
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{Error, ErrorCode, Lsn};
+use tidewell_types::{Change, Error, ErrorCode, Lsn, PageNo};
 use tokio::time::Instant;
 
 use crate::address::{Address, Past};
@@ -26,6 +26,8 @@ use crate::snapshot::Snapshot;
 const MOST_UNSAVED_PAGES: usize = 8192;
 /// A stamp above durable may have been lost since the marks were read, and would never come.
 const STAMP_WAIT: Duration = Duration::from_secs(2);
+/// The slowest link on which a commit keeps its lock for as long as it takes to send.
+const SLOWEST_BYTES_PER_SECOND: usize = 250_000;
 
 /// How far a commit must have got before it is confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,7 +91,16 @@ impl Database {
 
     /// Takes the write lock, provided that the snapshot is still the newest.
     pub async fn lock(&mut self) -> Result<(), Failure> {
-        self.locked_pen().await.map(drop)
+        self.locked_pen(None).await.map(drop)
+    }
+
+    /// Checks that the draft could be committed now, and renews the lock so that it stays so. It
+    /// changes no page. Returns whether there is anything to commit.
+    pub async fn prepare(&mut self, draft: &Draft) -> Result<bool, Failure> {
+        if draft.changes().is_empty() {
+            return Ok(false);
+        }
+        self.locked_pen(Some(Duration::ZERO)).await.map(|_| true)
     }
 
     /// Gives up the write lock, if it is held. If that fails, the lock runs out by itself.
@@ -110,7 +121,8 @@ impl Database {
         if self.snapshot.unsaved_pages() >= MOST_UNSAVED_PAGES {
             confirm = Confirm::Durable;
         }
-        let pen = self.locked_pen().await?;
+        let grace = time_to_send(&changes).min(self.timeout);
+        let pen = self.locked_pen(Some(grace).filter(|grace| !grace.is_zero())).await?;
         let lsn = match pen.unlock(changes).await {
             Ok(lsn) => lsn,
             Err(error) => return Err(self.refused(error).await),
@@ -140,16 +152,23 @@ impl Database {
         Ok(())
     }
 
-    /// Saves the commits that only this process could send again.
     pub async fn close(&mut self) -> Result<(), Failure> {
+        self.link.renew_token();
         self.unlock().await;
+        self.save_confirmed().await
+    }
+
+    /// Saves the commits that only this process could send again.
+    pub async fn save_confirmed(&mut self) -> Result<(), Failure> {
         if self.pen.as_ref().is_some_and(|pen| self.confirmed > Some(pen.durable().lsn)) {
+            self.unlock().await;
             self.put_down_pen().await?;
         }
         Ok(())
     }
 
-    async fn locked_pen(&mut self) -> Result<&mut Pen, Failure> {
+    /// With a `grace`, even a lock that is held already is renewed.
+    async fn locked_pen(&mut self, grace: Option<Duration>) -> Result<&mut Pen, Failure> {
         if self.is_past {
             return Err(Failure::ReadOnly);
         }
@@ -157,8 +176,8 @@ impl Database {
             Some(pen) => pen,
             None => self.pick_up_pen().await?,
         };
-        if !pen.is_locked()
-            && let Err(error) = pen.lock().await
+        if (!pen.is_locked() || grace.is_some())
+            && let Err(error) = pen.lock(grace.unwrap_or_default()).await
         {
             _ = pen.unlock(Vec::new()).await;
             self.pen = Some(pen);
@@ -256,6 +275,15 @@ impl Database {
         }
         Ok(durable(marks))
     }
+}
+
+/// How long the entry may be on its way, in whole seconds.
+fn time_to_send(changes: &[(PageNo, Change<&[u8]>)]) -> Duration {
+    let bytes = changes.iter().map(|(_, change)| match change {
+        Change::Image { data } | Change::Patch { data, .. } => data.len(),
+        _ => 0,
+    });
+    Duration::from_secs((bytes.sum::<usize>() / SLOWEST_BYTES_PER_SECOND) as u64)
 }
 
 fn durable(marks: Marks) -> Position {

@@ -3,13 +3,14 @@
 //! Nothing in a draft leaves this process until it is committed, so no crash needs a journal.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::sync::Arc;
 
 use tidewell_types::{Change, PAGE_BYTES, Page, PageNo};
 
 use crate::diff;
 use crate::failure::Failure;
-use crate::layout::{HEADER_PAGE, clear_wal_flags, last_page, locate};
+use crate::layout::{HEADER_PAGE, clear_wal_flags, last_page, locate, outdate_schema};
 use crate::snapshot::Snapshot;
 
 /// As images, this many fit in the 64 MiB of one entry.
@@ -65,7 +66,8 @@ impl Draft {
         mut offset: u64,
         mut data: &[u8],
     ) -> Result<(), Failure> {
-        self.file_bytes = Some(self.file_bytes(snapshot).await?.max(offset + data.len() as u64));
+        let bytes_before = self.file_bytes(snapshot).await?;
+        self.file_bytes = Some(bytes_before.max(offset + data.len() as u64));
         while !data.is_empty() {
             let (number, start) = locate(offset);
             let count = data.len().min(PAGE_BYTES - start);
@@ -74,7 +76,10 @@ impl Draft {
                 None if self.pages.len() == MOST_PAGES => {
                     return Err(Failure::TooLarge(MOST_PAGES));
                 }
-                None => Edited::begin(snapshot, number, count < PAGE_BYTES).await?,
+                None => {
+                    let is_partly_kept = count < PAGE_BYTES && number <= last_page(bytes_before);
+                    Edited::begin(snapshot, number, is_partly_kept).await?
+                }
             };
             Arc::make_mut(&mut edited.new)[start..][..count].copy_from_slice(&data[..count]);
             self.pages.insert(number, edited);
@@ -88,10 +93,26 @@ impl Draft {
         self.file_bytes = Some(file_bytes);
     }
 
+    /// Takes the pages out to be committed, and keeps the file's length. SQLite cuts a file only
+    /// after it has committed, and counts on the tail being there if it has to undo the commit.
+    pub fn take(&mut self) -> Draft {
+        Draft { pages: mem::take(&mut self.pages), file_bytes: self.file_bytes }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
     /// See [`clear_wal_flags`].
     pub fn clear_wal_flags(&mut self) -> bool {
         let header = self.pages.get_mut(&HEADER_PAGE);
         header.is_some_and(|header| clear_wal_flags(Arc::make_mut(&mut header.new)))
+    }
+
+    /// See [`outdate_schema`].
+    pub async fn outdate_schema(&mut self, snapshot: &mut Snapshot) -> Result<bool, Failure> {
+        let Some(header) = self.pages.get_mut(&HEADER_PAGE) else { return Ok(false) };
+        Ok(outdate_schema(Arc::make_mut(&mut header.new), &*snapshot.page(HEADER_PAGE).await?))
     }
 
     pub fn changes(&self) -> Vec<(PageNo, Change<&[u8]>)> {
@@ -113,7 +134,7 @@ impl Edited {
         number: PageNo,
         is_partly_kept: bool,
     ) -> Result<Edited, Failure> {
-        let old = if is_partly_kept && number <= last_page(snapshot.file_bytes().await?) {
+        let old = if is_partly_kept {
             Some(snapshot.page(number).await?)
         } else {
             snapshot.at_hand(number).cloned()

@@ -23,10 +23,30 @@ pub enum Failure {
          with others before it; open the database again"
     )]
     Lost(Lsn),
+    #[error("the transaction may have happened in other databases, but in this one: {0}")]
+    AfterOthers(Box<Failure>),
+    #[error("the transaction has been committed in this database, and cannot be undone")]
+    Committed,
+    #[error(
+        "without a journal, what was rolled back could be committed; \
+         say PRAGMA journal_mode=MEMORY for this database"
+    )]
+    NoJournal,
     #[error("a write of this transaction has failed, so it can only be rolled back")]
     Doomed,
     #[error("the extension has a bug, and panicked; open the database again")]
     Panicked,
     #[error(transparent)]
     Cluster(#[from] Error),
+}
+
+impl Failure {
+    /// The same failure in a `COMMIT` that other databases may have carried out already. SQLite
+    /// must then be told nothing that means "did not happen".
+    pub fn after_others(self) -> Failure {
+        match self {
+            Failure::InDoubt(..) | Failure::Lost(_) | Failure::Doomed => self,
+            _ => Failure::AfterOthers(self.into()),
+        }
+    }
 }

@@ -14,6 +14,8 @@ pub const STAMP_PAGE: PageNo = PageNo(0);
 pub const HEADER_PAGE: PageNo = PageNo(1);
 /// How long a lock outlives its last renewal.
 pub const LEASE: Duration = Duration::from_secs(5);
+/// No stamp adds more than this to the lease, whatever it says.
+const MOST_GRACE: Duration = Duration::from_secs(600);
 
 const COMMIT_STRIDE: u64 = 100;
 const STAMP_MAGIC: &[u8; 8] = b"TWSQLite";
@@ -61,6 +63,17 @@ pub fn clear_wal_flags(header: &mut Page) -> bool {
     is_set
 }
 
+/// Raises the schema's version in `undone` above that in `committed`, if they differ, and says so.
+/// A reader that saw the commit would otherwise keep its schema when that version came again.
+pub fn outdate_schema(undone: &mut Page, committed: &Page) -> bool {
+    let version = u32::from_be_bytes([committed[40], committed[41], committed[42], committed[43]]);
+    let has_changed = undone[40..44] != committed[40..44];
+    if has_changed {
+        undone[40..44].copy_from_slice(&version.wrapping_add(1).to_be_bytes());
+    }
+    has_changed
+}
+
 /// Who wrote an entry, and whether they kept the write lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
@@ -69,24 +82,33 @@ pub struct Stamp {
     pub lsn: Lsn,
     /// When the lock was taken or renewed, or 0 if it is free.
     pub locked_at_unix_ms: u64,
+    /// Added to the lease before a large entry, since no renewal can pass that on its way.
+    pub grace_ms: u64,
 }
 
 impl Stamp {
     pub fn encode(self) -> Vec<u8> {
-        let fields = [self.pen, self.lsn.0, self.locked_at_unix_ms].map(u64::to_le_bytes);
+        let fields =
+            [self.pen, self.lsn.0, self.locked_at_unix_ms, self.grace_ms].map(u64::to_le_bytes);
         [STAMP_MAGIC, fields.as_flattened()].concat()
     }
 
     pub fn decode(page: &[u8]) -> Option<Stamp> {
         let mut fields = Cursor::new(page.strip_prefix(STAMP_MAGIC)?);
         let mut field = || fields.u64().ok();
-        Some(Stamp { pen: field()?, lsn: Lsn(field()?), locked_at_unix_ms: field()? })
+        Some(Stamp {
+            pen: field()?,
+            lsn: Lsn(field()?),
+            locked_at_unix_ms: field()?,
+            grace_ms: field()?,
+        })
     }
 
     /// A lock from the future counts no more than an old one, or a wrong clock could lock for ever.
     pub fn is_locked(self, now_unix_ms: u64) -> bool {
         let age = Duration::from_millis(now_unix_ms.abs_diff(self.locked_at_unix_ms));
-        self.locked_at_unix_ms != 0 && age < LEASE
+        let grace_ms = if now_unix_ms > self.locked_at_unix_ms { self.grace_ms } else { 0 };
+        self.locked_at_unix_ms != 0 && age < LEASE + Duration::from_millis(grace_ms).min(MOST_GRACE)
     }
 }
 
@@ -96,10 +118,18 @@ mod tests {
 
     #[test]
     fn a_lock_holds_only_near_its_own_time() {
-        let stamp = Stamp { pen: 7, lsn: Lsn(101), locked_at_unix_ms: 60_000 };
+        let stamp = Stamp { pen: 7, lsn: Lsn(101), locked_at_unix_ms: 60_000, grace_ms: 0 };
         assert_eq!(Stamp::decode(&stamp.encode()), Some(stamp));
         let held = [55_000, 55_001, 64_999, 65_000].map(|now| stamp.is_locked(now));
         assert_eq!(held, [false, true, true, false]);
+    }
+
+    #[test]
+    fn grace_lengthens_a_lock_only_forwards_and_only_so_far() {
+        let stamp = Stamp { pen: 7, lsn: Lsn(101), locked_at_unix_ms: 60_000, grace_ms: 9000 };
+        assert_eq!(Stamp::decode(&stamp.encode()), Some(stamp));
+        assert_eq!([55_000, 73_999, 74_000].map(|now| stamp.is_locked(now)), [false, true, false]);
+        assert!(!Stamp { grace_ms: u64::MAX, ..stamp }.is_locked(665_000));
     }
 
     #[test]

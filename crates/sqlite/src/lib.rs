@@ -23,4 +23,5 @@ mod layout;
 mod link;
 mod pen;
 mod read_ahead;
+mod runtime;
 mod snapshot;

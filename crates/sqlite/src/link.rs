@@ -9,10 +9,12 @@ use tidewell_access::{Credentials, read_token, trusting};
 use tidewell_client::{Client, ClientOptions, Tenant};
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::{Error, ErrorCode};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::address::{Address, TokenSource};
 
+const TOKEN_INTERVAL: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// Nothing depends on the controller, so one that does not answer is soon given up, and left alone.
 const CHECK_DEADLINE: Duration = Duration::from_secs(1);
@@ -23,6 +25,8 @@ pub struct Link {
     token: Option<TokenSource>,
     credentials: Credentials,
     check_due: Instant,
+    /// The writer needs a valid token to resend and save log, also while no transaction begins.
+    _token_renewal: Option<AbortOnDropHandle<()>>,
 }
 
 impl Link {
@@ -30,6 +34,9 @@ impl Link {
         let check_due = Instant::now() + CHECK_INTERVAL;
         let (token, credentials) = (address.token.clone(), Credentials::default());
         load(token.as_ref(), &credentials)?;
+        let file = token.clone().filter(|source| matches!(source, TokenSource::File(_)));
+        let _token_renewal = file
+            .map(|file| AbortOnDropHandle::new(tokio::spawn(follow(file, credentials.clone()))));
         let network =
             address.tls_ca.as_deref().map(trusting).transpose().map_err(Error::invalid)?;
         let options = ClientOptions {
@@ -46,15 +53,19 @@ impl Link {
             }
             route => route.map(|_| tenant)?,
         };
-        Ok(Link { tenant, token, credentials, check_due })
+        Ok(Link { tenant, token, credentials, check_due, _token_renewal })
+    }
+
+    /// The file may be in the middle of being replaced, and the old token may still do.
+    pub fn renew_token(&self) {
+        _ = load(self.token.as_ref(), &self.credentials);
     }
 
     /// Renews the token and checks the route, unless that was done lately.
     pub async fn keep_fresh(&mut self) {
         let now = Instant::now();
         if now >= self.check_due {
-            // The file may be in the middle of being replaced, and the old token may still do.
-            _ = load(self.token.as_ref(), &self.credentials);
+            self.renew_token();
             let route = self.tenant.with_deadline(CHECK_DEADLINE).route().await;
             let has_answered = !route.is_err_and(|error| error.code.is_retryable());
             self.check_due =
@@ -63,10 +74,17 @@ impl Link {
     }
 }
 
+async fn follow(file: TokenSource, into: Credentials) {
+    loop {
+        sleep(TOKEN_INTERVAL).await;
+        _ = load(Some(&file), &into);
+    }
+}
+
 fn load(source: Option<&TokenSource>, into: &Credentials) -> Result<(), Error> {
     match source {
-        Some(TokenSource::Given(token)) => into.add(token.clone()),
-        Some(TokenSource::File(path)) => into.add(read_token(path).map_err(Error::invalid)?),
+        Some(TokenSource::Given(token)) => into.replace(token.clone()),
+        Some(TokenSource::File(path)) => into.replace(read_token(path).map_err(Error::invalid)?),
         None => Ok(()),
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tidewell_client::{LogWriter, Position, Progress, Tenant, WriterOptions};
-use tidewell_types::{Change, Entry, Error, Lsn, PageNo};
+use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, PageNo};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -29,8 +29,9 @@ pub struct Pen {
 struct Nib {
     id: u64,
     writer: LogWriter,
-    /// Whether the last entry kept the lock. Held from choosing a position until it is appended.
-    is_locked: Mutex<bool>,
+    /// The lock's grace, if the last entry kept the lock. Held from choosing a position until it is
+    /// appended.
+    lock: Mutex<Option<Duration>>,
 }
 
 /// What became of an entry after its writer met another.
@@ -39,7 +40,8 @@ pub enum Fate {
     Saved,
     /// The saved history has parted from this pen's below it, so it can never be.
     Displaced,
-    /// The rival's entries were lost too, and a copy of this one may still be on its way.
+    /// The rival's entries were lost too, and a copy of this one may still be on its way. Or the
+    /// history that would tell has expired.
     Open,
 }
 
@@ -53,7 +55,7 @@ impl Pen {
         let id = getrandom::u64().map_err(|why| Error::unavailable(format!("no id: {why}")))?;
         let writer = tenant.open_writer(WriterOptions::default()).await?;
         let start = writer.progress().durable.lsn;
-        let nib = Arc::new(Nib { id, writer, is_locked: Mutex::new(false) });
+        let nib = Arc::new(Nib { id, writer, lock: Mutex::new(None) });
         Ok(Pen { nib, start, timeout, renewal: None })
     }
 
@@ -70,9 +72,10 @@ impl Pen {
         self.renewal.is_some()
     }
 
-    /// Takes the write lock. That the entry is accepted proves that nobody else has written.
-    pub async fn lock(&mut self) -> Result<(), Error> {
-        let lsn = self.within(self.nib.append(true, Vec::new())).await?;
+    /// Takes or renews the write lock, with `grace` added to its lease. That the entry is accepted
+    /// proves that nobody else has written.
+    pub async fn lock(&mut self, grace: Duration) -> Result<(), Error> {
+        let lsn = self.within(self.nib.append(Some(grace), Vec::new())).await?;
         self.renewal = Some(AbortOnDropHandle::new(tokio::spawn(self.nib.clone().renew())));
         self.ingested(lsn).await
     }
@@ -81,7 +84,7 @@ impl Pen {
     /// It is on its way then, but no more.
     pub async fn unlock(&mut self, changes: Vec<(PageNo, Change<&[u8]>)>) -> Result<Lsn, Error> {
         self.renewal = None;
-        self.within(self.nib.append(false, changes)).await
+        self.within(self.nib.append(None, changes)).await
     }
 
     pub async fn ingested(&self, lsn: Lsn) -> Result<(), Error> {
@@ -99,7 +102,10 @@ impl Pen {
     /// would have said so may have been lost.
     pub async fn fate(&self, lsn: Lsn, tenant: &Tenant, durable: Position) -> Result<Fate, Error> {
         let at = Position { lsn: lsn.min(durable.lsn), ..durable };
-        let stamp = Stamp::decode(&tenant.read_page(at, STAMP_PAGE).await?.bytes);
+        let stamp = match tenant.read_page(at, STAMP_PAGE).await.map_err(Error::from) {
+            Err(error) if error.code == ErrorCode::BelowHorizon => return Ok(Fate::Open),
+            page => Stamp::decode(&page?.bytes),
+        };
         Ok(match stamp {
             Some(stamp) if stamp.pen == self.nib.id && stamp.lsn == lsn => Fate::Saved,
             Some(stamp) if stamp.pen != self.nib.id && stamp.lsn > self.start => Fate::Displaced,
@@ -120,20 +126,20 @@ impl Pen {
 impl Nib {
     async fn append(
         &self,
-        keeps_lock: bool,
+        lock: Option<Duration>,
         changes: Vec<(PageNo, Change<&[u8]>)>,
     ) -> Result<Lsn, Error> {
-        let mut is_locked = self.is_locked.lock().await;
-        *is_locked = keeps_lock;
-        self.stamp_and_append(keeps_lock, changes).await
+        let mut last = self.lock.lock().await;
+        *last = lock;
+        self.stamp_and_append(lock, changes).await
     }
 
-    /// Aborting this task does not stop it at once, hence `is_locked`.
+    /// Aborting this task does not stop it at once, hence `lock`.
     async fn renew(self: Arc<Self>) {
         loop {
             sleep(RENEWAL_INTERVAL).await;
-            let is_locked = self.is_locked.lock().await;
-            if !*is_locked || self.stamp_and_append(true, Vec::new()).await.is_err() {
+            let lock = self.lock.lock().await;
+            if lock.is_none() || self.stamp_and_append(*lock, Vec::new()).await.is_err() {
                 return;
             }
         }
@@ -142,14 +148,15 @@ impl Nib {
     /// A long run of renewals reaches a multiple of 100, which then is a commit of nothing.
     async fn stamp_and_append(
         &self,
-        keeps_lock: bool,
+        lock: Option<Duration>,
         changes: Vec<(PageNo, Change<&[u8]>)>,
     ) -> Result<Lsn, Error> {
         let last = self.writer.progress().appended.lsn;
         let lsn =
             if changes.is_empty() { Lsn(last.0.saturating_add(1)) } else { next_commit(last) };
-        let locked_at_unix_ms = if keeps_lock { now_unix_ms() } else { 0 };
-        let stamp = Stamp { pen: self.id, lsn, locked_at_unix_ms }.encode();
+        let locked_at_unix_ms = if lock.is_some() { now_unix_ms() } else { 0 };
+        let grace_ms = lock.unwrap_or_default().as_millis() as u64;
+        let stamp = Stamp { pen: self.id, lsn, locked_at_unix_ms, grace_ms }.encode();
         let mut entry = Entry { lsn, changes };
         entry.changes.push((STAMP_PAGE, Change::Patch { offset: 0, data: &stamp }));
         self.writer.append(&entry).await.map(|()| lsn)

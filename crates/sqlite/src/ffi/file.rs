@@ -11,8 +11,9 @@ use libsqlite3_sys::*;
 use tidewell_types::PAGE_BYTES;
 
 use super::guard::{Guarded, shield};
+use super::schema::Schema;
 use super::{host, pragma};
-use crate::connection::{Connection, Lock};
+use crate::connection::{Connection, Lock, Turn};
 use crate::failure::Failure;
 
 #[repr(C)]
@@ -68,6 +69,22 @@ unsafe fn with(
     shield(otherwise, || file.guarded.call(otherwise, call).unwrap_or_else(|code| code))
 }
 
+/// `None` until SQLite has told the file of its connection, which is before any statement.
+unsafe fn schema(file: *mut sqlite3_file) -> Option<Schema> {
+    // SAFETY: see the top. The connection outlives its files.
+    unsafe { Schema::new(*(*file.cast::<File>()).handle.as_ref()?, file) }
+}
+
+/// Whether SQLite is playing back, outside any transaction, the journal of one that failed. Its
+/// draft is dropped anyway. And its commit may have happened after all, so no undo may be written.
+unsafe fn is_recovering(file: *mut sqlite3_file) -> bool {
+    // SAFETY: see the top.
+    unsafe {
+        (*file.cast::<File>()).guarded.state().is_some_and(Connection::is_doomed)
+            && schema(file).is_some_and(|schema| !schema.is_being_written())
+    }
+}
+
 fn ok((): ()) -> c_int {
     SQLITE_OK
 }
@@ -114,6 +131,9 @@ unsafe extern "C" fn write(
 ) -> c_int {
     // SAFETY: see the top.
     unsafe {
+        if is_recovering(file) {
+            return SQLITE_OK;
+        }
         let data = slice::from_raw_parts(data.cast(), length as usize);
         with(file, SQLITE_IOERR_WRITE, |connection| connection.write(offset as u64, data).map(ok))
     }
@@ -121,10 +141,15 @@ unsafe extern "C" fn write(
 
 unsafe extern "C" fn truncate(file: *mut sqlite3_file, bytes: sqlite3_int64) -> c_int {
     // SAFETY: see the top.
-    unsafe { with(file, SQLITE_IOERR_TRUNCATE, |it| it.truncate(bytes as u64).map(ok)) }
+    unsafe {
+        if is_recovering(file) {
+            return SQLITE_OK;
+        }
+        with(file, SQLITE_IOERR_TRUNCATE, |it| it.truncate(bytes as u64).map(ok))
+    }
 }
 
-/// The commit was made on `SQLITE_FCNTL_SYNC`, which comes first, and even with `synchronous=OFF`.
+/// The work was done on `SQLITE_FCNTL_SYNC`, which comes first, and even with `synchronous=OFF`.
 unsafe extern "C" fn sync(_: *mut sqlite3_file, _: c_int) -> c_int {
     SQLITE_OK
 }
@@ -132,8 +157,13 @@ unsafe extern "C" fn sync(_: *mut sqlite3_file, _: c_int) -> c_int {
 unsafe extern "C" fn file_size(file: *mut sqlite3_file, bytes: *mut sqlite3_int64) -> c_int {
     // SAFETY: see the top.
     unsafe {
+        let size = if is_recovering(file) {
+            Connection::committed_file_bytes
+        } else {
+            Connection::file_bytes
+        };
         with(file, SQLITE_IOERR_FSTAT, |connection| {
-            *bytes = connection.file_bytes()? as sqlite3_int64;
+            *bytes = size(connection)? as sqlite3_int64;
             Ok(SQLITE_OK)
         })
     }
@@ -169,8 +199,12 @@ unsafe extern "C" fn file_control(
     // SAFETY: see the top. Each operation's argument is of the type that `sqlite3.h` gives.
     shield(SQLITE_IOERR, || unsafe {
         match op {
-            SQLITE_FCNTL_SYNC => with(file, SQLITE_IOERR_FSYNC, |it| it.commit().map(ok)),
-            SQLITE_FCNTL_PRAGMA => on_pragma(&mut *file.cast(), &mut *argument.cast()),
+            SQLITE_FCNTL_SYNC if is_recovering(file) => SQLITE_OK,
+            SQLITE_FCNTL_SYNC => on_sync(file, !argument.is_null()),
+            SQLITE_FCNTL_COMMIT_PHASETWO => {
+                with(file, SQLITE_IOERR_FSYNC, |it| it.end_commit().map(ok))
+            }
+            SQLITE_FCNTL_PRAGMA => on_pragma(file, &mut *argument.cast()),
             SQLITE_FCNTL_PDB => {
                 (*file.cast::<File>()).handle = argument.cast();
                 SQLITE_OK
@@ -180,13 +214,29 @@ unsafe extern "C" fn file_control(
     })
 }
 
-unsafe fn on_pragma(file: &mut File, [result, name, value]: &mut [*mut c_char; 3]) -> c_int {
-    // SAFETY: the name and the value are null or C strings, and the connection outlives its files.
-    let (name, value, is_between) = unsafe {
-        let is_between = file.handle.as_ref().is_some_and(|&it| host::is_between_transactions(it));
-        (host::text(*name).unwrap_or_default(), host::text(*value), is_between)
+unsafe fn on_sync(file: *mut sqlite3_file, has_super_journal: bool) -> c_int {
+    // SAFETY: see the top.
+    unsafe {
+        let Some(schema) = schema(file) else { return SQLITE_IOERR_FSYNC };
+        let turn = if has_super_journal { Turn::UnderSuperJournal } else { schema.turn() };
+        let has_journal = schema.has_journal();
+        with(file, SQLITE_IOERR_FSYNC, |it| it.sync(turn, has_journal).map(ok))
+    }
+}
+
+unsafe fn on_pragma(
+    file: *mut sqlite3_file,
+    [result, name, value]: &mut [*mut c_char; 3],
+) -> c_int {
+    // SAFETY: see the top. The name and the value are null or C strings. The file is borrowed only
+    // after the statements that a pragma runs first.
+    let answer = unsafe {
+        let Some(schema) = schema(file) else { return SQLITE_NOTFOUND };
+        let (name, value) = (host::text(*name).unwrap_or_default(), host::text(*value));
+        pragma::read(&schema, &name, value.as_deref())
+            .and_then(|pragma| pragma.answer(&mut (*file.cast::<File>()).guarded))
     };
-    match pragma::answer(&mut file.guarded, &name, value.as_deref(), is_between) {
+    match answer {
         Ok(Some(answer)) => {
             *result = host::string(&answer);
             SQLITE_OK

@@ -22,9 +22,13 @@ pub fn shield(on_panic: c_int, call: impl FnOnce() -> c_int) -> c_int {
 
 /// Returns the failure's code, which is `otherwise` unless SQLite has a better one, and logs it.
 pub fn report(tenant: &str, failure: &Failure, otherwise: c_int) -> c_int {
+    // After most codes SQLite leaves the transaction open, with whatever the statement has changed.
+    let is_amid_statement =
+        matches!(otherwise, SQLITE_IOERR_READ | SQLITE_IOERR_WRITE | SQLITE_IOERR_FSTAT);
     let code = match failure {
         Failure::Locked | Failure::Overtaken => return SQLITE_BUSY,
         Failure::TooLarge(_) => SQLITE_FULL,
+        _ if is_amid_statement => otherwise,
         Failure::NotADatabase => SQLITE_NOTADB,
         Failure::ReadOnly => SQLITE_READONLY,
         Failure::Cluster(error) if error.code == ErrorCode::Unauthorized => SQLITE_AUTH,
@@ -47,6 +51,11 @@ impl<T> Guarded<T> {
         Guarded { tenant, state: Some(state), last_failure: None }
     }
 
+    /// `None` if the connection has failed for good.
+    pub fn state(&self) -> Option<&T> {
+        self.state.as_ref()
+    }
+
     /// Runs `call`, unless the connection has failed for good. See [`report`] for `otherwise`.
     pub fn call<R>(
         &mut self,
@@ -62,7 +71,7 @@ impl<T> Guarded<T> {
             }
             let code = report(&self.tenant, &failure, otherwise);
             // That only repeats that an earlier one happened, which is the one to keep.
-            if failure != Failure::Doomed {
+            if !matches!(failure, Failure::Doomed | Failure::Committed) {
                 self.last_failure = Some(failure);
             }
             code

@@ -4,12 +4,11 @@ use std::ffi::{CStr, c_char, c_int};
 use std::ptr::null_mut;
 use std::sync::OnceLock;
 
-use libsqlite3_sys::{sqlite3, sqlite3_api_routines, sqlite3_filename};
+use libsqlite3_sys::{sqlite3_api_routines, sqlite3_filename};
 
 struct Host {
     log: unsafe extern "C" fn(c_int, *const c_char, ...),
     mprintf: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char,
-    get_autocommit: unsafe extern "C" fn(*mut sqlite3) -> c_int,
     uri_key: unsafe extern "C" fn(*const c_char, c_int) -> *const c_char,
     uri_parameter: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char,
 }
@@ -25,7 +24,6 @@ pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
         Host {
             log: (*api).log?,
             mprintf: (*api).mprintf?,
-            get_autocommit: (*api).get_autocommit?,
             uri_key: (*api).uri_key?,
             uri_parameter: (*api).uri_parameter?,
         }
@@ -47,14 +45,6 @@ pub fn string(text: &str) -> *mut c_char {
     HOST.get().map_or(null_mut(), |host| unsafe {
         (host.mprintf)(c"%.*s".as_ptr(), text.len() as c_int, text.as_ptr())
     })
-}
-
-/// # Safety
-///
-/// `handle` is an open connection.
-pub unsafe fn is_between_transactions(handle: *mut sqlite3) -> bool {
-    // SAFETY: as above.
-    HOST.get().is_some_and(|host| unsafe { (host.get_autocommit)(handle) } != 0)
 }
 
 /// # Safety

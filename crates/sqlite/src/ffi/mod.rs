@@ -1,5 +1,6 @@
 //! The boundary with SQLite, and all the unsafe code: this file registers the VFS and opens files,
-//! `file` has the methods of an open database, and `guard` keeps panics on this side.
+//! `file` has the methods of an open database, `schema` asks SQLite about the connection that uses
+//! it, and `guard` keeps panics on this side.
 //!
 //! Only a main database is a tenant. SQLite keeps its journal in memory, and whatever else it opens
 //! is a nameless temporary file of the default VFS. So no name ever exists, or needs deleting.
@@ -9,6 +10,7 @@ mod file;
 mod guard;
 mod host;
 mod pragma;
+mod schema;
 
 use std::env;
 use std::ffi::{CStr, c_char, c_int};
@@ -70,6 +72,7 @@ unsafe fn register(api: *const sqlite3_api_routines) -> Option<c_int> {
     unsafe {
         let (find, register) = ((*api).vfs_find?, (*api).vfs_register?);
         host::remember(api)?;
+        schema::remember(api)?;
         if !find(VFS_NAME.as_ptr()).is_null() {
             return Some(SQLITE_OK_LOAD_PERMANENTLY);
         }

@@ -5,36 +5,68 @@ use std::ffi::c_int;
 use libsqlite3_sys::SQLITE_IOERR;
 
 use super::guard::Guarded;
+use super::schema::Schema;
 use crate::connection::Connection;
 use crate::database::Confirm;
 
-/// The pragma's answer, or `None` to leave it to SQLite.
-pub fn answer(
-    guarded: &mut Guarded<Connection>,
-    name: &str,
-    value: Option<&str>,
-    is_between_transactions: bool,
-) -> Result<Option<String>, c_int> {
-    Ok(match (name.to_ascii_lowercase().as_str(), value) {
-        ("tidewell_lsn", _) => Some(guarded.call(SQLITE_IOERR, Connection::lsn)?.to_string()),
-        ("tidewell_fetched", _) => {
-            let fetched = guarded.call(SQLITE_IOERR, |connection| Ok(connection.fetched()))?;
-            Some(format!("{} pages in {} requests", fetched.pages, fetched.requests))
+pub enum Pragma {
+    Lsn,
+    Fetched,
+    Error,
+    Synchronous(Confirm),
+    Answered(String),
+    LeftToSqlite,
+}
+
+/// Finds out what is asked, and does the part of it that is SQLite's.
+pub fn read(schema: &Schema, name: &str, value: Option<&str>) -> Result<Pragma, c_int> {
+    let value = value.map(str::to_ascii_lowercase);
+    Ok(match (name.to_ascii_lowercase().as_str(), value.as_deref()) {
+        ("tidewell_lsn", _) => {
+            // A transaction has no position until it reads.
+            if !schema.is_between_transactions() {
+                schema.run_pragma("schema_version")?;
+            }
+            Pragma::Lsn
         }
-        ("tidewell_error", _) => {
-            Some(guarded.last_failure.as_ref().map_or("none".into(), ToString::to_string))
+        ("tidewell_fetched", _) => Pragma::Fetched,
+        ("tidewell_error", _) => Pragma::Error,
+        ("journal_mode", None | Some("memory")) => Pragma::LeftToSqlite,
+        // As for a database in memory, asking for another mode is harmless, and gives this one.
+        // A pragma that names no database is shown only to the main one, and may have changed ours.
+        ("journal_mode", Some(_)) => {
+            Pragma::Answered(schema.run_pragma("journal_mode=memory")?.unwrap_or("memory".into()))
         }
-        // As for a database in memory, asking for another mode is harmless, and changes nothing.
-        ("journal_mode", Some(_)) => Some("memory".into()),
-        // Syncs do not say which level they are for. SQLite refuses a change within a transaction.
-        ("synchronous", Some(level)) if is_between_transactions => {
-            let is_lax =
-                ["off", "0", "normal", "1"].iter().any(|it| it.eq_ignore_ascii_case(level));
-            guarded.call(SQLITE_IOERR, |connection| {
-                connection.confirm = if is_lax { Confirm::Ingested } else { Confirm::Durable };
-                Ok(None)
-            })?
-        }
-        _ => None,
+        // Syncs do not say which level they are for. SQLite refuses a change within a transaction,
+        // or if it then cannot read the schemas, and a lax level that it refuses must not count.
+        ("synchronous", Some(level)) if schema.is_between_transactions() => match level {
+            "off" | "0" | "normal" | "1" => {
+                schema.load_all().map(|()| Pragma::Synchronous(Confirm::Ingested))?
+            }
+            _ => Pragma::Synchronous(Confirm::Durable),
+        },
+        _ => Pragma::LeftToSqlite,
     })
+}
+
+impl Pragma {
+    /// The pragma's answer, or `None` to leave it to SQLite.
+    pub fn answer(self, guarded: &mut Guarded<Connection>) -> Result<Option<String>, c_int> {
+        Ok(match self {
+            Pragma::Lsn => Some(guarded.call(SQLITE_IOERR, Connection::lsn)?.to_string()),
+            Pragma::Fetched => {
+                let fetched = guarded.call(SQLITE_IOERR, |connection| Ok(connection.fetched()))?;
+                Some(format!("{} pages in {} requests", fetched.pages, fetched.requests))
+            }
+            Pragma::Error => {
+                Some(guarded.last_failure.as_ref().map_or("none".into(), ToString::to_string))
+            }
+            Pragma::Synchronous(confirm) => guarded.call(SQLITE_IOERR, |connection| {
+                connection.confirm = confirm;
+                Ok(None)
+            })?,
+            Pragma::Answered(answer) => Some(answer),
+            Pragma::LeftToSqlite => None,
+        })
+    }
 }

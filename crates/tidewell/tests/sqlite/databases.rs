@@ -37,6 +37,14 @@ impl Rig {
         Shell::local(&self.dir.path().join(name)).await
     }
 
+    /// Opens a plain file, with `tenant` attached under its own name.
+    pub async fn attach_to_file(&self, tenant: &str) -> Shell {
+        let path = self.dir.path().join("main.db");
+        let mut shell = Shell::local_with_extension(&self.cluster.url(), &path).await;
+        shell.ok(&format!("ATTACH 'file:{tenant}?vfs=tidewell' AS {tenant};")).await;
+        shell
+    }
+
     pub fn tenant(&self, name: &str) -> Tenant {
         self.client.tenant(&name.parse().unwrap())
     }

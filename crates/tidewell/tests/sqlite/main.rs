@@ -1,12 +1,16 @@
 //! Stock SQLite with the extension, on clusters of real processes. `scripts/check-sqlite` runs it.
 
+mod attached;
 mod bank;
 mod databases;
+mod endings;
 mod past;
+mod pragmas;
 #[expect(dead_code, reason = "the tests of the promises use the rest")]
 #[path = "../promises/rig.rs"]
 mod rig;
 mod shell;
+mod slow_link;
 mod statements;
 mod tokens;
 mod writers;

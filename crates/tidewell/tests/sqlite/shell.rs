@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, prlimit, waitid,
+};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use tokio::time::timeout;
@@ -28,8 +30,14 @@ pub struct Shell {
 impl Shell {
     /// A shell that has loaded nothing, with `TIDEWELL_URL` set.
     pub fn start(url: &str) -> Shell {
+        Shell::start_with(&[("TIDEWELL_URL", url)])
+    }
+
+    pub fn start_with(environment: &[(&str, &str)]) -> Shell {
         let mut command = Command::new("sh");
-        command.args(["-c", "exec sqlite3 -batch -init /dev/null 2>&1"]).env("TIDEWELL_URL", url);
+        // A file that reaches its size limit gives an error, as on a full disk, and no signal.
+        command.args(["-c", "trap '' XFSZ; exec sqlite3 -batch -init /dev/null 2>&1"]);
+        command.envs(environment.iter().copied());
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         let mut child = command.spawn().unwrap();
         let output = BufReader::new(child.stdout.take().unwrap()).lines();
@@ -48,6 +56,13 @@ impl Shell {
     pub async fn local(path: &Path) -> Shell {
         let mut shell = Shell::start("");
         shell.ok(&format!(".open {}\nPRAGMA synchronous=OFF;", path.display())).await;
+        shell
+    }
+
+    /// Opens a plain file, in a shell that can attach tenants.
+    pub async fn local_with_extension(url: &str, path: &Path) -> Shell {
+        let mut shell = Shell::start(url);
+        shell.ok(&format!(".load {}\n.open {}", extension().display(), path.display())).await;
         shell
     }
 
@@ -134,6 +149,12 @@ impl Process {
         self.signal(Signal::STOP);
         let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
         waitid(WaitId::Pid(self.0), until).unwrap();
+    }
+
+    /// From now on it can write to no file beyond this length.
+    pub fn limit_files(self, bytes: u64) {
+        let limit = Rlimit { current: Some(bytes), maximum: Some(bytes) };
+        prlimit(Some(self.0), Resource::Fsize, limit).unwrap();
     }
 
     /// Waits until it has ended.

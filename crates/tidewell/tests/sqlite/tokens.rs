@@ -6,10 +6,12 @@ use std::time::Duration;
 use tidewell_access::{Claims, Scope};
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::TenantName;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpListener;
 use tokio::time::sleep;
 
-use crate::rig::Rig;
-use crate::shell::Shell;
+use crate::rig::{Rig, eventually};
+use crate::shell::{Shell, extension};
 
 const AN_HOUR: Duration = Duration::from_secs(3600);
 const REFUSED: &str = "authorization denied";
@@ -64,4 +66,66 @@ async fn a_connection_whose_token_ran_out_carries_on_once_the_file_is_renewed() 
     sleep(Duration::from_secs(2)).await;
     // The writer has kept its log, so the commit that was in doubt takes effect, and only once.
     assert_eq!(shell.ok("UPDATE t SET n = n + 1; SELECT n FROM t;").await, "101");
+}
+
+#[tokio::test]
+async fn a_renewed_token_of_any_scope_is_taken_up_while_no_transaction_begins() {
+    let (rig, shop) = start().await;
+    let mut owner = rig.open(&issue(&rig, "owner", Scope::Write(shop.clone()), AN_HOUR)).await;
+    owner.ok("CREATE TABLE t AS SELECT 0 AS n;").await;
+    for scope in [Scope::Write(shop.clone()), Scope::Admin] {
+        let mut shell = rig.open(&issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR)).await;
+        shell.ok("BEGIN; SELECT n FROM t;").await;
+        issue(&rig, "token", scope.clone(), AN_HOUR);
+        eventually(scope, async || shell.run("UPDATE t SET n = n + 1;").await.is_ok()).await;
+        shell.ok("COMMIT;").await;
+    }
+    assert_eq!(owner.ok("SELECT n FROM t;").await, "2");
+}
+
+#[tokio::test]
+async fn a_statement_whose_read_is_denied_leaves_nothing_for_a_commit_to_save() {
+    let (rig, shop) = start().await;
+    let fill = "CREATE TABLE t AS SELECT zeroblob(200) AS v FROM generate_series(1, 20000);";
+    rig.open(&issue(&rig, "owner", Scope::Write(shop.clone()), AN_HOUR)).await.ok(fill).await;
+    let name = issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR);
+    let path = rig.dir.path().join("copy.db");
+    let mut shell = Shell::local_with_extension(&rig.cluster.url(), &path).await;
+    let first_rows = "SELECT count(v) FROM t WHERE rowid < 1000;";
+    shell.ok(&format!("CREATE TABLE copy(v); ATTACH 'file:{name}&vfs=tidewell' AS shop;")).await;
+    shell.ok(first_rows).await;
+
+    // A transaction that begins two seconds later has the expired token. A server keeps the rights
+    // that a connection has shown, so it is restarted.
+    issue(&rig, "token", Scope::Read(shop), Duration::ZERO);
+    sleep(Duration::from_secs(2)).await;
+    shell.ok(&format!("BEGIN; {first_rows}")).await;
+    rig.restart(tidewell_local::Node::Server(0)).await;
+    assert!(shell.run("INSERT INTO copy SELECT v || '' FROM t;").await.is_err());
+    assert!(shell.ok("PRAGMA shop.tidewell_error;").await.contains("unauthorized"));
+    _ = shell.run("COMMIT;").await;
+    assert_eq!(rig.local("copy.db").await.ok("SELECT count(*) FROM copy;").await, "0");
+}
+
+#[tokio::test]
+async fn the_environments_token_goes_only_to_the_environments_controllers() {
+    let (rig, shop) = start().await;
+    issue(&rig, "token", Scope::Write(shop), AN_HOUR);
+    let path = rig.dir.path().join("token");
+    let token = fs::read_to_string(&path).unwrap();
+    for source in [("TIDEWELL_TOKEN", &*token), ("TIDEWELL_TOKEN_FILE", path.to_str().unwrap())] {
+        for (own, is_sent) in [("http://a", false), ("URL", true), ("http://a,URL/", true)] {
+            let host = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", host.local_addr().unwrap());
+            let own = own.replace("URL", &url);
+            let mut shell = Shell::start_with(&[("TIDEWELL_URL", &own), source]);
+            shell.ok(&format!(".load {}", extension().display())).await;
+            shell.send(&format!("ATTACH 'file:shop?vfs=tidewell&url={url}' AS shop;")).await;
+            let mut caller = BufReader::new(host.accept().await.unwrap().0);
+            let mut head = String::new();
+            while caller.read_line(&mut head).await.unwrap() > 2 {}
+            assert_eq!(head.contains(&token), is_sent, "{own} {}", source.0);
+            shell.kill().await;
+        }
+    }
 }

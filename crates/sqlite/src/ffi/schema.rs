@@ -1,0 +1,160 @@
+//! What SQLite knows about one database of a connection, and does not tell a VFS unasked.
+//!
+//! Before 3.39 SQLite cannot list a connection's databases, so a file cannot learn its own name.
+//! Each question says what is assumed then.
+
+use std::ffi::{CString, c_char, c_int, c_void};
+use std::ptr::{null, null_mut};
+use std::sync::OnceLock;
+
+use libsqlite3_sys::*;
+
+use super::host;
+use crate::connection::Turn;
+
+const FIRST_VERSION_WITH_NAMES: c_int = 3_039_000;
+
+type Text = *const c_char;
+
+struct Routines {
+    get_autocommit: unsafe extern "C" fn(*mut sqlite3) -> c_int,
+    txn_state: unsafe extern "C" fn(*mut sqlite3, Text) -> c_int,
+    file_control: unsafe extern "C" fn(*mut sqlite3, Text, c_int, *mut c_void) -> c_int,
+    exec: unsafe extern "C" fn(
+        *mut sqlite3,
+        Text,
+        sqlite3_callback,
+        *mut c_void,
+        *mut *mut c_char,
+    ) -> c_int,
+    db_name: Option<unsafe extern "C" fn(*mut sqlite3, c_int) -> Text>,
+}
+
+static ROUTINES: OnceLock<Routines> = OnceLock::new();
+
+/// # Safety
+///
+/// `api` is the table of SQLite 3.37 or later.
+pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
+    // SAFETY: that table has these fields, and `db_name` from the version that is checked.
+    _ = ROUTINES.set(unsafe {
+        let has_names = (*api).libversion_number?() >= FIRST_VERSION_WITH_NAMES;
+        Routines {
+            get_autocommit: (*api).get_autocommit?,
+            txn_state: (*api).txn_state?,
+            file_control: (*api).file_control?,
+            exec: (*api).exec?,
+            db_name: if has_names { (*api).db_name } else { None },
+        }
+    });
+    Some(())
+}
+
+/// One database of a connection, for the length of one call from SQLite.
+pub struct Schema {
+    routines: &'static Routines,
+    handle: *mut sqlite3,
+    file: *mut sqlite3_file,
+}
+
+impl Schema {
+    /// # Safety
+    ///
+    /// `handle` is the connection that is calling a method of `file`, and the result does not
+    /// outlive that call. Every `unsafe` below rests on that, and on names being SQLite's own.
+    pub unsafe fn new(handle: *mut sqlite3, file: *mut sqlite3_file) -> Option<Schema> {
+        Some(Schema { routines: ROUTINES.get()?, handle, file })
+    }
+
+    pub fn is_between_transactions(&self) -> bool {
+        // SAFETY: see `new`.
+        unsafe { (self.routines.get_autocommit)(self.handle) != 0 }
+    }
+
+    /// Without a name, this is whether any database of the connection is being written.
+    pub fn is_being_written(&self) -> bool {
+        self.is_written(self.name().unwrap_or(null()))
+    }
+
+    /// Without a name, another database may always follow.
+    pub fn turn(&self) -> Turn {
+        let Some(own) = self.name() else { return Turn::Earlier };
+        let written = || self.names().filter(|&name| name == own || self.is_written(name));
+        match (written().next() == Some(own), written().last() == Some(own)) {
+            (true, true) => Turn::Only,
+            (false, true) => Turn::Last,
+            (_, false) => Turn::Earlier,
+        }
+    }
+
+    /// Whether the open transaction has a journal, as is assumed without a name.
+    pub fn has_journal(&self) -> bool {
+        let Some(name) = self.name() else { return true };
+        // SAFETY: it is null or the pager's own, which has methods while it is open.
+        let journal = unsafe { self.file_of(name, SQLITE_FCNTL_JOURNAL_POINTER).as_ref() };
+        journal.is_none_or(|journal| !journal.pMethods.is_null())
+    }
+
+    /// Runs `PRAGMA name.{pragma}`, and returns its answer. Without a name it does nothing.
+    /// SQLite calls the file's methods meanwhile, so nothing of the file may be borrowed.
+    pub fn run_pragma(&self, pragma: &str) -> Result<Option<String>, c_int> {
+        // SAFETY: a name is a C string.
+        let Some(name) = self.name().and_then(|name| unsafe { host::text(name) }) else {
+            return Ok(None);
+        };
+        self.run(&format!("PRAGMA \"{}\".{pragma}", name.replace('"', "\"\"")))
+    }
+
+    /// Has SQLite read the schemas of all the connection's databases, unless it has already. As
+    /// for [`Schema::run_pragma`], nothing of the file may be borrowed.
+    pub fn load_all(&self) -> Result<(), c_int> {
+        self.run("PRAGMA main.synchronous").map(drop)
+    }
+
+    fn run(&self, sql: &str) -> Result<Option<String>, c_int> {
+        unsafe extern "C" fn keep(
+            answer: *mut c_void,
+            _: c_int,
+            values: *mut *mut c_char,
+            _: *mut *mut c_char,
+        ) -> c_int {
+            // SAFETY: `answer` is the one below. A row has a first value, null or a C string.
+            unsafe {
+                *answer.cast::<Option<String>>() = values.as_ref().and_then(|&it| host::text(it));
+            }
+            SQLITE_OK
+        }
+        let (sql, mut answer) = (CString::new(sql).map_err(|_| SQLITE_MISUSE)?, None::<String>);
+        let into = (&raw mut answer).cast();
+        // SAFETY: see `new`. SQLite lets one statement run while another is being prepared.
+        match unsafe {
+            (self.routines.exec)(self.handle, sql.as_ptr(), Some(keep), into, null_mut())
+        } {
+            SQLITE_OK => Ok(answer),
+            code => Err(code),
+        }
+    }
+
+    /// Those of all the connection's databases, in the order in which they commit.
+    fn names(&self) -> impl Iterator<Item = Text> {
+        // SAFETY: see `new`. Past the last database the name is null.
+        let name = |at| self.routines.db_name.map(|name| unsafe { name(self.handle, at) });
+        (0..).map_while(name).take_while(|name| !name.is_null())
+    }
+
+    fn name(&self) -> Option<Text> {
+        self.names().find(|&name| self.file_of(name, SQLITE_FCNTL_FILE_POINTER) == self.file)
+    }
+
+    fn is_written(&self, name: Text) -> bool {
+        // SAFETY: see `new`.
+        unsafe { (self.routines.txn_state)(self.handle, name) == SQLITE_TXN_WRITE }
+    }
+
+    fn file_of(&self, name: Text, which: c_int) -> *mut sqlite3_file {
+        let mut file: *mut sqlite3_file = null_mut();
+        // SAFETY: see `new`. SQLite answers both operations itself, with one pointer.
+        unsafe { (self.routines.file_control)(self.handle, name, which, (&raw mut file).cast()) };
+        file
+    }
+}

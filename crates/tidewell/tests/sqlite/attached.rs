@@ -1,0 +1,164 @@
+//! Transactions over several databases, of which one fails to commit.
+
+use rustix::process::Signal;
+use tidewell_emulator::{Hold, Method};
+use tidewell_local::Node;
+
+use crate::rig::Rig;
+use crate::shell::{BUSY, Shell};
+
+const IO_ERROR: &str = "disk I/O error";
+const ORDERS: &str = "CREATE TABLE orders(id INTEGER PRIMARY KEY, item);";
+const COUNT: &str = "SELECT count(item) FROM orders;";
+/// This shrinks the file of the database that has the orders.
+const MOVE: &str = "INSERT INTO archive.orders SELECT * FROM orders WHERE id <= 1000; \
+    DELETE FROM orders WHERE id <= 1000;";
+
+/// A tenant with 2,000 orders and `auto_vacuum`, and a shell that has it open.
+async fn shop(rig: &Rig, name: &str, page_bytes: u32) -> Shell {
+    let mut shell = rig.open(name).await;
+    shell.ok(&format!("PRAGMA page_size={page_bytes}; PRAGMA auto_vacuum=FULL; {ORDERS}")).await;
+    let rows = "SELECT value, printf('%0200d', value) FROM generate_series(1, 2000)";
+    shell.ok(&format!("INSERT INTO orders {rows};")).await;
+    shell
+}
+
+/// The same, with the tenant `archive` attached.
+async fn shop_with_archive(rig: &Rig) -> Shell {
+    rig.open("archive").await.ok(ORDERS).await;
+    let mut shell = shop(rig, "shop", 8192).await;
+    shell.ok("ATTACH 'file:archive' AS archive;").await;
+    shell
+}
+
+/// Attaches a file as `archive`, and lets that grow no more.
+async fn attach_full_file(rig: &Rig, shell: &mut Shell, name: &str) {
+    let path = rig.dir.path().join(name);
+    let filler = "CREATE TABLE filler AS SELECT zeroblob(3000000);";
+    rig.local(name).await.ok(&format!("{ORDERS} {filler}")).await;
+    shell.ok(&format!("ATTACH 'file:{}?vfs=unix' AS archive;", path.display())).await;
+    shell.process().limit_files(path.metadata().unwrap().len());
+}
+
+/// Has another connection write to `tenant`, whose lock `shell` holds.
+async fn overtake(rig: &Rig, shell: &Shell, tenant: &str) {
+    shell.process().pause();
+    rig.open(tenant).await.ok(".timeout 120000\nCREATE TABLE rival(x);").await;
+    shell.process().signal(Signal::CONT);
+}
+
+async fn sound_orders(rig: &Rig, tenant: &str) -> u64 {
+    let mut shell = rig.open(tenant).await;
+    shell.checked_contents().await;
+    shell.number(COUNT).await
+}
+
+#[tokio::test]
+async fn a_busy_commit_has_happened_in_no_tenant_whichever_lost_its_lock() {
+    for overtaken in ["archive", "shop"] {
+        let rig = Rig::for_sqlite(1).await;
+        let mut mover = shop_with_archive(&rig).await;
+        mover.ok(&format!("BEGIN IMMEDIATE; {MOVE}")).await;
+        overtake(&rig, &mover, overtaken).await;
+        mover.fails("COMMIT;", BUSY).await;
+        let counts =
+            async || (sound_orders(&rig, "shop").await, sound_orders(&rig, "archive").await);
+        assert_eq!(counts().await, (2000, 0), "{overtaken}");
+        mover.ok("ROLLBACK;").await;
+        assert_eq!(counts().await, (2000, 0), "{overtaken}");
+        mover.ok(&format!("BEGIN IMMEDIATE; {MOVE} COMMIT;")).await;
+        assert_eq!(counts().await, (1000, 1000), "{overtaken}");
+    }
+}
+
+#[tokio::test]
+async fn a_commit_that_is_too_large_for_one_tenant_leaves_no_trace_in_the_other() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut mover = shop_with_archive(&rig).await;
+    let before = mover.number("PRAGMA tidewell_lsn;").await;
+    // SQLite's cache holds it all, so that the limit is first met in the commit.
+    let large = "INSERT INTO archive.orders VALUES (0, zeroblob(70000000));";
+    mover.ok(&format!("PRAGMA archive.cache_size=20000; BEGIN; {MOVE} {large}")).await;
+    mover.fails("COMMIT;", "full").await;
+    assert_eq!(sound_orders(&rig, "shop").await, 2000);
+    assert_eq!(mover.number("PRAGMA tidewell_lsn;").await / 100, before / 100);
+}
+
+#[tokio::test]
+async fn a_commit_that_fails_in_an_attached_file_leaves_no_trace_in_the_tenant() {
+    let rig = Rig::for_sqlite(1).await;
+    for (name, mode) in [("shared", "NORMAL"), ("alone", "EXCLUSIVE")] {
+        let mut mover = shop(&rig, name, 8192).await;
+        let before = mover.number("PRAGMA tidewell_lsn;").await;
+        mover.ok(&format!("PRAGMA main.locking_mode={mode};")).await;
+        attach_full_file(&rig, &mut mover, name).await;
+        mover.ok(&format!("BEGIN; {MOVE}")).await;
+        mover.fails("COMMIT;", "disk").await;
+        assert_eq!(sound_orders(&rig, name).await, 2000);
+        assert_eq!(rig.open(name).await.number("PRAGMA tidewell_lsn;").await / 100, before / 100);
+        assert_eq!(mover.number(&format!("DELETE FROM orders WHERE id = 1; {COUNT}")).await, 1999);
+        assert_eq!(sound_orders(&rig, name).await, 1999);
+    }
+}
+
+#[tokio::test]
+async fn a_commit_that_sqlite_undoes_under_a_super_journal_leaves_the_tenant_sound() {
+    let rig = Rig::for_sqlite(1).await;
+    for page_bytes in [8192, 1024, 512] {
+        let name = format!("shop{page_bytes}");
+        shop(&rig, &name, page_bytes).await;
+        let mut mover = rig.attach_to_file(&name).await;
+        attach_full_file(&rig, &mut mover, &name).await;
+        mover.ok(&format!("BEGIN; CREATE TABLE main.{name}(x); {MOVE}")).await;
+        mover.fails("COMMIT;", "disk").await;
+        assert_eq!(sound_orders(&rig, &name).await, 2000);
+    }
+}
+
+#[tokio::test]
+async fn a_schema_that_was_committed_and_undone_never_shares_its_version_with_a_later_one() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut owner = shop(&rig, "shop", 8192).await;
+    let before = owner.number("PRAGMA tidewell_lsn;").await;
+    let mut mover = rig.attach_to_file("shop").await;
+    attach_full_file(&rig, &mut mover, "archive").await;
+    mover.ok(&format!("BEGIN; CREATE TABLE main.t(x); CREATE TABLE shop.undone(x); {MOVE}")).await;
+    mover.fails("COMMIT;", "disk").await;
+    let later = owner.number("CREATE TABLE later(x); PRAGMA schema_version;").await;
+    let mut seen = rig.open(&format!("shop?lsn={}", before + 100)).await;
+    assert!(seen.number("SELECT * FROM undone; PRAGMA schema_version;").await < later);
+}
+
+#[tokio::test]
+async fn a_commit_that_has_happened_in_one_tenant_is_neither_called_busy_nor_undone() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut mover = shop_with_archive(&rig).await;
+    mover.ok(&format!("BEGIN IMMEDIATE; {MOVE}")).await;
+    // The first tenant to commit is saved unheard, and the other is then overtaken.
+    let hold = Hold { limit: Some(1), ..Hold::after(Method::Put, "indexes/") };
+    let hold = rig.store().hold(hold).await.unwrap();
+    mover.send("COMMIT;").await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    mover.process().pause();
+    rig.restart(Node::Server(0)).await;
+    for tenant in ["shop", "archive"] {
+        rig.open(tenant).await.ok(".timeout 120000\nCREATE TABLE rival(x);").await;
+    }
+    mover.process().signal(Signal::CONT);
+    let failure = mover.answer().await.unwrap_err();
+    assert!(failure.contains(IO_ERROR), "{failure}");
+    assert_eq!(
+        (sound_orders(&rig, "shop").await, sound_orders(&rig, "archive").await),
+        (2000, 1000)
+    );
+    assert_eq!(mover.number("SELECT count(*) FROM archive.orders;").await, 1000);
+}
+
+#[tokio::test]
+async fn a_tenant_can_be_vacuumed_into_another_and_written_beside_a_temporary_table() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = shop(&rig, "shop", 8192).await;
+    shell.ok("BEGIN; CREATE TEMP TABLE gone AS SELECT id FROM orders WHERE id > 500;").await;
+    shell.ok("DELETE FROM orders WHERE id IN gone; COMMIT; VACUUM INTO 'file:copy';").await;
+    assert_eq!((sound_orders(&rig, "shop").await, sound_orders(&rig, "copy").await), (500, 500));
+}

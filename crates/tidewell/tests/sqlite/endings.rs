@@ -1,0 +1,87 @@
+//! What ends a connection, and what must not.
+
+use rustix::process::Signal;
+use tidewell_emulator::Faults;
+use tidewell_local::Node;
+use tidewell_types::Lsn;
+use tokio::process::Command;
+
+use crate::rig::{Rig, eventually, outage};
+use crate::shell::extension;
+
+const SERVER: Node = Node::Server(0);
+const ROWS: &str = "SELECT group_concat(x, ' ') FROM t;";
+
+#[tokio::test]
+async fn a_program_that_writes_and_closes_in_an_exit_handler_saves_its_commits() {
+    let rig = Rig::for_sqlite(1).await;
+    let program = rig.dir.path().join("program");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sqlite/closes_at_exit.c");
+    let mut cc = Command::new("cc");
+    cc.args([source, "-l:libsqlite3.so.0", "-o"]).arg(&program);
+    assert!(cc.status().await.unwrap().success());
+    for (tenant, last, rows) in [("closes", "", "1"), ("writes", "INSERT INTO t VALUES (2)", "1 2")]
+    {
+        let name = format!("file:{tenant}?vfs=tidewell&url={}", rig.cluster.url());
+        let output = Command::new(&program).arg(extension()).args([&name, last]).output().await;
+        let output = output.unwrap();
+        assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+        rig.restart(SERVER).await;
+        assert_eq!(rig.open(tenant).await.ok(ROWS).await, rows);
+    }
+}
+
+#[tokio::test]
+async fn an_exclusive_connection_goes_on_after_a_transaction_that_was_too_large() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok("PRAGMA locking_mode=EXCLUSIVE; CREATE TABLE t AS SELECT 1 AS x;").await;
+    // With the first cache the limit is met in the statement, and with the second in its commit.
+    for (cache_pages, rows) in [(10, "1 2"), (20_000, "1 2 2")] {
+        shell.ok(&format!("PRAGMA cache_size={cache_pages};")).await;
+        shell.fails("INSERT INTO t VALUES (zeroblob(70000000));", "full").await;
+        assert_eq!(shell.ok(&format!("INSERT INTO t VALUES (2); {ROWS}")).await, rows);
+        let contents = rig.open("shop").await.checked_contents().await;
+        assert_eq!(shell.checked_contents().await, contents);
+    }
+}
+
+#[tokio::test]
+async fn an_exclusive_connection_finishes_a_commit_in_doubt_and_never_undoes_it() {
+    let rig = Rig::for_sqlite(1).await;
+    rig.open("shop").await.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
+    let mut hasty = rig.open("shop?timeout=3").await;
+    while hasty.run("PRAGMA locking_mode=EXCLUSIVE; BEGIN IMMEDIATE;").await.is_err() {}
+    rig.store().set_faults(&outage()).await.unwrap();
+    hasty.fails("INSERT INTO t VALUES (2); COMMIT;", "disk I/O error").await;
+    rig.store().set_faults(&Faults::default()).await.unwrap();
+    let reads = async || hasty.run(ROWS).await.inspect(|rows| assert_eq!(rows, "1 2")).is_ok();
+    eventually("the connection reads again", reads).await;
+    assert_eq!(rig.open("shop").await.ok(ROWS).await, "1 2");
+}
+
+#[tokio::test]
+async fn an_exclusive_connection_that_was_overtaken_goes_on_from_the_others_commit() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut first = rig.open("shop").await;
+    first.ok("PRAGMA locking_mode=EXCLUSIVE; CREATE TABLE t AS SELECT 1 AS x;").await;
+    rig.open("shop").await.ok("INSERT INTO t VALUES (2);").await;
+    first.fails("INSERT INTO t VALUES (0);", "database is locked").await;
+    assert_eq!(first.ok(&format!("INSERT INTO t VALUES (3); {ROWS}")).await, "1 2 3");
+    assert_eq!(rig.open("shop").await.ok(ROWS).await, "1 2 3");
+}
+
+#[tokio::test]
+async fn a_writer_whose_commit_has_expired_unheard_is_told_to_open_the_database_again() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut sleeper = rig.open("shop").await;
+    sleeper.ok("CREATE TABLE t(x); PRAGMA synchronous=NORMAL; INSERT INTO t VALUES (1);").await;
+    sleeper.process().pause();
+    rig.restart(SERVER).await;
+    rig.open("shop").await.ok("INSERT INTO t VALUES (2); INSERT INTO t VALUES (3);").await;
+    rig.tenant("shop").raise_horizon(Lsn(300)).await.unwrap();
+    sleeper.process().signal(Signal::CONT);
+    sleeper.fails(ROWS, "disk I/O error").await;
+    let why = sleeper.ok("PRAGMA tidewell_error;").await;
+    assert!(why.contains("open the database again"), "{why}");
+}

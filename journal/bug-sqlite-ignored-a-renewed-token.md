@@ -1,0 +1,23 @@
+# A SQLite connection did not take up a token that was renewed in time
+
+## How it showed
+
+The token's file was renewed while the connection was idle. When the old token expired, the connection's writer stopped
+and dropped its `NORMAL` commits, and the next write was denied.
+
+## The cause
+
+The file was read only as a transaction began, which an idle or exclusive connection never does. Also, a token for one
+tenant was preferred even to a newer `admin` token from the same file.
+
+## The fix
+
+A task reads the file every second, and closing reads it once more. The token that is read replaces all others.
+
+## The test
+
+`tokens::a_renewed_token_of_any_scope…`, in `crates/tidewell/tests/sqlite`.
+
+## What it cost
+
+One read of a small file a second, for each connection with a token's file.
