@@ -21,7 +21,8 @@ connection's later statements fail. The database is sound, and other connections
 
 ## The test
 
-`pragmas::a_tenant_commits_nothing_without_a_journal…`, in `crates/tidewell/tests/sqlite`.
+`pragmas::a_tenant_commits_nothing_without_a_journal…` and `what_an_exclusive_connection_rolled_back…`,
+in `crates/tidewell/tests/sqlite`.
 
 ## What it cost
 

@@ -38,6 +38,11 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One failed commit ended a connection in exclusive mode](bug-failed-commit-ended-an-exclusive-connection.md)
 - [A SQLite writer that slept past the horizon failed every read of the present](bug-sqlite-writer-stuck-below-the-horizon.md)
 - [`tidewell_lsn` just after BEGIN was not the position that the transaction read](bug-position-after-begin-was-not-the-one-read.md)
+- Still open: a file with another page size cannot be restored over a tenant that is not empty. SQLite refuses that for
+  any VFS that asks for its journal in memory. Not asking would put tenants under a super-journal, where errors in the
+  second phase of a commit are ignored.
+- Still open: with a tenant as the main database, a transaction that writes two plain files is refused. SQLite names their
+  super-journal after the main database, and a recovery in another directory would not find it and keep half a commit.
 
 ### The store's answers
 

@@ -149,7 +149,10 @@ impl Connection {
     /// Fills `buffer` as far as the file goes, and returns how far that is.
     pub fn read(&mut self, offset: u64, buffer: &mut [u8]) -> Result<usize, Failure> {
         let is_version = (offset, buffer.len()) == (VERSION_OFFSET, VERSION_BYTES);
-        if is_version && self.is_doomed {
+        // SQLite reads it only between transactions. Without a journal, an exclusive connection's
+        // rollback leaves a draft, and this is the first that is heard of it.
+        if is_version && (self.is_doomed || !self.draft.is_empty()) {
+            self.is_doomed = true;
             self.end_writing();
             self.runtime.block_on(self.database.refresh())?;
             (self.is_doomed, self.is_cache_stale) = (false, true);

@@ -55,6 +55,17 @@ async fn a_tenant_commits_nothing_without_a_journal_and_any_mode_that_names_it_r
 }
 
 #[tokio::test]
+async fn what_an_exclusive_connection_rolled_back_without_a_journal_is_never_committed() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.attach_to_file("shop").await;
+    shell.ok("PRAGMA locking_mode=EXCLUSIVE; PRAGMA shop.cache_size=1;").await;
+    shell.ok("CREATE TABLE shop.t AS SELECT 1 AS x FROM generate_series(1, 50000);").await;
+    shell.ok("PRAGMA journal_mode=OFF; BEGIN; UPDATE t SET x = 2; ROLLBACK;").await;
+    shell.ok("PRAGMA journal_mode=MEMORY; CREATE TABLE shop.u(x);").await;
+    assert_eq!(rig.open("shop").await.ok("SELECT sum(x) FROM t;").await, "50000");
+}
+
+#[tokio::test]
 async fn the_position_that_a_transaction_is_told_first_is_the_one_that_it_reads() {
     let rig = Rig::for_sqlite(1).await;
     let (mut writer, mut reader) = (rig.open("shop").await, rig.open("shop").await);
