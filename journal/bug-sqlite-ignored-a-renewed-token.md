@@ -14,9 +14,13 @@ tenant was preferred even to a newer `admin` token from the same file.
 
 A task reads the file every second, and closing reads it once more. The token that is read replaces all others.
 
+A connection also keeps its writer through a refusal that may pass, for as long as that holds a confirmed commit which is
+not durable. It used to give such a commit up as lost.
+
 ## The test
 
-`tokens::a_renewed_token_of_any_scope…`, in `crates/tidewell/tests/sqlite`.
+`tokens::a_renewed_token_of_any_scope…` and `a_normal_commit_that_may_not_be_sent_again_yet…`,
+in `crates/tidewell/tests/sqlite`.
 
 ## What it cost
 

@@ -213,7 +213,7 @@ impl Database {
 
     /// The failure to report for an entry that changed no page, or that the writer never took.
     async fn refused(&mut self, error: Error) -> Failure {
-        // Any other error has stopped the writer for good.
+        // After any other error the writer has stopped, or must not send the entry later.
         if !error.code.is_retryable()
             && let Err(failure) = self.put_down_pen().await
         {
@@ -226,9 +226,12 @@ impl Database {
     /// If the cluster is out of reach the pen stays, and this is tried again.
     async fn put_down_pen(&mut self) -> Result<Option<Fate>, Failure> {
         let Some(pen) = &self.pen else { return Ok(None) };
-        match pen.save().await {
-            Err(error) if error.code.is_retryable() => return Err(error.into()),
-            _ => {}
+        if let Err(error) = pen.save().await {
+            // The writer outlives these refusals, and may hold the only copy of a confirmed commit.
+            let may_pass = matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt);
+            if error.code.is_retryable() || may_pass && self.confirmed > Some(pen.durable().lsn) {
+                return Err(error.into());
+            }
         }
         if let Some(lsn) = self.confirmed
             && self.fate(pen, lsn).await? != Fate::Saved

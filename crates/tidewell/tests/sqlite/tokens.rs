@@ -129,3 +129,22 @@ async fn the_environments_token_goes_only_to_the_environments_controllers() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_normal_commit_that_may_not_be_sent_again_yet_is_kept_until_the_token_is_renewed() {
+    let (rig, shop) = start().await;
+    let mut shell = rig.open(&issue(&rig, "token", Scope::Write(shop.clone()), AN_HOUR)).await;
+    shell
+        .ok("CREATE TABLE t AS SELECT 0 AS n; PRAGMA synchronous=NORMAL; UPDATE t SET n = 1;")
+        .await;
+    issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR);
+    sleep(Duration::from_secs(2)).await;
+    shell.ok("SELECT n FROM t;").await;
+    rig.restart(tidewell_local::Node::Server(0)).await;
+    shell.fails("SELECT n FROM t;", REFUSED).await;
+
+    issue(&rig, "token", Scope::Write(shop), AN_HOUR);
+    let reads =
+        async || shell.run("SELECT n FROM t;").await.inspect(|n| assert_eq!(n, "1")).is_ok();
+    eventually("the commit was sent again", reads).await;
+}
