@@ -54,6 +54,17 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### Hostile clients
 
+- [Packed answers that were not taken kept their whole buffers](bug-packed-answers-kept-their-buffers.md)
+- [The refusal of a JSON body quoted the body](bug-refusals-quoted-their-bodies.md)
+- [Each byte of a slow body kept a buffer](bug-slow-bodies-kept-a-buffer-for-each-byte.md)
+- [Refusals that were not taken spent everybody's budget for reads](bug-untaken-refusals-spent-the-read-budget.md)
+- [Strangers stopped the controller by asking for its OpenAPI document](bug-strangers-starved-the-controller.md)
+- [The connections of dead machines kept their places](bug-dead-peers-kept-their-places.md)
+- [One tenant's held append got other tenants' appends and watches refused](bug-held-appends-shut-out-other-tenants.md)
+- [Frames that trickled kept the budget for ever](bug-trickled-frames-kept-the-budget.md)
+- [Idle connections and tiny held appends kept whole buffers](bug-connections-kept-their-buffers.md)
+- [Strangers at the HTTP port got a healthy server failed over](bug-strangers-caused-a-failover.md)
+
 ### Memory
 
 ### The local disk

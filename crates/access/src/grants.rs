@@ -30,8 +30,8 @@ pub struct Grants {
     verifier: Arc<Verifier>,
     admin_expiry: u64,
     tenants: HashMap<TenantName, Expiry>,
-    /// The last at which it may write to any tenant at all.
-    any_write_expiry: u64,
+    /// Of its tokens that allow any writing at all, the one that lasts longest.
+    last_to_write: Option<Claims>,
     /// A second, and how many forgeries came in it.
     forgeries: (u64, u32),
 }
@@ -40,7 +40,7 @@ impl Grants {
     /// No rights yet.
     pub fn new(verifier: Arc<Verifier>) -> Grants {
         let tenants = HashMap::default();
-        Grants { verifier, admin_expiry: 0, tenants, any_write_expiry: 0, forgeries: (0, 0) }
+        Grants { verifier, admin_expiry: 0, tenants, last_to_write: None, forgeries: (0, 0) }
     }
 
     /// Adds what a token allows, provided that `admit` agrees to its claims.
@@ -73,7 +73,9 @@ impl Grants {
                 (*read, *write) = (until.max(*read), write_until.max(*write));
             }
         }
-        self.any_write_expiry = self.any_write_expiry.max(write_until);
+        if write_until > self.last_to_write.as_ref().map_or(0, |last| last.expiry_unix_seconds) {
+            self.last_to_write = Some(claims);
+        }
         Ok(())
     }
 
@@ -120,9 +122,15 @@ impl Grants {
         time_left(self.admin_expiry, (self.verifier.clock)()).is_some()
     }
 
+    /// The scope of a valid token that allows writing, if there is any tenant that it may write to.
+    pub fn writing_scope(&self) -> Option<&Scope> {
+        let last = self.last_to_write.as_ref()?;
+        time_left(last.expiry_unix_seconds, (self.verifier.clock)()).map(|_| &last.scope)
+    }
+
     /// Whether there is any tenant that it may write to.
     pub fn may_write(&self) -> bool {
-        time_left(self.any_write_expiry, (self.verifier.clock)()).is_some()
+        self.writing_scope().is_some()
     }
 }
 

@@ -2,13 +2,14 @@
 //!
 //! A leader's requests go to the API of its present term. Any other controller redirects them.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use axum::Router;
 use axum::extract::{Request, State};
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use axum::{Json, Router};
 use tidewell_protocol::openapi;
 use tidewell_protocol::serving::Refusal;
 use tidewell_types::Error;
@@ -44,9 +45,16 @@ pub(crate) fn router(front: Front) -> Router {
     Router::new()
         .route("/healthz", get("ok\n"))
         .route("/metrics", get(metrics))
-        .route("/openapi.json", get(async || Json(openapi::document())))
+        .route("/openapi.json", get(openapi_document))
         .fallback(dispatch)
         .with_state(front)
+}
+
+/// Anybody may ask for it, on the runtime that also renews the leader's lease, so it is encoded once.
+async fn openapi_document() -> Response {
+    static JSON: LazyLock<String> =
+        LazyLock::new(|| openapi::document().to_json().expect("the document is plain data"));
+    ([(CONTENT_TYPE, "application/json")], JSON.as_str()).into_response()
 }
 
 async fn metrics(State(front): State<Front>) -> Result<String, Refusal> {
@@ -71,4 +79,24 @@ async fn dispatch(State(Front { mut role, .. }): State<Front>, request: Request)
     };
     discard(request.into_body()).await;
     answer
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::{Body, to_bytes};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_openapi_document_is_not_built_anew_for_each_stranger() {
+        let role = watch::Sender::new(Role::Undecided(String::new())).subscribe();
+        let router = router(Front { role, metrics: Arc::default() });
+        let get = async || {
+            let request = Request::get("/openapi.json").body(Body::empty()).unwrap();
+            let answer = router.clone().oneshot(request).await.unwrap();
+            to_bytes(answer.into_body(), usize::MAX).await.unwrap()
+        };
+        let [first, second] = [get().await, get().await];
+        assert!(first.starts_with(b"{") && first.as_ptr() == second.as_ptr());
+    }
 }

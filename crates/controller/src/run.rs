@@ -107,6 +107,7 @@ pub async fn serve(
         keys,
         limiter,
         arriving: Budget::new(ARRIVING_BYTES),
+        keeps_large_bodies_of_tenants: false,
     };
     let http = middleware.serve(listener, stopped.clone());
     let answering = async {

@@ -6,10 +6,12 @@
 mod http;
 mod listener;
 mod network;
+mod read_ahead;
 mod restart;
 pub mod simulated;
 mod stream;
 mod tls;
+mod write_timeout;
 
 pub use http::{Http, HttpError, HttpOptions};
 pub use listener::Listener;
@@ -17,3 +19,4 @@ pub use network::Network;
 pub use restart::acquire_when_released;
 pub use stream::{Detached, Stream};
 pub use tls::Session;
+pub use write_timeout::WriteTimeout;

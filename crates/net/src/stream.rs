@@ -59,6 +59,19 @@ impl Stream {
         }
     }
 
+    /// A frugal stream keeps small buffers, and makes more system calls. One that has been accepted
+    /// starts so, since nobody knows yet who is calling.
+    pub fn set_frugal(&mut self, is_frugal: bool) {
+        if let Stream::Tls(session) = self {
+            session.set_frugal(is_frugal);
+        }
+    }
+
+    /// About how much memory it has now for bytes that are unread or unsent.
+    pub fn kept_bytes(&self) -> usize {
+        if let Stream::Tls(session) = self { session.kept_bytes() } else { 0 }
+    }
+
     /// Takes it off its runtime.
     pub fn detach(self) -> io::Result<Detached> {
         match self {

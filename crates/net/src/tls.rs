@@ -9,22 +9,22 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ServerConfig};
 use rustls_platform_verifier::BuilderVerifierExt;
-use tokio::io::{BufReader, Empty, empty};
+use tokio::io::empty;
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
+use crate::read_ahead::ReadAhead;
 use crate::stream::Stream;
 
-/// `rustls` asks for 4 KB at a time, which would take several system calls for each page.
-const READ_AHEAD_BYTES: usize = 64 << 10;
-
-/// Over a [`Stream::Tcp`], which is missing only while it moves between runtimes.
-type Transport = BufReader<Either<Stream, Empty>>;
+/// How much encrypted output a session keeps while its socket takes none...
+const UNSENT_BYTES: usize = 64 << 10;
+/// ...and the same if it is [frugal](Stream::set_frugal).
+const FRUGAL_UNSENT_BYTES: usize = 16 << 10;
 
 /// A connection on which hands have been shaken.
 #[derive(Debug)]
-pub struct Session(pub(crate) TlsStream<Transport>);
+pub struct Session(pub(crate) TlsStream<ReadAhead>);
 
 pub(crate) fn client_config(
     verifier: Option<Arc<dyn ServerCertVerifier>>,
@@ -56,13 +56,33 @@ impl Session {
         socket: TcpStream,
         config: Arc<ServerConfig>,
     ) -> io::Result<Box<Session>> {
-        Ok(Box::new(Session(TlsAcceptor::from(config).accept(transport(socket)).await?.into())))
+        let mut transport = transport(socket);
+        transport.is_enabled = false;
+        let stream = TlsAcceptor::from(config).accept(transport).await?;
+        let mut session = Box::new(Session(stream.into()));
+        session.set_frugal(true);
+        Ok(session)
+    }
+
+    pub(crate) fn set_frugal(&mut self, is_frugal: bool) {
+        if let TlsStream::Server(stream) = &mut self.0 {
+            let (transport, state) = stream.get_mut();
+            transport.is_enabled = !is_frugal;
+            let limit = if is_frugal { FRUGAL_UNSENT_BYTES } else { UNSENT_BYTES };
+            state.set_buffer_limit(Some(limit));
+        }
+    }
+
+    pub(crate) fn kept_bytes(&self) -> usize {
+        let (transport, state) = self.0.get_ref();
+        let limit = if transport.is_enabled { UNSENT_BYTES } else { FRUGAL_UNSENT_BYTES };
+        transport.kept_bytes() + if state.wants_write() { limit } else { 0 }
     }
 
     pub(crate) fn poll_read_ready(&self, context: &mut Context) -> Poll<io::Result<()>> {
         let (transport, state) = self.0.get_ref();
-        match transport.get_ref() {
-            Either::Left(socket) if state.wants_read() && transport.buffer().is_empty() => {
+        match &transport.socket {
+            Either::Left(socket) if state.wants_read() && transport.kept_bytes() == 0 => {
                 socket.poll_read_ready(context)
             }
             _ => Poll::Ready(Ok(())),
@@ -70,17 +90,17 @@ impl Session {
     }
 
     pub(crate) fn take_socket(&mut self) -> io::Result<TcpStream> {
-        match std::mem::replace(self.0.get_mut().0.get_mut(), Either::Right(empty())) {
+        match std::mem::replace(&mut self.0.get_mut().0.socket, Either::Right(empty())) {
             Either::Left(Stream::Tcp(socket)) => Ok(socket),
             _ => Err(io::ErrorKind::NotConnected.into()),
         }
     }
 
     pub(crate) fn put_socket(&mut self, socket: TcpStream) {
-        *self.0.get_mut().0.get_mut() = Either::Left(Stream::Tcp(socket));
+        self.0.get_mut().0.socket = Either::Left(Stream::Tcp(socket));
     }
 }
 
-fn transport(socket: TcpStream) -> Transport {
-    BufReader::with_capacity(READ_AHEAD_BYTES, Either::Left(Stream::Tcp(socket)))
+fn transport(socket: TcpStream) -> ReadAhead {
+    ReadAhead::new(Stream::Tcp(socket))
 }

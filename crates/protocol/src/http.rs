@@ -150,7 +150,15 @@ pub struct JsonEntry {
     /// Its position.
     pub lsn: Lsn,
     /// Its changes.
+    #[serde(deserialize_with = "without_spare_room")]
     pub changes: Vec<JsonChange>,
+}
+
+/// A list of one change would keep room for four, which is three times the size of its JSON.
+fn without_spare_room<'de, D: serde::Deserializer<'de>>(
+    json: D,
+) -> Result<Vec<JsonChange>, D::Error> {
+    Box::<[JsonChange]>::deserialize(json).map(Vec::from)
 }
 
 /// A change and its page, with data in Base64.

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 
 use axum::Json;
-use axum::body::{Body, Bytes, to_bytes};
+use axum::body::Body;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::header::{HOST, ORIGIN};
 use axum::http::request::Parts;
@@ -20,13 +20,24 @@ use crate::http::ErrorBody;
 
 /// Enough for any body that is not a list or log.
 pub const SMALL_BODY_BYTES: usize = 64 << 10;
+/// A body is kept in pieces of this size, so that making room for more of it copies little.
+const PIECE_BYTES: usize = 1 << 20;
+/// The longest string that any body needs is a page in Base64, which takes half of this even if
+/// every character is escaped.
+const MOST_STRING_BYTES: usize = 128 << 10;
+/// A refusal may quote its request, and is kept until the client takes it.
+const MOST_MESSAGE_BYTES: usize = 4 << 10;
 
 /// An error as an HTTP response.
 #[derive(Debug)]
 pub struct Refusal(pub Box<ErrorBody>);
 
 impl From<Error> for Refusal {
-    fn from(error: Error) -> Refusal {
+    fn from(mut error: Error) -> Refusal {
+        if error.message.len() > MOST_MESSAGE_BYTES {
+            let end = error.message.floor_char_boundary(MOST_MESSAGE_BYTES);
+            error.message = format!("{}…", &error.message[..end]);
+        }
         Refusal(Box::new(error.into()))
     }
 }
@@ -98,27 +109,83 @@ fn unreadable(why: &(dyn std::error::Error + 'static)) -> Error {
 
 /// Reads a JSON body, whatever its content type, since `curl -d` names another. None counts as `{}`.
 pub async fn parse_body<T: DeserializeOwned>(body: Body, most_bytes: usize) -> Result<T, Error> {
-    let bytes = to_bytes(body, most_bytes).await.map_err(|why| unreadable(&why))?;
-    parse_json(&bytes)
+    parse_json(&read_body(body, most_bytes).await?.join())
 }
 
-/// Reads a body that may be too large to be copied or decoded in one step, as it arrives in parts.
-pub async fn read_parts(body: Body, most_bytes: usize) -> Result<Vec<Bytes>, Error> {
-    let (mut stream, mut parts, mut bytes) = (body.into_data_stream(), Vec::new(), 0);
+/// A whole body, which may be too large to be copied or decoded on a thread that others need.
+#[derive(Default)]
+pub struct ReceivedBody {
+    /// Each but the last has [`PIECE_BYTES`].
+    pieces: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+impl ReceivedBody {
+    /// Its length.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Puts it in one buffer, and frees each piece as soon as that is copied.
+    pub fn join(self) -> Vec<u8> {
+        let mut whole = Vec::with_capacity(self.bytes);
+        self.pieces.into_iter().for_each(|piece| whole.extend_from_slice(&piece));
+        whole
+    }
+
+    fn extend(&mut self, mut part: &[u8]) {
+        while !part.is_empty() {
+            let (at, filled) = (self.bytes / PIECE_BYTES, self.bytes % PIECE_BYTES);
+            if filled == 0 {
+                self.pieces.push(Vec::with_capacity(if at == 0 { 0 } else { PIECE_BYTES }));
+            }
+            let (fitting, rest) = part.split_at(part.len().min(PIECE_BYTES - filled));
+            self.pieces[at].extend_from_slice(fitting);
+            self.bytes += fitting.len();
+            part = rest;
+        }
+    }
+}
+
+/// Reads a body. Each part is copied, because even a part of one byte keeps the whole buffer that it
+/// was received in.
+pub async fn read_body(body: Body, most_bytes: usize) -> Result<ReceivedBody, Error> {
+    let (mut stream, mut received) = (body.into_data_stream(), ReceivedBody::default());
     while let Some(part) = stream.try_next().await.map_err(|why| unreadable(&why))? {
-        bytes += part.len();
-        if bytes > most_bytes {
+        if received.bytes + part.len() > most_bytes {
             return Err(Error::invalid(format!("the body is longer than {most_bytes} bytes")));
         }
-        parts.push(part);
+        received.extend(&part);
     }
-    Ok(parts)
+    Ok(received)
 }
 
 /// Decodes a body as [`parse_body`] does.
 pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    // Serde's error would quote a misplaced string, at up to six times its length.
+    if bytes.len() > MOST_STRING_BYTES && has_string_above(MOST_STRING_BYTES, bytes) {
+        let why = format!("the body has a string of more than {MOST_STRING_BYTES} bytes");
+        return Err(Error::invalid(why));
+    }
     let json = if bytes.trim_ascii().is_empty() { b"{}" } else { bytes };
     serde_json::from_slice(json).map_err(|why| Error::invalid(format!("the body is wrong: {why}")))
+}
+
+/// Whether any string or name in `json` is longer than `most_bytes`, as it is written there.
+fn has_string_above(most_bytes: usize, json: &[u8]) -> bool {
+    let mut at = 0;
+    while let Some(gap) = json[at..].iter().position(|&byte| byte == b'"') {
+        let start = at + gap + 1;
+        at = start;
+        while at < json.len() && json[at] != b'"' {
+            at += if json[at] == b'\\' { 2 } else { 1 };
+        }
+        if at - start > most_bytes {
+            return true;
+        }
+        at = json.len().min(at + 1);
+    }
+    false
 }
 
 /// The metrics in Prometheus's text format, which every scraper and `promtool` read.
@@ -135,4 +202,43 @@ pub fn exposition(registry: &Registry) -> Result<String, Error> {
         text.replace(&format!("# HELP {name} "), &format!("# HELP {name}_total "))
             .replace(&format!("# TYPE {name} "), &format!("# TYPE {name}_total "))
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Bytes;
+    use futures::{FutureExt, stream};
+
+    use super::*;
+
+    #[test]
+    fn a_body_that_arrives_in_tiny_parts_keeps_none_of_their_buffers() {
+        let buffer = Bytes::from(b"[1,2,3]".to_vec());
+        let parts = (0..buffer.len()).map(move |at| {
+            assert!(buffer.is_unique(), "a part before byte {at} is still kept");
+            Ok::<_, Error>(buffer.slice(at..=at))
+        });
+        let parsed = parse_body(Body::from_stream(stream::iter(parts)), SMALL_BODY_BYTES);
+        assert_eq!(parsed.now_or_never(), Some(Ok(vec![1, 2, 3])));
+    }
+
+    #[test]
+    fn a_body_of_several_pieces_is_joined_exactly() {
+        let whole = Vec::from_iter((0..3 * PIECE_BYTES).map(|at| (at % 251) as u8));
+        for part_bytes in [1000, PIECE_BYTES, 2 * PIECE_BYTES + 1] {
+            let mut received = ReceivedBody::default();
+            whole.chunks(part_bytes).for_each(|part| received.extend(part));
+            assert!(received.join() == whole);
+        }
+    }
+
+    #[test]
+    fn long_strings_are_found_whatever_is_escaped_and_even_if_they_never_end() {
+        for json in [r#"["abcde"]"#, r#"{"\"\"\"":1}"#, r#"["\\","abcde"#, r#""abcd\"#] {
+            assert!(has_string_above(4, json.as_bytes()), "{json}");
+        }
+        for json in [r#"["abcd",      "\\",      ""]"#, r#""a\"#, "\"", ""] {
+            assert!(!has_string_above(4, json.as_bytes()), "{json}");
+        }
+    }
 }

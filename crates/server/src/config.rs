@@ -12,6 +12,10 @@ use tidewell_protocol::peers::Peers;
 use tidewell_types::ServerId;
 
 const MB: u64 = 1_000_000;
+/// About the most that a connection of the binary protocol can keep without being charged for it.
+const CONNECTION_BYTES: u64 = 64 << 10;
+/// The same for HTTP, where a head and a small body can have 64 KiB each.
+const HTTP_CONNECTION_BYTES: u64 = 192 << 10;
 
 /// A server's settings.
 #[derive(Clone, Debug, clap::Args)]
@@ -91,7 +95,14 @@ impl Config {
         (self.memory_bytes() / 16).clamp(16 * MB, 128 * MB)
     }
 
-    /// Memory for requests that are still arriving. The largest must fit in one caller's half.
+    /// How many connections of the binary protocol, and of HTTP, fit in a quarter of the memory each.
+    /// Below 500 MB the process cannot keep to its budget anyway.
+    pub(crate) fn affordable_connections(&self) -> [u64; 2] {
+        let quarter = self.memory_bytes().max(500 * MB) / 4;
+        [quarter / CONNECTION_BYTES, quarter / HTTP_CONNECTION_BYTES]
+    }
+
+    /// Memory for large requests, until they are answered. The largest must fit in one caller's half.
     pub(crate) fn arriving_bytes(&self) -> u64 {
         self.waiting_bytes().max(2 * MAX_LOG_BODY_BYTES as u64)
     }

@@ -37,7 +37,7 @@ pub fn register_limits(config: &Config, registry: &mut Registry) {
 /// Counts the requests that admission control has refused, by the reason.
 pub fn register_refusals(admission: &Admission, registry: &mut Registry) {
     let help = "Requests refused because the budget for their kind of wait was used up";
-    for kind in WaitKind::ALL {
+    for kind in WaitKind::REFUSABLE {
         let name = format!("refused_{}_requests", kind.label());
         registry.register(name, help, admission.refused[kind as usize].clone());
     }
@@ -66,7 +66,8 @@ impl fmt::Debug for Gauges {
 impl Collector for Gauges {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let usage = self.0.usage();
-        let waiting_bytes = WaitKind::ALL.into_iter().map(|kind| self.1.used().bytes(kind)).sum();
+        let waiting_bytes =
+            WaitKind::REFUSABLE.into_iter().map(|kind| self.1.used().bytes(kind)).sum();
         for (name, help, value) in [
             ("attached_tenants", "Tenants being served.", usage.attached_tenants),
             ("undurable_bytes", "Log acknowledged and not yet durable.", usage.undurable_bytes),
@@ -77,7 +78,16 @@ impl Collector for Gauges {
             ("unwritten_bytes", "Flushed layers that wait for the disk.", usage.unwritten_bytes),
             ("disk_bytes", "Disk that is used or reserved.", usage.disk_bytes),
             ("waiting_bytes", "Memory for requests that wait, and their answers.", waiting_bytes),
-            ("arriving_bytes", "Memory for large requests that are arriving.", self.2.used()),
+            (
+                "arriving_bytes",
+                "Memory for large requests, until they are answered.",
+                self.2.used(),
+            ),
+            (
+                "socket_buffer_bytes",
+                "Memory that connections keep for unread requests and unsent answers.",
+                self.1.used().bytes(WaitKind::Socket),
+            ),
             (
                 "throttled_tenants",
                 "Tenants whose appends are being slowed.",

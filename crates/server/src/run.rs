@@ -196,13 +196,16 @@ pub async fn serve(
     };
 
     // The cache and the store have a quarter each, which leaves an eighth for HTTP.
-    let connections = (open_files / 8 * 3) as usize;
+    let [affordable, affordable_http] = server.config.affordable_connections();
+    let connections = affordable.min(open_files / 8 * 3) as usize;
+    let http_connections = affordable_http.min(open_files / 8).min(MOST_HTTP_CONNECTIONS) as usize;
     ingest.spawn(accept_connections(server.clone(), binary, connections));
     let middleware = AuthMiddleware {
         router: router(server.clone()),
         keys: keys.clone(),
-        limiter: ConnectionLimiter::new(MOST_HTTP_CONNECTIONS.min(open_files / 8) as usize),
+        limiter: ConnectionLimiter::new(http_connections),
         arriving: server.admission.arriving.clone(),
+        keeps_large_bodies_of_tenants: true,
     };
     threads.http.spawn(middleware.serve(http, CancellationToken::new()));
     background.spawn(keys.clone().keep_renewing());

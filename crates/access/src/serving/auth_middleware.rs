@@ -1,7 +1,8 @@
 //! Serves HTTP. Every request passes here before any router sees it, so no route can be left open.
 //!
-//! A request without the token that it needs has none of its body kept. A request that is let in
-//! claims its connection's permit, is charged for its body, and ends when its token does.
+//! A request without the token that it needs has none of its body kept, and is the last of its
+//! connection. A request that is let in claims its connection's permit, is charged for its body and for
+//! a large answer, and ends when its token does.
 
 use std::convert::Infallible;
 use std::io;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::{Body, HttpBody};
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::extract::Request;
 use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
@@ -21,24 +22,25 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tidewell_memory::PROCESS_MEMORY;
-use tidewell_net::{Listener, Stream};
+use tidewell_net::{Listener, Stream, WriteTimeout};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, check_host, check_same_origin};
 use tidewell_types::Error;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
 use super::budget::{Budget, Lease};
 use super::connection_limiter::{ConnectionLimiter, ConnectionPermit};
+use super::pace::{STALL_LIMIT, patience};
 use super::rules::{Need, need};
 use super::server_keys::ServerKeys;
 use crate::scope::Scope;
 
 /// Bounds a request's head, and with it what a connection holds that no budget counts.
 const BUFFER_BYTES: usize = 64 << 10;
-/// How long a body may pause.
-const STALL_LIMIT: Duration = Duration::from_secs(10);
+/// A longer answer is charged only this much, so that it can be had at all.
+const MOST_CHARGED_ANSWER_BYTES: u64 = 64 << 20;
 /// A client that is answered while it still sends may see a broken pipe, and not the answer.
 const DISCARD_LIMIT: Duration = Duration::from_secs(2);
 
@@ -52,6 +54,9 @@ pub struct AuthMiddleware {
     pub limiter: ConnectionLimiter,
     /// The bound on bodies.
     pub arriving: Budget,
+    /// If not, the router discards what a tenant sends beyond [`SMALL_BODY_BYTES`], which is then
+    /// not charged.
+    pub keeps_large_bodies_of_tenants: bool,
 }
 
 /// Refuses a caller whose token is sound, but for something else.
@@ -89,6 +94,7 @@ impl AuthMiddleware {
         stop: CancellationToken,
     ) -> io::Result<()> {
         let (stream, permit) = (self.keys.secure(stream).await?, Mutex::new(permit));
+        let stream = WriteTimeout::new(stream, STALL_LIMIT);
         let service = service_fn(|request: Request<_>| {
             self.answer(request.map(Body::new), &permit).map(Ok::<_, Infallible>)
         });
@@ -103,11 +109,13 @@ impl AuthMiddleware {
     }
 
     async fn answer(&self, request: Request, permit: &Mutex<ConnectionPermit>) -> Response {
+        // No limit on connections would bound the work of strangers who could pipeline requests.
+        let mut may_stay_open = false;
         let mut response = match self.admit(&request, permit) {
             Ok(None) => self.route(request.map(|_| Body::empty())).await,
             Ok(Some((scope, time_left))) => {
                 let response = self.route_for(scope, time_left, request).await;
-                permit.lock().release();
+                may_stay_open = permit.lock().release();
                 response
             }
             Err(refusal) => {
@@ -116,7 +124,7 @@ impl AuthMiddleware {
                 *refusal
             }
         };
-        if self.limiter.is_full() {
+        if !may_stay_open {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
@@ -167,12 +175,21 @@ impl AuthMiddleware {
     }
 
     async fn route_for(&self, scope: Scope, time_left: Duration, request: Request) -> Response {
+        let is_admin = scope == Scope::Admin;
         // It outlasts the body, since the handler keeps what it has made of that.
-        let lease = Arc::new(Mutex::new(self.arriving.lease(&scope)));
+        let lease = (is_admin || self.keeps_large_bodies_of_tenants)
+            .then(|| Arc::new(Mutex::new(self.arriving.lease(&scope))));
         let mut request = request.map(|body| metered(body, lease.clone()));
-        request.extensions_mut().insert(scope);
+        request.extensions_mut().insert(scope.clone());
         let expired = |_| unauthenticated(Error::unauthorized("the token expired meanwhile"));
-        timeout(time_left, self.route(request)).await.unwrap_or_else(expired)
+        let response = timeout(time_left, self.route(request)).await.unwrap_or_else(expired);
+        match response.body().size_hint().exact() {
+            Some(bytes) if bytes > SMALL_BODY_BYTES as u64 && !is_admin => {
+                let charged = charged(response, bytes, self.arriving.lease(&scope)).await;
+                charged.unwrap_or_else(|error| Refusal::from(error).into_response())
+            }
+            _ => response,
+        }
     }
 
     async fn route(&self, request: Request) -> Response {
@@ -181,24 +198,43 @@ impl AuthMiddleware {
     }
 }
 
-/// The same body, which fails with an [`Error`] if it stalls or if `lease` cannot grow to cover it.
-fn metered(body: Body, lease: Arc<Mutex<Lease>>) -> Body {
+/// The same answer of so many `bytes`, which `lease` pays for until it has been sent.
+async fn charged(response: Response, bytes: u64, mut lease: Lease) -> Result<Response, Error> {
+    struct Charged {
+        bytes: Bytes,
+        _lease: Lease,
+    }
+    impl AsRef<[u8]> for Charged {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+    lease.grow(bytes.min(MOST_CHARGED_ANSWER_BYTES))?;
+    lease.mark_filled();
+    let (head, body) = response.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await.map_err(Error::unavailable)?;
+    Ok(Response::from_parts(head, Bytes::from_owner(Charged { bytes, _lease: lease }).into()))
+}
+
+/// The same body, which fails with an [`Error`] if it is too slow or if `lease` cannot grow to cover it.
+fn metered(body: Body, lease: Option<Arc<Mutex<Lease>>>) -> Body {
     if body.is_end_stream() {
         return body;
     }
-    let start = (body.into_data_stream(), lease, 0);
-    Body::from_stream(stream::try_unfold(start, |(mut parts, lease, mut bytes)| async move {
+    let start = (body.into_data_stream(), lease, 0, Duration::ZERO);
+    Body::from_stream(stream::try_unfold(start, |(mut parts, lease, bytes, waited)| async move {
         let stalled = |_| Error::unavailable("the rest of the body has not come");
-        let Some(part) = timeout(STALL_LIMIT, parts.next()).await.map_err(stalled)? else {
+        let began = Instant::now();
+        let next = timeout(patience(bytes, waited), parts.next()).await.map_err(stalled)?;
+        let Some(part) = next.transpose().map_err(Error::invalid)? else {
             return Ok::<_, Error>(None);
         };
-        let part = part.map_err(Error::invalid)?;
-        bytes += part.len();
+        let (bytes, waited) = (bytes + part.len(), waited + began.elapsed());
         // A heartbeat must get through whatever the floods have left.
-        if bytes > SMALL_BODY_BYTES {
+        if let Some(lease) = lease.as_ref().filter(|_| bytes > SMALL_BODY_BYTES) {
             lease.lock().grow(part.len() as u64)?;
             PROCESS_MEMORY.wait_for_room().await;
         }
-        Ok(Some((part, (parts, lease, bytes))))
+        Ok(Some((part, (parts, lease, bytes, waited))))
     }))
 }

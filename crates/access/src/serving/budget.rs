@@ -3,6 +3,9 @@
 //! A caller may hold only as much as it leaves free. So one flood gets half, the next gets half of
 //! the rest, and no count of callers is needed. All who come with tokens of one scope, such as
 //! writing one tenant, are one caller.
+//!
+//! Halving alone would let five floods leave too little for an ordinary append. So the last third of
+//! the budget is only for *modest* callers, who hold no more than one such append.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,7 +15,11 @@ use tidewell_types::Error;
 
 use crate::scope::Scope;
 
-/// Bytes of requests that have not arrived in full. Clones share it.
+/// The Rust client sends a backlog in appends of about 4 MiB.
+const MODEST_BYTES: u64 = 5 << 20;
+
+/// Bytes of large requests, from their arrival until they are answered, and of large answers over
+/// HTTP. Clones share it.
 #[derive(Clone, Debug)]
 pub struct Budget(Arc<Mutex<Accounts>>);
 
@@ -20,6 +27,8 @@ pub struct Budget(Arc<Mutex<Accounts>>);
 struct Accounts {
     limit: u64,
     used: u64,
+    /// The part of `used` that is known to be resident.
+    filled: u64,
     scopes: HashMap<Scope, u64>,
 }
 
@@ -29,17 +38,24 @@ pub struct Lease {
     budget: Budget,
     scope: Option<Scope>,
     bytes: u64,
+    filled_bytes: u64,
 }
 
 impl Budget {
     /// A budget of which one caller can have half.
     pub fn new(limit: u64) -> Budget {
-        Budget(Arc::new(Mutex::new(Accounts { limit, used: 0, scopes: HashMap::new() })))
+        Budget(Arc::new(Mutex::new(Accounts { limit, used: 0, filled: 0, scopes: HashMap::new() })))
     }
 
     /// How much is leased.
     pub fn used(&self) -> u64 {
         self.0.lock().used
+    }
+
+    /// How much of that may have yet to become resident.
+    pub fn unfilled(&self) -> u64 {
+        let accounts = self.0.lock();
+        accounts.used - accounts.filled
     }
 
     /// An empty lease. With the scope of administration, it is a caller of its own.
@@ -48,6 +64,7 @@ impl Budget {
             budget: self.clone(),
             scope: (*scope != Scope::Admin).then(|| scope.clone()),
             bytes: 0,
+            filled_bytes: 0,
         }
     }
 }
@@ -55,11 +72,12 @@ impl Budget {
 impl Lease {
     /// Takes more, or fails with `overloaded`.
     pub fn grow(&mut self, bytes: u64) -> Result<(), Error> {
-        let Accounts { limit, used, scopes } = &mut *self.budget.0.lock();
+        let Accounts { limit, used, scopes, .. } = &mut *self.budget.0.lock();
         let of_scope = self.scope.as_ref().and_then(|scope| scopes.get(scope));
         let own = of_scope.unwrap_or(&self.bytes) + bytes;
-        if own > limit.saturating_sub(*used + bytes) {
-            return Err(Error::overloaded("too many large requests are arriving"));
+        let least_free = if own > MODEST_BYTES { own.max(*limit / 3) } else { own };
+        if least_free > limit.saturating_sub(*used + bytes) {
+            return Err(Error::overloaded("too many large requests are in progress"));
         }
         if let Some(scope) = &self.scope {
             scopes.insert(scope.clone(), own);
@@ -68,11 +86,18 @@ impl Lease {
         self.bytes += bytes;
         Ok(())
     }
+
+    /// Notes that all the memory which it pays for is resident.
+    pub fn mark_filled(&mut self) {
+        self.budget.0.lock().filled += self.bytes - self.filled_bytes;
+        self.filled_bytes = self.bytes;
+    }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        let Accounts { used, scopes, .. } = &mut *self.budget.0.lock();
+        let Accounts { used, filled, scopes, .. } = &mut *self.budget.0.lock();
+        *filled -= self.filled_bytes;
         *used -= self.bytes;
         if let Some(scope) = &self.scope
             && let Some(own) = scopes.get_mut(scope)
@@ -103,5 +128,18 @@ mod tests {
         assert_eq!(floods.each_ref().map(Vec::len), [50, 25]);
         drop(floods);
         assert!(budget.used() == 0 && budget.0.lock().scopes.is_empty());
+    }
+
+    #[test]
+    fn ten_floods_of_any_size_leave_room_for_an_ordinary_append() {
+        for piece_bytes in [64 << 10, 1 << 20, 4 << 20, 6 << 20] {
+            let (budget, mut floods) = (Budget::new(192 << 20), Vec::new());
+            for flood in 0..10 {
+                let mut lease = budget.lease(&Scope::Write(format!("t{flood}").parse().unwrap()));
+                while lease.grow(piece_bytes).is_ok() {}
+                floods.push(lease);
+            }
+            assert_eq!(budget.lease(&Scope::Write("calm".parse().unwrap())).grow(4 << 20), Ok(()));
+        }
     }
 }

@@ -5,6 +5,10 @@
 //! first. A permit that is *claimed* with a token is safe until that token expires. Each scope but
 //! administration may claim only as many as it leaves unclaimed, so a tenant's readers cannot shut
 //! out its writer. If no permit can be had, newcomers wait in the kernel's queue.
+//!
+//! The controller judges a server by probes over one HTTP connection, and a new one would wait in that
+//! queue behind a flood. So administration's connections are *favoured* while they are few: they are
+//! not asked to close, and may stay idle for longer.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -24,6 +28,10 @@ const GRACE: Duration = Duration::from_millis(500);
 const MOST_OF_A_SCOPE: usize = 512;
 /// ...and this those of everybody who has no token.
 const MOST_STRANGERS: usize = 2048;
+/// ...and this those of tenants' HTTP connections between two requests.
+const MOST_IDLE: usize = 2048;
+/// How much longer a favoured connection may be idle. It is well above the period of the probes.
+const FAVOUR: Duration = Duration::from_secs(10);
 /// A token may last for longer than an `Instant` can express.
 const LONGEST_CLAIM: Duration = Duration::from_secs(u32::MAX as u64);
 
@@ -66,6 +74,12 @@ impl Permits {
         }
     }
 
+    /// Whether administration has at most a quarter of `limit`, in use or idle.
+    fn are_admins_few(&self, limit: usize) -> bool {
+        let favoured = self.idle.range((Instant::now(), u64::MAX)..).count();
+        self.claimed_by.get(&Scope::Admin).unwrap_or(&0) + favoured <= limit / 4
+    }
+
     /// Removes a permit from whichever list has it.
     fn remove(&mut self, key: Key) {
         self.strangers.remove(&key);
@@ -99,11 +113,6 @@ impl ConnectionLimiter {
     /// How many connections are open.
     pub fn connections(&self) -> usize {
         self.0.permits.lock().taken
-    }
-
-    /// Whether a newcomer would have to wait.
-    pub(crate) fn is_full(&self) -> bool {
-        self.connections() >= self.0.limit
     }
 
     /// Finds a permit for a connection that has just been accepted. One task alone may call this.
@@ -175,12 +184,16 @@ impl ConnectionPermit {
         Ok(())
     }
 
-    /// Ends a claim.
-    pub(crate) fn release(&mut self) {
-        let mut permits = self.limiter.0.permits.lock();
+    /// Ends a claim, and tells whether the connection may stay open for another request.
+    pub(crate) fn release(&mut self) -> bool {
+        let (limit, mut permits) = (self.limiter.0.limit, self.limiter.0.permits.lock());
+        let is_admin = matches!(permits.claims.get(&self.key), Some((Scope::Admin, _)));
+        // Counting takes time, and nobody is about to be evicted from a port that is half empty.
+        let is_favoured = is_admin && permits.taken > limit / 2 && permits.are_admins_few(limit);
         permits.remove(self.key);
-        self.key.0 = Instant::now();
+        self.key.0 = Instant::now() + if is_favoured { FAVOUR } else { Duration::ZERO };
         permits.idle.insert(self.key, self.eviction.clone());
+        is_favoured || (permits.taken < limit && (is_admin || permits.idle.len() <= MOST_IDLE))
     }
 }
 
@@ -265,5 +278,36 @@ mod tests {
         assert_eq!(floods.each_ref().map(Vec::len), [8, 4]);
         drop(floods);
         assert_eq!(flood("second").len(), 8);
+    }
+
+    /// A connection that has had one request answered, and whether it may stay open.
+    async fn ask_once(limiter: &ConnectionLimiter, scope: &Scope) -> (CancellationToken, bool) {
+        let mut permit = limiter.acquire().await;
+        permit.claim(scope, Duration::MAX).unwrap();
+        let may_stay = permit.release();
+        (hold_idle(permit), may_stay)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tenants_idle_connections_do_not_push_out_the_controllers() {
+        let (limiter, shop) = (ConnectionLimiter::new(8), Scope::Read("shop".parse().unwrap()));
+        for _ in 0..7 {
+            ask_once(&limiter, &shop).await;
+        }
+        let (probes, may_stay) = ask_once(&limiter, &Scope::Admin).await;
+        for _ in 0..20 {
+            ask_once(&limiter, &shop).await;
+        }
+        assert!(may_stay && !probes.is_cancelled());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_tenant_cannot_keep_a_large_port_full_of_idle_connections() {
+        let (limiter, mut staying) = (ConnectionLimiter::new(16 << 10), 0);
+        for _ in 0..2 * MOST_IDLE {
+            let (_, may_stay) = ask_once(&limiter, &Scope::Read("shop".parse().unwrap())).await;
+            staying += usize::from(may_stay);
+        }
+        assert_eq!(staying, MOST_IDLE);
     }
 }

@@ -5,6 +5,7 @@ mod budget;
 mod certificate;
 mod config;
 mod connection_limiter;
+mod pace;
 mod rules;
 mod server_keys;
 
@@ -12,4 +13,5 @@ pub use auth_middleware::{AuthMiddleware, forbidden};
 pub use budget::{Budget, Lease};
 pub use config::{AccessConfig, AccessError};
 pub use connection_limiter::{ConnectionLimiter, ConnectionPermit};
+pub use pace::{STALL_LIMIT, patience};
 pub use server_keys::ServerKeys;

@@ -20,15 +20,22 @@ pub enum WaitKind {
     /// A read that has not begun, and so has no buffers. It waits for its turn on the processor,
     /// for its position to be ingested, or for its tenant to be attached.
     QueuedRead,
-    /// A read that waits for the disk or the store, a large read from its admission on, or an
-    /// answer that waits for its socket.
+    /// A read that waits for the disk or the store, a large read from its admission on, or the
+    /// answer of either while that waits for its socket.
     ActiveRead,
-    /// An append, a flush or a watch.
+    /// An append, a flush or a watch. The entries of a large append are not counted here, since one
+    /// can be larger than this whole budget. They keep the lease under which they arrived.
     Log,
+    /// Whatever else a connection keeps for its socket: answers that were made at once, and requests
+    /// that have yet to be looked at. A holder without room here is not refused, but its connections
+    /// become [frugal](crate::wire::connection).
+    Socket,
 }
 
 impl WaitKind {
-    pub const ALL: [WaitKind; 3] = [WaitKind::QueuedRead, WaitKind::ActiveRead, WaitKind::Log];
+    /// The kinds for which a request can be refused.
+    pub const REFUSABLE: [WaitKind; 3] =
+        [WaitKind::QueuedRead, WaitKind::ActiveRead, WaitKind::Log];
 
     /// Its label in metrics.
     pub fn label(self) -> &'static str {
@@ -36,13 +43,14 @@ impl WaitKind {
             WaitKind::QueuedRead => "queued_read",
             WaitKind::ActiveRead => "active_read",
             WaitKind::Log => "log",
+            WaitKind::Socket => "socket",
         }
     }
 }
 
 /// The bytes that one holder, or the whole server, has of each budget. Clones share the counts.
 #[derive(Clone, Default)]
-pub struct Holdings([Meter; WaitKind::ALL.len()]);
+pub struct Holdings([Meter; WaitKind::Socket as usize + 1]);
 
 impl Holdings {
     pub fn bytes(&self, kind: WaitKind) -> u64 {
@@ -59,7 +67,7 @@ pub struct Reservation {
     _charges: [Charge; 2],
 }
 
-/// The server's three budgets.
+/// The server's budgets.
 #[derive(Clone)]
 pub struct WaitBudgets {
     /// The size of each one.
@@ -89,7 +97,7 @@ impl WaitBudgets {
     ) -> bool {
         let used_bytes = self.used.bytes(kind);
         let limit_bytes = PROCESS_MEMORY.allow(self.limit_bytes);
-        if awaits_reclaim && kind != WaitKind::Log {
+        if awaits_reclaim && matches!(kind, WaitKind::QueuedRead | WaitKind::ActiveRead) {
             return held_bytes() == 0 && admits(0, used_bytes, limit_bytes);
         }
         used_bytes < limit_bytes / 2 || admits(held_bytes(), used_bytes, limit_bytes)
@@ -144,7 +152,8 @@ mod tests {
     #[test]
     fn a_wait_for_the_reclaimer_refuses_further_reads_but_no_log() {
         let budgets = WaitBudgets::new(100_000);
-        let admitted = |held| WaitKind::ALL.map(|kind| budgets.has_room_while(true, kind, || held));
+        let admitted =
+            |held| WaitKind::REFUSABLE.map(|kind| budgets.has_room_while(true, kind, || held));
         assert_eq!(admitted(0), [true, true, true]);
         assert_eq!(admitted(1000), [false, false, true]);
     }

@@ -23,12 +23,12 @@ use crate::admission::budget::{Holdings, WaitBudgets, WaitKind};
 /// What all callers are checked by and charged to.
 pub struct Admission {
     pub keys: ServerKeys,
-    /// Memory for frames and HTTP bodies that are still arriving.
+    /// Memory for large frames and HTTP bodies.
     pub arriving: Budget,
     /// Memory for requests that wait.
     pub waiting: WaitBudgets,
     /// How many requests were refused for want of room to wait, by [`WaitKind`].
-    pub refused: [Counter; WaitKind::ALL.len()],
+    pub refused: [Counter; WaitKind::REFUSABLE.len()],
     /// How many reads reached their deadline in a queue.
     pub expired_reads: Counter,
     /// Reads that had to queue before they could ask the disk.
@@ -164,6 +164,20 @@ impl Caller {
         }
     }
 
+    /// Whether it needs a token and has never shown one, so that it has no share of any budget.
+    pub fn is_stranger(&self) -> bool {
+        self.grants.is_some() && self.account.payer.is_none()
+    }
+
+    /// Whether its connection may keep more than the least for its socket.
+    pub fn has_room_for_buffers(&self, admission: &Admission) -> bool {
+        let held_bytes = || match &self.account.shares {
+            Shares::Scope(holdings) => holdings.bytes(WaitKind::Socket),
+            Shares::ByTenant(_) => 0,
+        };
+        !self.is_stranger() && admission.waiting.has_room(WaitKind::Socket, held_bytes)
+    }
+
     /// Where to count answers that wait for the socket. They are no longer told apart by tenant.
     pub fn holdings_for_answers(&self) -> Holdings {
         match &self.account.shares {
@@ -186,13 +200,16 @@ impl Caller {
         }
     }
 
-    /// Room for a large frame, which only an append can rightly be.
+    /// Room for a large frame, which only an append can rightly be. It is always charged to a token
+    /// for writing, or a writer could get a second share by showing a token for reading first.
     pub fn lease(&self, admission: &Admission, bytes: usize) -> Result<Lease, Error> {
-        if self.grants.as_ref().is_some_and(|grants| !grants.may_write()) {
-            return Err(Error::unauthorized("a frame this large takes a token for writing"));
-        }
-        let payer = self.account.payer.as_ref().map_or(&Scope::Admin, |payer| &payer.scope);
-        let mut lease = admission.arriving.lease(payer);
+        let refusal = || Error::unauthorized("a frame this large takes a token for writing");
+        let scope = match (&self.grants, self.account.valid_payer().map(|payer| &payer.scope)) {
+            (None, _) => &Scope::Admin,
+            (_, Some(scope @ (Scope::Admin | Scope::Write(_)))) => scope,
+            (Some(grants), _) => grants.writing_scope().ok_or_else(refusal)?,
+        };
+        let mut lease = admission.arriving.lease(scope);
         lease.grow(bytes as u64).map(|()| lease)
     }
 }

@@ -3,6 +3,7 @@
 //! They share those threads with every tenant's flushes and downloads. Decoding 96 MiB of JSON takes
 //! about a second and cannot yield, so such work runs on a thread for blocking calls.
 
+use tidewell_protocol::http::MAX_LOG_BODY_BYTES;
 use tidewell_types::Error;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinError, spawn_blocking};
@@ -12,7 +13,10 @@ const INLINE_JSON_BYTES: usize = 256 << 10;
 
 /// Leaves most threads for blocking calls to the disk, and bounds the memory of computations that
 /// go on after their clients have left.
-static TURNS: Semaphore = Semaphore::const_new(4);
+static TURNS: Semaphore = Semaphore::const_new(MOST_TURNS);
+const MOST_TURNS: usize = 4;
+/// Decoded JSON takes more memory than its text, so the largest body takes every turn.
+const JSON_BYTES_PER_TURN: usize = MAX_LOG_BODY_BYTES / MOST_TURNS;
 
 /// Runs `work`, which decodes or encodes about `json_bytes` of JSON.
 pub async fn run_json_work<T: Send + 'static>(
@@ -22,7 +26,8 @@ pub async fn run_json_work<T: Send + 'static>(
     if json_bytes <= INLINE_JSON_BYTES {
         return work();
     }
-    let turn = TURNS.acquire().await;
+    let turns = json_bytes.div_ceil(JSON_BYTES_PER_TURN).min(MOST_TURNS);
+    let turn = TURNS.acquire_many(turns as u32).await;
     joined(spawn_blocking(move || (work(), turn).0).await)?
 }
 

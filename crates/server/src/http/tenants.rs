@@ -16,7 +16,7 @@ use tidewell_protocol::http::{
     RaiseHorizon, TargetQuery, TenantState,
 };
 use tidewell_protocol::serving::{
-    Named, Refusal, SMALL_BODY_BYTES, parse_body, parse_json, read_parts,
+    Named, Refusal, SMALL_BODY_BYTES, parse_body, parse_json, read_body,
 };
 use tidewell_tenant::{Progress, Tenant};
 use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName};
@@ -139,11 +139,10 @@ pub async fn read(
 }
 
 pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body) -> Answer {
-    let parts = read_parts(body, MAX_LOG_BODY_BYTES).await?;
-    let body_bytes = parts.iter().map(|part| part.len()).sum();
+    let body = read_body(body, MAX_LOG_BODY_BYTES).await?;
+    let body_bytes = body.bytes();
     let decode = move || {
-        let AppendLog { prev_lsn, prev_digest, end_digest, entries } =
-            parse_json(&{ parts }.concat())?;
+        let AppendLog { prev_lsn, prev_digest, end_digest, entries } = parse_json(&body.join())?;
         // Or a repeat of an append that was applied would pass for garbled, and not for a conflict.
         if end_digest.is_some() && prev_digest.is_none() {
             return Err(Error::invalid("an append with end_digest needs prev_digest too"));

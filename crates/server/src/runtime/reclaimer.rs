@@ -101,7 +101,7 @@ impl Reclaimer {
     }
 
     fn fit(&self) -> Fit {
-        let used_bytes = resident_bytes().unwrap_or(0) + self.arriving.used();
+        let used_bytes = resident_bytes().unwrap_or(0) + self.arriving.unfilled();
         let aim_bytes = limit_bytes(self.budget_bytes) - margin_bytes(self.budget_bytes);
         self.host.fit_process(used_bytes, aim_bytes)
     }

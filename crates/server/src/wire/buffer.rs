@@ -14,6 +14,13 @@ const SPARE_PAGES: usize = 48;
 
 thread_local!(static SPARE: RefCell<[Vec<Vec<u8>>; MOST_PAGES + 1]> = RefCell::default());
 
+/// The frame that answers a read.
+pub struct Answer {
+    pub frame: Bytes,
+    /// The size of the buffer that the frame lies in.
+    pub kept_bytes: usize,
+}
+
 /// Room for the frame of an answer. It may hold an earlier answer, so every byte that is sent must have
 /// been written.
 pub struct Buffer(Vec<u8>);
@@ -31,7 +38,7 @@ impl Buffer {
     }
 
     /// Closes the gaps that packed pages leave in their slots, and returns the frame that answers `id`.
-    pub fn into_frame(mut self, id: u64, generation: Generation) -> Bytes {
+    pub fn into_frame(mut self, id: u64, generation: Generation) -> Answer {
         let mut end = Pages::FRAME_START_BYTES;
         for at in 0..self.slots().len() {
             let [flags, page @ ..] = &self.slots()[at];
@@ -45,9 +52,10 @@ impl Buffer {
         }
         let start = Pages::frame_start(id, generation, end - Pages::FRAME_START_BYTES);
         self.0[..start.len()].copy_from_slice(&start);
+        let kept_bytes = self.0.len();
         let mut frame = Bytes::from_owner(self);
         frame.truncate(end);
-        frame
+        Answer { frame, kept_bytes }
     }
 }
 

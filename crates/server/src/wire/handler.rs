@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 use tidewell_protocol::wire::{Marks, Operation, Pages, Response, Target};
 use tidewell_tenant::{Progress, Tenant, UnfinishedRead};
@@ -11,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::admission::budget::Reservation;
 use crate::server::{Server, ServerRef};
-use crate::wire::buffer::{Buffer, pack_slot};
+use crate::wire::buffer::{Answer, Buffer, pack_slot};
 
 /// A request for pages that has not begun.
 pub struct Read {
@@ -66,7 +65,7 @@ impl Read {
         tenant: &Tenant,
         mut begun: Begun,
         unfinished: UnfinishedRead,
-    ) -> Result<Bytes, Error> {
+    ) -> Result<Answer, Error> {
         let mut pages = self.pages_in(&mut begun.buffer);
         let wait = self.wait_until.saturating_duration_since(Instant::now());
         tenant.finish_read(unfinished, &mut pages, wait).await?;
@@ -81,7 +80,7 @@ impl Read {
         tenant: &Tenant,
         mut begun: Begun,
         waited_on_store: &[bool],
-    ) -> Bytes {
+    ) -> Answer {
         let flag = |is_set, flag| if is_set { flag } else { 0 };
         let durability = flag(!tenant.is_durable(self.lsn), Pages::NOT_DURABLE);
         for (at, slot) in begun.buffer.slots().iter_mut().enumerate() {

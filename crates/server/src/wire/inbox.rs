@@ -1,7 +1,8 @@
 //! What has arrived on a connection, and is not yet a whole frame.
 //!
 //! A large frame is paid for as soon as its length is known, and has a buffer of its own that goes
-//! with it. One that cannot be paid for is refused and skipped, and the connection goes on.
+//! with it. One that cannot be paid for is refused and skipped, and the connection goes on. The buffer
+//! for other frames grows to fit them, and is given up when the connection has nothing more to read.
 
 use bytes::{Buf, BufMut, BytesMut};
 use tidewell_access::serving::Lease;
@@ -14,12 +15,17 @@ const RECEIVE_BYTES: usize = 8 << 10;
 /// The most that one read from the socket takes. A socket can hold megabytes, and copying them to a
 /// new buffer causes a page fault for every 4 KiB.
 const MOST_RECEIVE_BYTES: usize = 256 << 10;
-/// A frame up to this size is charged to no budget.
+/// A frame up to this size needs no lease...
 const SMALL_FRAME_BYTES: usize = 64 << 10;
+/// ...or up to this size, which any read or token fits in, if the connection is frugal.
+const FRUGAL_FRAME_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Inbox {
+    pub is_frugal: bool,
     received: BytesMut,
+    /// The size of the buffer that `received` lies in, if that has grown and has no lease.
+    grown_bytes: usize,
     /// Pays for the first frame in `received`.
     lease: Option<Lease>,
     /// How much more of a refused frame there is to throw away.
@@ -27,7 +33,8 @@ pub struct Inbox {
 }
 
 pub enum Arrival {
-    Frame(Frame),
+    /// A large frame comes with its lease.
+    Frame(Frame, Option<Lease>),
     /// The frame with this id is being skipped.
     Refused(u64, Error),
     Nothing,
@@ -46,13 +53,16 @@ impl Inbox {
             self.skipping -= skipped;
         }
         if let Some(frame) = Frame::split_from(&mut self.received)? {
-            if self.lease.take().is_some() {
+            let mut lease = self.lease.take();
+            if let Some(lease) = &mut lease {
+                lease.mark_filled();
                 self.received = BytesMut::from(&self.received[..]);
             }
-            return Ok(Arrival::Frame(frame));
+            return Ok(Arrival::Frame(frame, lease));
         }
+        let small_bytes = if self.is_frugal { FRUGAL_FRAME_BYTES } else { SMALL_FRAME_BYTES };
         match Frame::announced(&self.received) {
-            Some((id, bytes)) if bytes > SMALL_FRAME_BYTES && self.lease.is_none() => {
+            Some((id, bytes)) if bytes > small_bytes && self.lease.is_none() => {
                 match lease(bytes) {
                     Ok(lease) => self.lease = Some(lease),
                     Err(error) => {
@@ -61,7 +71,9 @@ impl Inbox {
                         return Ok(Arrival::Refused(id, error));
                     }
                 }
-                self.received.reserve(bytes - self.received.len());
+                let start = std::mem::replace(&mut self.received, BytesMut::with_capacity(bytes));
+                self.received.extend_from_slice(&start);
+                self.grown_bytes = 0;
                 Ok(Arrival::Nothing)
             }
             _ => Ok(Arrival::Nothing),
@@ -73,11 +85,35 @@ impl Inbox {
         self.lease.is_some()
     }
 
+    /// How many bytes it has that are not yet handed out.
+    pub fn received_bytes(&self) -> usize {
+        self.received.len()
+    }
+
+    /// The memory that it keeps without a lease, if that is more than usual.
+    pub fn kept_bytes(&self) -> usize {
+        self.grown_bytes
+    }
+
+    /// Gives up a buffer that has grown, unless there is something in it.
+    pub fn shrink(&mut self) {
+        if self.grown_bytes > 0 && self.received.is_empty() {
+            (self.received, self.grown_bytes) = (BytesMut::new(), 0);
+        }
+    }
+
     /// Where to put more input, once [`Inbox::next`] has found nothing.
     pub fn room(&mut self) -> impl BufMut {
         if self.lease.is_none() {
-            let least = if self.skipping > 0 { SMALL_FRAME_BYTES } else { RECEIVE_BYTES };
-            self.received.reserve(self.received.len().max(least));
+            let missing = match Frame::announced(&self.received) {
+                Some((_, bytes)) => bytes.saturating_sub(self.received.len()),
+                None if self.is_frugal => 0,
+                None => self.skipping.min(SMALL_FRAME_BYTES),
+            };
+            self.received.reserve(missing.max(RECEIVE_BYTES));
+            if self.received.capacity() > 2 * RECEIVE_BYTES {
+                self.grown_bytes = self.grown_bytes.max(self.received.capacity());
+            }
         } else {
             PROCESS_MEMORY.charge(MOST_RECEIVE_BYTES);
         }

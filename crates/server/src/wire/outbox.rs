@@ -1,4 +1,7 @@
 //! Responses that wait for their socket. Many leave in one system call, and pages are not copied.
+//!
+//! So a response can keep far more memory than it has bytes to send: 15 empty pages, packed, are 156
+//! bytes in a buffer of 123 KB. The outbox counts both.
 
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
@@ -7,28 +10,52 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use smallvec::SmallVec;
-use tidewell_net::Stream;
+use tidewell_net::WriteTimeout;
 use tidewell_protocol::wire::Response;
 use tokio::io::AsyncWrite;
 
-/// A connection builds no more answers, and reads no more requests, while this much is unsent.
+use crate::wire::buffer::Answer;
+
+/// A connection builds no more answers, and reads no more requests, while this much is unsent...
 pub const FULL_BYTES: usize = 128 << 10;
+/// ...or while what is unsent keeps this much memory, which is more than a turn of single pages does...
+const FULL_KEPT_BYTES: usize = 512 << 10;
+/// ...or this much, if it is frugal.
+const FRUGAL_KEPT_BYTES: usize = 4 << 10;
 const PIECES_PER_WRITE: usize = 64;
+
+struct Piece {
+    unsent: Bytes,
+    kept_bytes: usize,
+    /// Whether its read was admitted to the budget for active reads.
+    was_active: bool,
+}
 
 #[derive(Default)]
 pub struct Outbox {
-    pieces: VecDeque<Bytes>,
+    pub is_frugal: bool,
+    pieces: VecDeque<Piece>,
     bytes: usize,
+    kept_bytes: usize,
+    /// The part of `kept_bytes` that answers reads which were active.
+    active_bytes: usize,
     headers: BytesMut,
 }
 
 impl Outbox {
+    /// How many are unsent.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
+    /// The memory that is kept by the answers of reads which were active, and by all other responses.
+    pub fn kept_bytes(&self) -> (usize, usize) {
+        (self.active_bytes, self.kept_bytes - self.active_bytes)
+    }
+
     pub fn is_full(&self) -> bool {
-        self.bytes >= FULL_BYTES
+        let most_kept_bytes = if self.is_frugal { FRUGAL_KEPT_BYTES } else { FULL_KEPT_BYTES };
+        self.bytes >= FULL_BYTES || self.kept_bytes >= most_kept_bytes
     }
 
     pub fn push(&mut self, id: u64, response: Response) {
@@ -36,26 +63,32 @@ impl Outbox {
             self.headers.reserve(2048);
         }
         let pages = response.encode(id, &mut self.headers);
-        for piece in [self.headers.split().freeze(), pages] {
-            self.push_encoded(piece);
+        for frame in [self.headers.split().freeze(), pages] {
+            if !frame.is_empty() {
+                self.push_answer(Answer { kept_bytes: frame.len(), frame }, false);
+            }
         }
     }
 
-    pub fn push_encoded(&mut self, piece: Bytes) {
-        if !piece.is_empty() {
-            self.bytes += piece.len();
-            self.pieces.push_back(piece);
-        }
+    /// `was_active` tells that its read was admitted to the budget for active reads.
+    pub fn push_answer(&mut self, answer: Answer, was_active: bool) {
+        // A queue's storage may be twice its length.
+        let kept_bytes = answer.kept_bytes + 2 * size_of::<Piece>();
+        self.bytes += answer.frame.len();
+        self.kept_bytes += kept_bytes;
+        self.active_bytes += if was_active { kept_bytes } else { 0 };
+        self.pieces.push_back(Piece { unsent: answer.frame, kept_bytes, was_active });
     }
 
     /// Writes as much as the socket takes, and is ready once that is everything.
     pub fn poll_send(
         &mut self,
-        stream: &mut Stream,
+        stream: &mut WriteTimeout,
         context: &mut Context,
     ) -> Poll<io::Result<()>> {
         while !self.pieces.is_empty() {
-            let slices = self.pieces.iter().take(PIECES_PER_WRITE).map(|piece| IoSlice::new(piece));
+            let slices =
+                self.pieces.iter().take(PIECES_PER_WRITE).map(|it| IoSlice::new(&it.unsent));
             let slices = SmallVec::<[_; PIECES_PER_WRITE]>::from_iter(slices);
             let written = ready!(Pin::new(&mut *stream).poll_write_vectored(context, &slices))?;
             drop(slices);
@@ -66,11 +99,16 @@ impl Outbox {
 
     fn advance(&mut self, mut written: usize) {
         self.bytes -= written;
-        while let Some(whole) = self.pieces.pop_front_if(|piece| piece.len() <= written) {
-            written -= whole.len();
+        while let Some(whole) = self.pieces.pop_front_if(|piece| piece.unsent.len() <= written) {
+            written -= whole.unsent.len();
+            self.kept_bytes -= whole.kept_bytes;
+            self.active_bytes -= if whole.was_active { whole.kept_bytes } else { 0 };
+        }
+        if self.pieces.capacity() > PIECES_PER_WRITE.max(4 * self.pieces.len()) {
+            self.pieces.shrink_to(PIECES_PER_WRITE.max(2 * self.pieces.len()));
         }
         if let Some(partial) = self.pieces.front_mut() {
-            partial.advance(written);
+            partial.unsent.advance(written);
         }
     }
 }

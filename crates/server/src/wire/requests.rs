@@ -29,6 +29,7 @@ use foldhash::HashMap;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tidewell_access::serving::Lease;
 use tidewell_cache::{has_disk_backlog, wait_for_disk_backlog};
 use tidewell_protocol::wire::{Frame, Operation, Pages, Request, Response, Target};
 use tidewell_types::{Error, PageNo, TenantName};
@@ -39,6 +40,7 @@ use crate::admission::budget::{Reservation, WaitKind};
 use crate::admission::caller::Caller;
 use crate::admission::read_queue::{Next, ReadQueue, TenantQueue};
 use crate::server::ServerRef;
+use crate::wire::buffer::Answer;
 use crate::wire::handler::{Read, answer_log_request, refusal};
 use crate::wire::outbox::{self, Outbox};
 
@@ -60,8 +62,7 @@ type QueuedRead = (u64, Read, Reservation);
 
 /// How a wait ends.
 enum Resumed {
-    /// With the whole frame.
-    Answered(Bytes),
+    Answered(Answer),
     Refused(u64, Error),
     /// Its tenant is attached and its position is ingested, so it goes back into the queue.
     Ready(u64, Read),
@@ -160,20 +161,20 @@ impl Requests {
         self.steps.are_used_up() || self.outbox.is_full()
     }
 
-    /// Answers, starts, queues or refuses a request that has just arrived.
-    pub fn admit(&mut self, frame: &Frame, now: Instant) {
+    /// Answers, starts, queues or refuses a request that has just arrived, perhaps under a `lease`.
+    pub fn admit(&mut self, frame: &Frame, lease: Option<Lease>, now: Instant) {
         let began = (!frame.is_read()).then(Instant::now);
-        self.admit_frame(frame, now);
+        self.admit_frame(frame, lease, now);
         // A read counts when it is run. Queueing it must leave the turn to the reads ahead of it.
         began.inspect(|&began| self.steps.spend_since(began));
     }
 
-    fn admit_frame(&mut self, frame: &Frame, now: Instant) {
+    fn admit_frame(&mut self, frame: &Frame, lease: Option<Lease>, now: Instant) {
         let id = frame.id;
         let admitted = match Request::decode(frame) {
             Ok(Request::Tenant { target, wait_ms, operation }) => {
                 let wait = Duration::from_millis(wait_ms.into());
-                self.admit_operation(id, target, wait, operation, now)
+                self.admit_operation(id, target, wait, operation, lease, now)
             }
             Ok(Request::Ping) => return self.outbox.push(id, Response::Pong),
             Ok(Request::AcceptPackedPages) => {
@@ -220,12 +221,13 @@ impl Requests {
         target: Target,
         wait: Duration,
         operation: Operation,
+        lease: Option<Lease>,
         now: Instant,
     ) -> Result<(), Error> {
         let wait = self.caller.check(&self.server.admission, &target.tenant, &operation, wait)?;
         self.server.visits.note();
         let Operation::Read { lsn, pages } = operation else {
-            return self.start_log_request(id, target, wait, operation);
+            return self.start_log_request(id, target, wait, operation, lease);
         };
         // The outbox bounds the answers of small reads, but one large answer overshoots it by far.
         let mut reserved = None;
@@ -331,9 +333,15 @@ impl Requests {
         {
             return Err(self.no_room(WaitKind::ActiveRead));
         }
+        // A frugal connection keeps only one page that no budget has admitted.
+        let is_checked = self.outbox.is_frugal && read.pages.len() > 1 && read.reserved.is_none();
+        if is_checked {
+            self.check_room(WaitKind::ActiveRead, name)?;
+        }
         let (begun, unfinished) = read.begin(&tenant)?;
         let Some(unfinished) = unfinished else {
-            self.outbox.push_encoded(read.answer(id, &tenant, begun, &[]));
+            let was_active = is_checked || read.reserved.is_some();
+            self.outbox.push_answer(read.answer(id, &tenant, begun, &[]), was_active);
             return Ok(());
         };
         let bytes = if read.reserved.is_some() { 0 } else { active_bytes(&read.pages) };
@@ -368,7 +376,7 @@ impl Requests {
             return false;
         };
         match resumed {
-            Resumed::Answered(frame) => self.outbox.push_encoded(frame),
+            Resumed::Answered(answer) => self.outbox.push_answer(answer, true),
             Resumed::Refused(id, error) => self.outbox.push(id, refusal(error)),
             Resumed::Ready(id, read) => self.enqueue(id, read, now),
             Resumed::DiskTurn(tenant) => self.disk_turns.push_back(tenant),
@@ -381,12 +389,17 @@ impl Requests {
         id: u64,
         target: Target,
         wait: Duration,
-        operation: Operation,
+        mut operation: Operation,
+        lease: Option<Lease>,
     ) -> Result<(), Error> {
-        let bytes = match &operation {
-            Operation::Append { entries, .. } => entries.len(),
-            _ => 0,
-        };
+        let (mut bytes, mut unleased_bytes) = (0, 0);
+        if let Operation::Append { entries, .. } = &mut operation {
+            bytes = entries.len();
+            if lease.is_none() {
+                // If it has to wait, it must not keep the whole buffer that it was received in.
+                (*entries, unleased_bytes) = (Bytes::copy_from_slice(entries), bytes);
+            }
+        }
         let inline_bytes =
             if self.is_among_reads { INLINE_APPEND_BYTES_AMONG_READS } else { INLINE_APPEND_BYTES };
         let tenant = target.tenant.clone();
@@ -399,8 +412,11 @@ impl Requests {
             return Ok(());
         }
         self.check_room(WaitKind::Log, &tenant)?;
-        let reservation = self.reserve(WaitKind::Log, &tenant, bytes + FUTURE_BYTES);
-        let task = async move { (id, answer.await, reservation) };
+        let reservation = self.reserve(WaitKind::Log, &tenant, unleased_bytes + FUTURE_BYTES);
+        let task = async move {
+            let _lease = lease;
+            (id, answer.await, reservation)
+        };
         self.log_tasks.spawn_on(task, &self.server.threads.ingest);
         Ok(())
     }
@@ -417,7 +433,7 @@ impl Requests {
         self.server.admission.refused[kind as usize].inc();
         Error::overloaded(match kind {
             WaitKind::QueuedRead => "too many of this tenant's reads are queued",
-            WaitKind::ActiveRead => {
+            WaitKind::ActiveRead | WaitKind::Socket => {
                 "too many of this tenant's reads wait for the disk or the store"
             }
             WaitKind::Log => "too many of this tenant's appends, flushes and watches are waiting",

@@ -25,7 +25,7 @@ const ARRIVING_BYTES: u64 = 192 << 20;
 const WAITING_BYTES: u64 = 125_000_000;
 
 /// A client of `bank` that has no connection yet appends megabytes, and reads over both protocols.
-async fn assert_bank_is_served(rig: &Rig) {
+pub async fn assert_bank_is_served(rig: &Rig) {
     let token = rig.token(Scope::Write(name("bank")));
     let client = rig.client_with(Credentials::of(token.clone()).unwrap());
     // A retry would get through once the flood has been timed out, so there must be none.
@@ -44,7 +44,7 @@ async fn assert_bank_is_served(rig: &Rig) {
     assert_holds(&bank, 1).await;
 }
 
-async fn large_append(rig: &Rig, bytes: usize) -> Vec<u8> {
+pub async fn large_append(rig: &Rig, bytes: usize) -> Vec<u8> {
     let append = Operation::Append {
         previous: Mark::default(),
         end_digest: None,
@@ -54,7 +54,7 @@ async fn large_append(rig: &Rig, bytes: usize) -> Vec<u8> {
 }
 
 /// Sends the head of a request, and leaves the rest to the caller.
-async fn begin_http(rig: &Rig, line: &str, token: &Token, body_bytes: usize) -> Stream {
+pub async fn begin_http(rig: &Rig, line: &str, token: &Token, body_bytes: usize) -> Stream {
     let address = rig.cluster.url_of(SERVER).replace("https://", "");
     let mut stream = rig.cluster.network().connect(&address).await.unwrap();
     let authorization = format!("authorization: Bearer {}", token.expose());
@@ -65,7 +65,7 @@ async fn begin_http(rig: &Rig, line: &str, token: &Token, body_bytes: usize) -> 
     stream
 }
 
-async fn status_of(stream: &mut Stream) -> u16 {
+pub async fn status_of(stream: &mut Stream) -> u16 {
     let mut start = *b"HTTP/1.1 200";
     timeout(PATIENCE, stream.read_exact(&mut start)).await.unwrap().unwrap();
     str::from_utf8(&start[9..]).unwrap().parse().unwrap()

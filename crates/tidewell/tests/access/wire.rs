@@ -56,6 +56,12 @@ impl Wire {
         timeout(PATIENCE, self.stream.flush()).await.unwrap().unwrap();
     }
 
+    /// Sends `bytes` again and again, and takes no answer, until the server closes the connection.
+    pub async fn flood_until_closed(&mut self, bytes: &[u8]) {
+        let flood = async { while self.stream.write_all(bytes).await.is_ok() {} };
+        timeout(PATIENCE, flood).await.expect("the server kept a client that takes no answers");
+    }
+
     pub async fn next(&mut self) -> Response {
         self.try_next().await.expect("the server closed the connection")
     }

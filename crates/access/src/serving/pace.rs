@@ -1,0 +1,29 @@
+//! How long the sender of a large frame or of a body may keep its memory waiting.
+//!
+//! A limit on each pause is not enough, since one byte now and then would keep the memory for ever.
+//! Only the time spent waiting for the sender counts, and not the receiver's own pauses.
+
+use std::time::Duration;
+
+/// How long a peer may pause, whether it sends a request or takes answers.
+pub const STALL_LIMIT: Duration = Duration::from_secs(10);
+/// The waits for one request may add up to [`STALL_LIMIT`], and a second more for this many bytes.
+const LEAST_BYTES_PER_SECOND: usize = 64 << 10;
+
+/// How long to wait for more of a request, of which `received_bytes` have come in `waited`.
+pub fn patience(received_bytes: usize, waited: Duration) -> Duration {
+    let earned = Duration::from_secs((received_bytes / LEAST_BYTES_PER_SECOND) as u64);
+    (STALL_LIMIT + earned).saturating_sub(waited).min(STALL_LIMIT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_link_is_waited_for_and_a_trickle_is_not() {
+        assert_eq!(patience(0, Duration::ZERO), STALL_LIMIT);
+        assert_eq!(patience(64 << 20, Duration::from_secs(1000)), STALL_LIMIT);
+        assert_eq!(patience(1000, STALL_LIMIT), Duration::ZERO);
+    }
+}

@@ -1,0 +1,149 @@
+//! Whatever a client sends or leaves untaken, the server stays within `--memory-mb`.
+//!
+//! The measure is the kernel's high-water mark of the process, which no burst escapes.
+
+use futures::future::join_all;
+use reqwest::Method;
+use tidewell_access::Scope;
+use tidewell_emulator::{Control, Hold};
+use tidewell_local::Node;
+use tidewell_protocol::wire::{Operation, Request, Response};
+use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
+
+use crate::rig::{PATIENCE, Rig, SERVER, name};
+use crate::wire::{Wire, code, encoded};
+
+/// The least budget that the promise is made for.
+pub const BUDGET_MB: u64 = 500;
+
+pub async fn start_small() -> Rig {
+    Rig::start_with(1, |options| options.memory_mb = Some(BUDGET_MB)).await
+}
+
+fn peak_mb(rig: &Rig) -> u64 {
+    let path = format!("/proc/{}/status", rig.cluster.pid(SERVER).unwrap());
+    let status = std::fs::read_to_string(path).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() * 1024 / 1_000_000
+}
+
+/// A ping with a body, which is refused, and only fills the server's buffer.
+pub fn padding(bytes: usize) -> Vec<u8> {
+    let mut frame = encoded(&Request::Ping).to_vec();
+    frame.resize(bytes, 0);
+    frame[..4].copy_from_slice(&(bytes as u32 - 4).to_le_bytes());
+    frame
+}
+
+/// An append of so many random pages to the end of a tenant's log.
+pub async fn next_append(rig: &Rig, tenant: &str, pages: u64) -> Request {
+    let state = rig.client.tenant(&name(tenant)).state().await.unwrap();
+    let mut data = vec![0; PAGE_BYTES];
+    fastrand::Rng::with_seed(1).fill(&mut data);
+    let changes = (1..=pages).map(|page| (PageNo(page), Change::Image { data: data.clone() }));
+    let (lsn, mut entries) = (Lsn(state.ingested_lsn.0 + 1), Vec::new());
+    Entry { lsn, changes: changes.collect() }.encode(&mut entries).unwrap();
+    let previous = Mark { lsn: state.ingested_lsn, digest: state.digest };
+    let append = Operation::Append { previous, end_digest: None, entries: entries.into() };
+    rig.request(tenant, append).await
+}
+
+/// A server that can save nothing, and a writer of `shop` whose every further append will be held.
+pub async fn start_with_a_held_writer() -> (Rig, Wire) {
+    let rig = Rig::start_with(1, |options| {
+        options.memory_mb = Some(BUDGET_MB);
+        options.servers[0].args.push("--max-undurable-mb=40".into());
+    });
+    let rig = rig.await;
+    let store = Control::new(&rig.cluster.url_of(Node::Emulator)).unwrap();
+    store.hold(Hold::before(tidewell_emulator::Method::Put, "objects/")).await.unwrap();
+    let mut writer = Wire::with(&rig, &rig.token(Scope::Write(name("shop")))).await;
+    assert_eq!(code(&writer.ask(&next_append(&rig, "shop", 2000).await).await), None);
+    (rig, writer)
+}
+
+#[tokio::test]
+async fn packed_answers_that_are_not_taken_keep_the_server_within_its_budget() {
+    let rig = start_small().await;
+    let token = rig.token(Scope::Read(name("shop")));
+    // At position 0 every page is empty, so an answer is 156 bytes in a buffer of 123 KB.
+    let reads = encoded(&rig.read("shop", 0, 15).await).repeat(1000);
+    let flood = async |_| {
+        let mut wire = Wire::with(&rig, &token).await;
+        wire.ask(&Request::AcceptPackedPages).await;
+        wire.flood_until_closed(&reads).await;
+    };
+    join_all((0..8).map(flood)).await;
+    assert!(peak_mb(&rig) <= BUDGET_MB, "{} MB", peak_mb(&rig));
+}
+
+#[tokio::test]
+async fn the_refusal_of_a_body_is_short_and_keeps_the_server_within_its_budget() {
+    let rig = start_small().await;
+    let token = rig.token(Scope::Write(name("shop")));
+    for bytes in [60 << 10, 60 << 20] {
+        let junk = "\x7f".repeat(bytes);
+        for body in [format!(r#"{{"prev_lsn":"{junk}"}}"#), format!(r#"{{"{junk}":1}}"#)] {
+            let append = (&Method::POST, "/v1/tenants/shop/log", &*body);
+            let answer = rig.ask(SERVER, append, Some(&token)).await;
+            assert_eq!(answer.status(), 400);
+            assert!(answer.content_length().unwrap() < 32 << 10, "{:?}", answer.content_length());
+        }
+    }
+    assert!(peak_mb(&rig) <= BUDGET_MB, "{} MB", peak_mb(&rig));
+}
+
+#[tokio::test]
+async fn tiny_appends_that_are_held_do_not_keep_the_buffers_that_they_came_in() {
+    let (rig, mut writer) = start_with_a_held_writer().await;
+    let mut tiny = next_append(&rig, "shop", 1).await;
+    if let Request::Tenant { operation: Operation::Append { previous, entries, .. }, .. } =
+        &mut tiny
+    {
+        let (patch, mut bytes) = (Change::Patch { offset: 0, data: vec![1] }, Vec::new());
+        let entry = Entry { lsn: Lsn(previous.lsn.0 + 1), changes: vec![(PageNo(1), patch)] };
+        entry.encode(&mut bytes).unwrap();
+        *entries = bytes.into();
+    }
+    let (before_mb, padded) = (peak_mb(&rig), [encoded(&tiny).into(), padding(60_000)].concat());
+    // They are charged 6 MB, and come in buffers of 180 MB or more.
+    for _ in 0..30 {
+        writer.send(&padded.repeat(100)).await;
+        for _ in 0..100 {
+            assert_eq!(code(&writer.next().await), Some(ErrorCode::Invalid));
+        }
+    }
+    assert!(peak_mb(&rig) < before_mb + 90, "from {before_mb} to {} MB", peak_mb(&rig));
+}
+
+#[tokio::test]
+async fn idle_connections_do_not_keep_the_buffers_of_their_last_requests() {
+    let rig = start_small().await;
+    let (token, mut wires) = (rig.token(Scope::Write(name("shop"))), Vec::new());
+    let mut open = async |count| {
+        for _ in 0..count {
+            let mut wire = Wire::with(&rig, &token).await;
+            wire.send(&padding(64 << 10)).await;
+            assert!(matches!(wire.next().await, Response::Refused { .. }));
+            wires.push(wire);
+        }
+        peak_mb(&rig)
+    };
+    let (before_mb, after_mb) = (open(100).await, open(400).await);
+    // The bound on connections allows for 64 KiB each, and the heap grows in steps.
+    assert!(after_mb < before_mb + 40, "from {before_mb} to {after_mb} MB");
+}
+
+#[tokio::test]
+async fn an_http_client_that_takes_no_answers_loses_its_connection() {
+    let rig = Rig::start().await;
+    let token = rig.token(Scope::Read(name("shop")));
+    let head = "GET /v1/tenants/shop/pages/0?lsn=1 HTTP/1.1\r\nauthorization: Bearer";
+    let reads = format!("{head} {}\r\n\r\n", token.expose()).repeat(100);
+    let address = rig.cluster.url_of(SERVER).replace("https://", "");
+    let mut stream = rig.cluster.network().connect(&address).await.unwrap();
+    let flood = async { while stream.write_all(reads.as_bytes()).await.is_ok() {} };
+    timeout(PATIENCE, flood).await.expect("the server kept the connection");
+}

@@ -1,0 +1,29 @@
+# Frames that trickled kept the budget for ever
+
+## How it showed
+
+Twelve connections of three tenants announced large frames and sent a byte every 5 s. Another tenant's append of 4 MiB
+was refused for as long as that went on.
+
+## The cause
+
+A frame's whole size is leased when its header arrives, and each byte restarted the limit of 10 s. Each caller could
+take half of what was free, so a few left too little for an ordinary append.
+
+## The fix
+
+The waits for one frame or body may add up to 10 s, plus 1 s for each 64 KiB that has come. The server's own pauses do
+not count. Since a client can connect again, the last third of the budget is also kept for callers that hold at most 5
+MiB. It now takes about 15 tenants' tokens for writing to leave no room for 4 MiB.
+
+The controller charges nothing for the tenants' bodies that it only discards, so those cannot keep a server from
+registering.
+
+## The test
+
+`frames_and_bodies_that_trickle_give_their_memory_back`, in `tidewell/tests/access/shares.rs`, and
+`ten_floods_of_any_size_leave_room_for_an_ordinary_append`, in `access/src/serving/budget.rs`.
+
+## What it cost
+
+A request that takes over 10 s must arrive at about 64 KiB a second or more. Appends of over 5 MiB share 128 MiB.
