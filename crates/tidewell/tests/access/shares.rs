@@ -76,12 +76,18 @@ async fn strangers_who_fill_the_http_port_do_not_get_the_controllers_connection_
     // That is 32 connections of HTTP.
     let rig = Rig::start_with(1, |options| options.servers[0].open_files = Some(256)).await;
     let (address, mut strangers) = (rig.cluster.url_of(SERVER).replace("https://", ""), Vec::new());
-    for _ in 0..64 {
-        strangers.push(Network::default().connect(&address).await.unwrap());
+    let (probe, token) = ((&Method::GET, "/healthz", ""), rig.token(Scope::Admin));
+    for _ in 0..5 {
+        for _ in 0..40 {
+            strangers.push(Network::default().connect(&address).await.unwrap());
+        }
+        // The port has been full once one of these has lost its place.
+        let evicted = strangers.len() - 40;
+        _ = timeout(PATIENCE, strangers[evicted].read(&mut [0])).await.unwrap();
+        let answer = rig.ask(SERVER, probe, Some(&token)).await;
+        assert_eq!((answer.status().as_u16(), answer.headers().get("connection")), (200, None));
+        answer.bytes().await.unwrap();
     }
-    let probe = (&Method::GET, "/healthz", "");
-    let answer = rig.ask(SERVER, probe, Some(&rig.token(Scope::Admin))).await;
-    assert_eq!((answer.status().as_u16(), answer.headers().get("connection")), (200, None));
 }
 
 #[tokio::test]
