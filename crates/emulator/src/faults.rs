@@ -48,6 +48,18 @@ pub struct Faults {
     /// The chance that one byte of the body of a PUT or of a part is changed on its way.
     #[arg(long, default_value_t = 0.0)]
     pub corrupt_upload: f64,
+    /// The chance that a gateway answers in the store's place, with its own 404 page.
+    #[arg(long, default_value_t = 0.0)]
+    pub foreign_404: f64,
+    /// The chance that a gateway answers in the store's place, with 200 and a maintenance page.
+    #[arg(long, default_value_t = 0.0)]
+    pub foreign_200: f64,
+    /// The chance that a gateway redirects the request to a maintenance page, by 303.
+    #[arg(long, default_value_t = 0.0)]
+    pub redirect: f64,
+    /// The chance that a page of a listing ends early; half of such pages of objects are empty.
+    #[arg(long, default_value_t = 0.0)]
+    pub short_page: f64,
     /// Every request fails and has no effect.
     #[arg(long)]
     pub down: bool,
@@ -57,6 +69,15 @@ pub struct Faults {
     /// Checksums are neither verified nor reported.
     #[arg(long)]
     pub ignore_checksums: bool,
+    /// Checksums are neither verified nor reported for the parts of multipart uploads.
+    #[arg(long)]
+    pub ignore_part_checksums: bool,
+    /// A multipart upload with a checksum of the type FULL_OBJECT is refused.
+    #[arg(long)]
+    pub refuse_full_object: bool,
+    /// A batch delete reports each object that exists as one that may not be deleted.
+    #[arg(long)]
+    pub locked_objects: bool,
     /// A write that would take the store past this size fails (0: no limit).
     #[arg(long, default_value_t = 0.0)]
     pub max_mb: f64,
@@ -76,9 +97,16 @@ impl Default for Faults {
             stall_s: DEFAULT_STALL_S,
             corrupt: 0.0,
             corrupt_upload: 0.0,
+            foreign_404: 0.0,
+            foreign_200: 0.0,
+            redirect: 0.0,
+            short_page: 0.0,
             down: false,
             ignore_conditions: false,
             ignore_checksums: false,
+            ignore_part_checksums: false,
+            refuse_full_object: false,
+            locked_objects: false,
             max_mb: 0.0,
         }
     }
@@ -103,6 +131,8 @@ pub(crate) struct Fate {
     pub mishap: Option<Mishap>,
     /// Where the request's own body is changed, as a fraction of its length. Any mishap may follow.
     pub corrupt_upload_at: Option<f64>,
+    /// If the request is a listing whose page ends early, any number that is new each time.
+    pub short_page: Option<u32>,
 }
 
 /// The ways in which a request goes wrong. A fraction is a place in the reply's body.
@@ -115,6 +145,16 @@ pub(crate) enum Mishap {
     ReplyLost,
     CutAt(f64),
     CorruptAt(f64),
+    /// It never reaches the store.
+    Intercepted(Gateway),
+}
+
+/// How a gateway in front of the store answers a request by itself.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Gateway {
+    NotFound,
+    MaintenancePage,
+    Redirect,
 }
 
 impl Faults {
@@ -138,6 +178,10 @@ impl Faults {
             ("stall", self.stall),
             ("corrupt", self.corrupt),
             ("corrupt_upload", self.corrupt_upload),
+            ("foreign_404", self.foreign_404),
+            ("foreign_200", self.foreign_200),
+            ("redirect", self.redirect),
+            ("short_page", self.short_page),
         ];
         let amounts = [
             ("latency_ms", self.latency_ms),
@@ -165,10 +209,8 @@ impl Faults {
             until_effect: delay(stall_s + latency_s * rng.f64()),
             until_reply: delay(stall_s + latency_s),
             mishap: self.draw_mishap(is_write, rng),
-            corrupt_upload_at: (is_write
-                && self.corrupt_upload > 0.0
-                && rng.f64() < self.corrupt_upload)
-                .then(|| rng.f64()),
+            corrupt_upload_at: (is_write && happens(self.corrupt_upload, rng)).then(|| rng.f64()),
+            short_page: happens(self.short_page, rng).then(|| rng.u32(..)),
         }
     }
 
@@ -187,6 +229,15 @@ impl Faults {
         if self.down {
             return Some(Mishap::Down);
         }
+        for (chance, answer) in [
+            (self.foreign_404, Gateway::NotFound),
+            (self.foreign_200, Gateway::MaintenancePage),
+            (self.redirect, Gateway::Redirect),
+        ] {
+            if happens(chance, rng) {
+                return Some(Mishap::Intercepted(answer));
+            }
+        }
         if rng.f64() >= if is_write { self.put_error } else { self.get_error } {
             return (!is_write && rng.f64() < self.corrupt).then(|| Mishap::CorruptAt(rng.f64()));
         }
@@ -197,6 +248,11 @@ impl Faults {
             (false, _) => Mishap::CutAt(rng.f64()),
         })
     }
+}
+
+/// A fault that is off draws nothing, and so leaves a seed's other draws as they are.
+fn happens(chance: f64, rng: &mut Rng) -> bool {
+    chance > 0.0 && rng.f64() < chance
 }
 
 /// A duration from any number of seconds, however absurd the settings behind it.

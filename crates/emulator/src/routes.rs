@@ -18,7 +18,7 @@ use serde::Deserialize;
 use crate::api::{FeedFilter, Hold, HoldId, LoggedRequest, ObjectInfo, Stats};
 use crate::faults::Faults;
 use crate::store::{ListQuery, PutRules, Store};
-use crate::traffic::Traffic;
+use crate::traffic::{Traffic, hosted_maintenance_page};
 
 const MAX_DIRECT_PUT_BYTES: usize = 5 << 30;
 const DIRECT_LIST_PAGE: usize = 10_000;
@@ -57,6 +57,7 @@ pub fn router(store: Arc<Store>, traffic: Arc<Traffic>) -> Router {
         .route("/holds", post(place_hold))
         .route("/holds/{id}", get(held).delete(release))
         .route("/feed", get(read_feed).put(start_feed).delete(stop_feed))
+        .route("/maintenance", get(hosted_maintenance_page))
         .route("/objects", get(list_objects))
         .route("/object", get(get_object).put(put_object).delete(delete_object))
         .layer(DefaultBodyLimit::max(MAX_DIRECT_PUT_BYTES));

@@ -99,9 +99,10 @@ async fn upload(
     call: &Call,
     headers: &HeaderMap,
     (body, length): (Option<StreamingBlob>, Option<i64>),
+    is_unverified: bool,
     draft: &mut Draft,
 ) -> S3Result<()> {
-    let mut verifier = match call.faults.ignore_checksums {
+    let mut verifier = match is_unverified {
         true => Verifier::default(),
         false => Verifier::for_request(headers)?,
     };
@@ -109,15 +110,20 @@ async fn upload(
         verifier.update(piece);
         Ok(draft.append(piece)?)
     };
-    call.receive(body, length.unwrap_or(0) as u64, keep).await?;
+    let length = length.unwrap_or(0) as u64;
+    call.receive(body, length, keep).await?;
     call.await_turn().await?;
     draft.crc32c = verifier.finish()?;
-    Ok(())
+    call.check_signed_payload(headers, length)
 }
 
-/// A CRC-32C that a request gives, unless the store is to ignore it.
+fn ignores_part_checksums(call: &Call) -> bool {
+    call.faults.ignore_checksums || call.faults.ignore_part_checksums
+}
+
+/// A CRC-32C that a completion gives, unless the store is to ignore it.
 fn given_crc32c(call: &Call, text: Option<String>) -> S3Result<Option<u32>> {
-    text.filter(|_| !call.faults.ignore_checksums).as_deref().map(checksums::decode).transpose()
+    text.filter(|_| !ignores_part_checksums(call)).as_deref().map(checksums::decode).transpose()
 }
 
 /// The bytes that a read asks for, and the `Content-Range` of its reply.
@@ -134,7 +140,9 @@ fn page_limit(asked: Option<i32>) -> S3Result<usize> {
     Ok(limit.map_err(|_| s3_error!(InvalidArgument, "the page size is negative"))?.min(MAX_KEYS))
 }
 
+/// A token is the last name so far, and after a short page also a dot and a number.
 fn decode_token(token: &str) -> S3Result<String> {
+    let token = token.split_once('.').map_or(token, |(name, _nonce)| name);
     let name = TOKEN_ENCODING.decode(token).ok().and_then(|name| String::from_utf8(name).ok());
     name.ok_or(s3_error!(InvalidArgument, "the continuation token is not one of ours"))
 }
@@ -218,10 +226,15 @@ impl S3 for Backend {
             self.arrive(&request, Method::Put, &request.input.bucket, [&request.input.key])?;
         let input = request.input;
         let mut draft = self.store.objects.draft(&input.key)?;
-        upload(&call, &request.headers, (input.body, input.content_length), &mut draft).await?;
+        let body = (input.body, input.content_length);
+        upload(&call, &request.headers, body, call.faults.ignore_checksums, &mut draft).await?;
         let rules = put_rules(&call, input.if_match, input.if_none_match)?;
         let meta = self.writing(move |store| store.objects.put(draft, &rules)).await?;
-        Ok(S3Response::new(dto::PutObjectOutput { e_tag: etag(&meta), ..Default::default() }))
+        Ok(S3Response::new(dto::PutObjectOutput {
+            e_tag: etag(&meta),
+            checksum_crc32c: meta.crc32c.map(checksums::encode),
+            ..Default::default()
+        }))
     }
 
     async fn delete_object(
@@ -250,10 +263,21 @@ impl S3 for Backend {
         }
         let keys: Vec<String> = objects.iter().map(|object| object.key.clone()).collect();
         let call = self.arrive(&request, Method::Delete, &request.input.bucket, &keys)?;
+        let is_locked = |key: &String| {
+            call.faults.locked_objects && matches!(self.store.objects.get(key), Ok(Some(_)))
+        };
+        let (locked, keys): (Vec<_>, Vec<_>) = keys.into_iter().partition(is_locked);
         self.delete(call, keys.clone()).await?;
+        let refuse = |key| dto::Error {
+            key: Some(key),
+            code: Some("AccessDenied".into()),
+            message: Some("the object is locked".into()),
+            ..Default::default()
+        };
+        let errors = Some(locked.into_iter().map(refuse).collect());
         let report = |key| dto::DeletedObject { key: Some(key), ..Default::default() };
         let deleted = (*quiet != Some(true)).then(|| keys.into_iter().map(report).collect());
-        Ok(S3Response::new(dto::DeleteObjectsOutput { deleted, ..Default::default() }))
+        Ok(S3Response::new(dto::DeleteObjectsOutput { deleted, errors, ..Default::default() }))
     }
 
     async fn list_objects_v2(
@@ -262,24 +286,31 @@ impl S3 for Backend {
     ) -> Reply<dto::ListObjectsV2Output> {
         let input = &request.input;
         let prefix = input.prefix.as_deref().unwrap_or_default();
-        self.arrive(&request, Method::List, &input.bucket, [prefix])?.await_turn().await?;
+        let call = self.arrive(&request, Method::List, &input.bucket, [prefix])?;
+        call.await_turn().await?;
         let resume = input.continuation_token.as_deref().map(decode_token).transpose()?;
         let limit = page_limit(input.max_keys)?;
+        let after = resume.as_deref().or(input.start_after.as_deref()).unwrap_or_default();
+        let short = call.short_page(limit);
         let page = self.store.objects.list(&ListQuery {
             prefix,
             delimiter: input.delimiter.as_deref().unwrap_or_default(),
-            after: resume.as_deref().or(input.start_after.as_deref()).unwrap_or_default(),
-            limit,
+            after,
+            limit: short.as_ref().map_or(limit, |short| short.entries),
         });
-        let last = page.entries.last().filter(|_| page.truncated);
+        let last = TOKEN_ENCODING.encode(page.entries.last().map_or(after, Listed::name));
+        let token = match short {
+            Some(short) => Some(format!("{last}.{}", short.nonce)),
+            None => page.truncated.then_some(last),
+        };
         let mut output = dto::ListObjectsV2Output {
             name: Some(request.input.bucket),
             prefix: request.input.prefix,
             delimiter: request.input.delimiter,
             start_after: request.input.start_after,
             continuation_token: request.input.continuation_token,
-            next_continuation_token: last.map(|entry| TOKEN_ENCODING.encode(entry.name())),
-            is_truncated: Some(page.truncated),
+            is_truncated: Some(token.is_some()),
+            next_continuation_token: token,
             key_count: Some(page.entries.len() as i32),
             max_keys: Some(limit as i32),
             ..Default::default()
@@ -313,6 +344,9 @@ impl S3 for Backend {
             &request.input;
         let with_crc32c = checksum_algorithm.as_ref().is_some_and(|it| it.as_str() == "CRC32C")
             && checksum_type.as_ref().is_some_and(|it| it.as_str() == "FULL_OBJECT");
+        if with_crc32c && call.faults.refuse_full_object {
+            return Err(s3_error!(InvalidRequest, "the checksum type FULL_OBJECT is not offered"));
+        }
         Ok(S3Response::new(dto::CreateMultipartUploadOutput {
             upload_id: Some(self.store.uploads.start(&request.input.key, with_crc32c)?),
             bucket: Some(request.input.bucket),
@@ -332,10 +366,15 @@ impl S3 for Backend {
             return Err(s3_error!(InvalidArgument, "parts are numbered 1 to {MAX_PART_NUMBER}"));
         }
         let mut draft = self.store.uploads.draft_part(&input.upload_id, input.part_number)?;
-        upload(&call, &request.headers, (input.body, input.content_length), &mut draft).await?;
+        let body = (input.body, input.content_length);
+        upload(&call, &request.headers, body, ignores_part_checksums(&call), &mut draft).await?;
         let (key, id) = (input.key, input.upload_id);
         let meta = self.writing(move |store| store.uploads.put_part(&key, &id, draft)).await?;
-        Ok(S3Response::new(dto::UploadPartOutput { e_tag: etag(&meta), ..Default::default() }))
+        Ok(S3Response::new(dto::UploadPartOutput {
+            e_tag: etag(&meta),
+            checksum_crc32c: meta.crc32c.map(checksums::encode),
+            ..Default::default()
+        }))
     }
 
     async fn complete_multipart_upload(
@@ -388,7 +427,8 @@ impl S3 for Backend {
             return Err(s3_error!(NotImplemented, "uploads are listed without a delimiter"));
         }
         let prefix = input.prefix.as_deref().unwrap_or_default();
-        self.arrive(&request, Method::List, &input.bucket, [prefix])?.await_turn().await?;
+        let call = self.arrive(&request, Method::List, &input.bucket, [prefix])?;
+        call.await_turn().await?;
         let limit = page_limit(input.max_uploads)?;
         let after_key = input.key_marker.as_deref().unwrap_or_default();
         let mut rest =
@@ -396,7 +436,8 @@ impl S3 for Backend {
                 Some(after_id) => (upload.key.as_str(), &upload.id) > (after_key, after_id),
                 None => upload.key.as_str() > after_key,
             });
-        let page: Vec<_> = rest.by_ref().take(limit).collect();
+        let entries = call.short_page(limit).map_or(limit, |short| short.entries.max(1));
+        let page: Vec<_> = rest.by_ref().take(entries).collect();
         let last = page.last().filter(|_| rest.next().is_some());
         Ok(S3Response::new(dto::ListMultipartUploadsOutput {
             bucket: Some(self.bucket.clone()),

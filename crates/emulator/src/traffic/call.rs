@@ -7,9 +7,10 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
+use hyper::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
 use s3s::dto::StreamingBlob;
-use s3s::{S3Error, S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use tokio::time::Instant;
 
 use super::clients::{Client, Clients};
@@ -38,6 +39,13 @@ pub struct Call {
     traffic: Arc<Traffic>,
     reply_at: OnceLock<Instant>,
     released: Mutex<Option<Released>>,
+}
+
+/// A page of a listing that ends early, as S3's do where it steps over many delete markers.
+pub struct ShortPage {
+    pub entries: usize,
+    /// Makes the page's continuation token differ from the one that was given.
+    pub nonce: u32,
 }
 
 impl Traffic {
@@ -87,6 +95,13 @@ impl Call {
         &self.client.access_key
     }
 
+    /// How many entries a listing gives, if it is to end before its `limit`.
+    pub fn short_page(&self, limit: usize) -> Option<ShortPage> {
+        let nonce = self.fate.short_page?;
+        let entries = if nonce % 2 == 0 { 0 } else { 1 + nonce as usize / 2 % 4 };
+        Some(ShortPage { entries: entries.min(limit), nonce })
+    }
+
     /// Hands the request's body of `length` bytes to `keep`, at the pace of the link.
     pub async fn receive(
         &self,
@@ -101,7 +116,10 @@ impl Call {
         let mut transfer = Transfer::start(&self.faults);
         let mut until_corrupt = self.fate.corrupt_upload_at.map(|at| (length as f64 * at) as usize);
         while let Some(piece) = body.next().await {
-            let mut piece = piece.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+            let mut piece = piece.map_err(|error| match error.to_string() {
+                why if why.ends_with("Sha256Mismatch") => signed_payload_mismatch(),
+                why => s3_error!(IncompleteBody, "{why}"),
+            })?;
             if turned_away {
                 continue;
             }
@@ -121,6 +139,14 @@ impl Call {
         Ok(())
     }
 
+    /// Refuses a body that `corrupt_upload` has changed, if the request's signature covers it.
+    /// `s3s` checks the signature before that change, which stands for one in transit.
+    pub fn check_signed_payload(&self, headers: &HeaderMap, length: u64) -> S3Result<()> {
+        let is_signed = headers.get("x-amz-content-sha256").is_some_and(|hex| hex.len() == 64);
+        let is_changed = length > 0 && self.fate.corrupt_upload_at.is_some();
+        if is_signed && is_changed { Err(signed_payload_mismatch()) } else { Ok(()) }
+    }
+
     /// Waits until the request is to take effect, or fails if it is to have none.
     pub async fn await_turn(&self) -> S3Result<()> {
         let now = Instant::now();
@@ -133,7 +159,7 @@ impl Call {
             Some(Mishap::Throttled) => {
                 Err(s3_error!(SlowDown, "the request rate is above max_rps"))
             }
-            Some(Mishap::FailsBeforeEffect) => Err(injected_failure()),
+            Some(Mishap::FailsBeforeEffect | Mishap::Intercepted(_)) => Err(injected_failure()),
             _ => Ok(()),
         }
     }
@@ -151,6 +177,13 @@ impl Call {
         let Request { access_key, method, keys, .. } = &*self.request;
         self.traffic.holds.pass(stage, access_key, *method, keys).await
     }
+}
+
+fn signed_payload_mismatch() -> S3Error {
+    let code = S3ErrorCode::Custom("XAmzContentSHA256Mismatch".into());
+    let mut mismatch = S3Error::with_message(code, "the body does not have the SHA-256 signed");
+    mismatch.set_status_code(StatusCode::BAD_REQUEST);
+    mismatch
 }
 
 /// The same whether or not the request took effect: its sender must not be able to tell.

@@ -2,10 +2,12 @@
 
 mod call;
 mod clients;
+mod gateway;
 mod holds;
 mod log;
 mod pace;
 mod reply;
 
 pub use call::{Call, CallSlot, Traffic};
+pub use gateway::hosted_maintenance_page;
 pub use reply::{ConnectionCut, deliver};

@@ -6,10 +6,11 @@ use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
 use hyper::Response;
 use hyper::body::Body as _;
-use hyper::header::CONTENT_LENGTH;
+use hyper::header::{CONTENT_LENGTH, HeaderValue};
 use s3s::{Body, StdError};
 
 use super::call::{Call, injected_failure};
+use super::gateway::REQUEST_ID;
 use super::pace::Transfer;
 use crate::api::Method;
 use crate::faults::Mishap;
@@ -34,8 +35,14 @@ pub async fn deliver(
         Some(Mishap::FailsAfterEffect) => {
             injected_failure().to_http_response().map_err(|_| ConnectionCut)?
         }
+        Some(Mishap::Intercepted(gateway)) => {
+            let reply = gateway.reply();
+            call.request.progress.lock().status = Some(reply.status().as_u16());
+            return Ok(reply);
+        }
         _ => reply,
     };
+    reply.headers_mut().insert(REQUEST_ID, HeaderValue::from_static("emulator"));
     call.request.progress.lock().status = Some(reply.status().as_u16());
     if length == 0 {
         return Ok(reply.map(axum::body::Body::new));

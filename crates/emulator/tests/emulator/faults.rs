@@ -210,6 +210,9 @@ async fn a_garbled_upload_is_stored_unless_a_checksum_that_the_store_verifies_ex
         assert!(get(&store, "key").await.unwrap() == body);
 
         emulator.control.set_faults(&Faults { ignore_checksums: true, ..garbling }).await.unwrap();
+        let signing = builder(&emulator.url, "signing").with_unsigned_payload(false);
+        let refusal = put(&signing.build().unwrap(), "key", body.clone()).await.unwrap_err();
+        assert!(refusal.to_string().contains("XAmzContentSHA256Mismatch"), "{refusal}");
         put(&store, "key", body.clone()).await.unwrap();
         let stored = get(&store, "key").await.unwrap();
         assert_eq!(stored.iter().zip(&body).filter(|(stored, sent)| stored != sent).count(), 1);
