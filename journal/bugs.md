@@ -46,6 +46,17 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### The store's answers
 
+- [Any 404 was taken for a missing object](bug-foreign-404-taken-for-missing.md)
+- [A garbled upload was reported durable](bug-garbled-upload-reported-durable.md)
+- [A store passed the probe and could take no large layer](bug-multipart-never-probed.md)
+- [A write that never reached the store counted as stored](bug-redirected-write-counted-as-stored.md)
+- [An empty page ended a listing, or stopped it for good](bug-empty-page-ended-a-listing.md)
+- [A page that was not a listing was taken for an empty one](bug-foreign-page-taken-for-empty-listing.md)
+- [A stray key made `scrub` report loss, or stopped every creation](bug-stray-keys.md)
+- [A large tenant with a damaged index could never be deleted](bug-large-tenant-never-deleted.md)
+- [One key that could not be deleted stopped all deletions](bug-one-locked-key-stopped-deletions.md)
+- [On a very slow link, uploads timed out for ever](bug-uploads-timed-out-on-a-slow-link.md)
+
 ### Which bucket, and which index
 
 ### Clocks and power cuts

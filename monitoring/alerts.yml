@@ -101,7 +101,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The store accepted a write from {{ $labels.instance }} with a wrong checksum"
-          description: "It would keep a garbled upload. See Checksums in docs/operations.md."
+          description: "Uploads are hashed instead, and unless the store verifies that, it would keep a garbled one. See Checksums in docs/operations.md."
 
   - name: tidewell-caches
     rules:

@@ -60,13 +60,9 @@ impl Servers {
             Action::Delete(incarnation) => {
                 post(DELETE_PATH).json(&Delete { tenant, incarnation, generation, boot, attempt })
             }
-            Action::ForceDelete(incarnation) => post(FORCE_DELETE_PATH).json(&ForceDelete {
-                tenant,
-                incarnation,
-                generation,
-                boot,
-                attempt,
-            }),
+            Action::ForceDelete(incarnation) => post(FORCE_DELETE_PATH)
+                .json(&ForceDelete { tenant, incarnation, generation, boot, attempt })
+                .timeout(LISTING_LIMIT),
             Action::Purge { .. } => {
                 post(PURGE_PATH).json(&Subject { tenant }).timeout(LISTING_LIMIT)
             }

@@ -9,9 +9,10 @@ use crate::stored::{Corruption, Found, IndexKey};
 
 /// Every name that has an index, and whether that is a tombstone. It reads no index.
 pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
-    let listed = store.list(None, keys::INDEXES, Tries::Many).await?;
+    let listed = store.list(None, keys::INDEXES, Tries::Many).await;
+    let listed = listed.inspect_err(|why| tracing::warn!(%why, "cannot list the indexes"))?;
     let names = listed.into_iter().filter_map(|object| {
-        let tenant: TenantName = object.key.strip_prefix(keys::INDEXES)?.parse().ok()?;
+        let tenant = keys::parse_index(&object.key)?;
         // A root's nonce alone is longer than the longest generation.
         let largest_tombstone = encode_tombstone(&tenant, Generation(u64::MAX)).len() as u64;
         Some((tenant, object.bytes <= largest_tombstone))

@@ -52,7 +52,7 @@ struct Pinned {
 pub struct Deletion(CancellationToken);
 
 impl Deletion {
-    /// Returns once the objects are gone, or the deleter has stopped and left them to the sweep.
+    /// Returns once the objects are gone, or the deleter has left them to the sweep.
     /// The caller must not itself hold any of the layers, or an index that names them.
     pub async fn done(&self) {
         self.0.cancelled().await;
@@ -167,6 +167,7 @@ impl Deleter {
             if keys.is_empty() {
                 self.0.has_released.notified().await;
             } else {
+                // What the store refuses to delete is left to the sweep.
                 self.0.store.delete(None, &keys).await;
             }
         }

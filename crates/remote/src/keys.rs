@@ -19,6 +19,11 @@ pub fn index(tenant: &TenantName) -> String {
     format!("{INDEXES}{tenant}")
 }
 
+/// The tenant in the key of an index. `None` for any other key.
+pub fn parse_index(key: &str) -> Option<TenantName> {
+    key.strip_prefix(INDEXES)?.parse().ok()
+}
+
 /// What the keys of all objects of all incarnations of a tenant start with.
 pub fn objects_of(tenant: &TenantName) -> String {
     format!("{OBJECTS}{tenant}/")

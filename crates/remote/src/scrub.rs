@@ -134,18 +134,15 @@ pub async fn scrub(
 async fn tenants(store: &Store) -> Result<BTreeSet<TenantName>, ReadError> {
     let indexes = store.list(None, keys::INDEXES, Tries::Many).await;
     let indexes = indexes.map_err(|why| ReadError::unavailable(keys::INDEXES, why))?;
-    let name = |object: &Listed| object.key.split('/').nth(1)?.parse::<TenantName>().ok();
-    let mut tenants: BTreeSet<_> = indexes.iter().filter_map(name).collect();
-    let mut after = None;
-    loop {
-        let page = store.list_page(None, keys::OBJECTS, after.as_deref(), Tries::Many).await;
-        let (page, more) = page.map_err(|why| ReadError::unavailable(keys::OBJECTS, why))?;
-        tenants.extend(page.iter().filter_map(name));
-        let Some(last) = page.last().filter(|_| more) else { return Ok(tenants) };
-        // Jump over the rest of that tenant's objects: `~` sorts after every digit.
-        let past = name(last).map(|tenant| keys::objects_of(&tenant) + "~");
-        after = past.max(Some(last.key.clone()));
-    }
+    let tenant_of = |key: &str| {
+        let tenant = keys::parse_object(key)?.namespace.tenant.clone();
+        let common = keys::objects_of(&tenant);
+        Some((tenant, common))
+    };
+    let tenants = store.list_groups(None, keys::OBJECTS, Tries::Many, tenant_of).await;
+    let mut tenants = tenants.map_err(|why| ReadError::unavailable(keys::OBJECTS, why))?;
+    tenants.extend(indexes.iter().filter_map(|object| keys::parse_index(&object.key)));
+    Ok(tenants)
 }
 
 #[derive(Clone, Copy)]

@@ -88,17 +88,17 @@ impl Sweeper {
         uploads.retain(|u| keys::parse_object(&u.key).is_some_and(|n| !needs.may_be_added(&n)));
         drop(needs);
 
-        let swept = Swept {
-            objects: orphans.len() as u64,
-            bytes: orphans.iter().map(|orphan| orphan.bytes).sum(),
-            uploads: uploads.len() as u64,
-        };
         for upload in &uploads {
             store.abort_upload(tenant, upload).await;
         }
-        let keys: Vec<_> = orphans.into_iter().map(|orphan| orphan.key).collect();
-        store.delete(Some(tenant), &keys).await;
-        Ok(swept)
+        let keys: Vec<_> = orphans.iter().map(|orphan| orphan.key.clone()).collect();
+        let refused = HashSet::from_iter(store.delete(Some(tenant), &keys).await);
+        let deleted = orphans.iter().filter(|orphan| !refused.contains(&orphan.key));
+        Ok(Swept {
+            objects: deleted.clone().count() as u64,
+            bytes: deleted.map(|orphan| orphan.bytes).sum(),
+            uploads: uploads.len() as u64,
+        })
     }
 }
 

@@ -7,12 +7,17 @@
 //! generation is dead for ever, and every later one is above it. A purge can therefore run at any
 //! time, any number of times, on any server.
 
+use std::time::Duration;
+
 use tidewell_types::{Generation, Incarnation, TenantName};
 
 use crate::index::{Decoded, encode_tombstone};
 use crate::keys;
 use crate::store::{Condition, Failure, Store, Tries};
 use crate::stored::{Corruption, Found, IndexError, IndexKey};
+
+/// How long a purge waits before it returns to objects that the store has refused to delete.
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(60);
 
 /// The proof that a tenant's index has been a tombstone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -128,9 +133,13 @@ pub async fn delete_unreadable<E>(
         // The objects still show whose index it was, and which generations must not come again.
         Found::Missing | Found::Unreadable(..) => {
             let prefix = keys::objects_of(tenant);
-            let objects = insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver));
-            let names = objects.await.into_iter().filter_map(|o| keys::parse_object(&o.key));
-            names.map(|name| (name.namespace.incarnation, name.generation)).max()
+            let writer_of = |key: &str| {
+                let name = keys::parse_object(key)?;
+                let common = key[..=key.rfind('-')?].to_owned();
+                Some(((name.namespace.incarnation, name.generation), common))
+            };
+            let list = || store.list_groups(Some(tenant), &prefix, Tries::ForEver, writer_of);
+            insist(store, list).await.pop_last()
         }
     };
     if let Some((incarnation, stored)) = living {
@@ -160,12 +169,27 @@ pub async fn purge(store: &Store, tombstone: &Tombstone) {
             store.abort_upload(tenant, &upload).await;
         }
     }
-    let mut objects = Vec::new();
-    for prefix in [prefix, keys::heat_of(tenant)] {
-        objects.extend(insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver)).await);
+    while !(purge_prefix(store, tombstone, &prefix).await
+        & purge_prefix(store, tombstone, &keys::heat_of(tenant)).await)
+    {
+        tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
     }
-    let dead = objects.into_iter().map(|object| object.key).filter(|key| tombstone.covers(key));
-    store.delete(Some(tenant), &dead.collect::<Vec<_>>()).await;
+}
+
+/// Deletes each page as it is listed, so that a purge which is cut short has still made progress.
+/// Says whether the store deleted all that it was asked to.
+async fn purge_prefix(store: &Store, tombstone: &Tombstone, prefix: &str) -> bool {
+    let (tenant, mut after, mut is_whole) = (Some(&tombstone.tenant), None::<String>, true);
+    loop {
+        let list = || store.list_page(tenant, prefix, after.as_deref(), Tries::ForEver);
+        let (page, more) = insist(store, list).await;
+        after = page.last().map(|object| object.key.clone());
+        let dead = page.into_iter().map(|object| object.key).filter(|key| tombstone.covers(key));
+        is_whole &= store.delete(tenant, &dead.collect::<Vec<_>>()).await.is_empty();
+        if !more {
+            return is_whole;
+        }
+    }
 }
 
 /// Purges whatever the name's index shows to be dead, even if the name has been created again.

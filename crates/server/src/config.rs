@@ -69,6 +69,9 @@ pub struct Config {
     /// How long a small request to the store may take before it is sent again, in milliseconds
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     pub store_timeout_ms: u32,
+    /// Runs even on a store that verifies no upload, where one that is garbled loses durable data
+    #[arg(long, env = "TIDEWELL_ACCEPT_UNVERIFIED_UPLOADS")]
+    pub accept_unverified_uploads: bool,
     /// Its keys.
     #[command(flatten)]
     pub access: AccessConfig,

@@ -143,6 +143,7 @@ fn this_machine(
     let mut options = StoreOptions::new(boot).with_open_files(affordable);
     options.link_bytes_per_second = config.link_bytes_per_second();
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
+    options.accept_unverified_uploads = config.accept_unverified_uploads;
     let layers = config.layers_directory();
     let budget_bytes = config.memory_bytes();
     // The cache may have whatever the reclaimer finds to be free.
@@ -217,6 +218,8 @@ pub async fn serve(
     let heartbeat = HeartbeatLoop { server: server.clone(), http, identity };
     let serving = async {
         proof.await.map_err(|why| StartError::Threads(why.into()))??;
+        let store = store.clone();
+        background.spawn(async move { store.abort_abandoned_probes().await });
         heartbeat.keep_in_touch().await;
         Ok(())
     };

@@ -110,6 +110,9 @@ const FAULTS: &[(&str, Fault)] = &[
     ("store: down", |it, cluster| {
         it.storm(cluster, Weather { refusals: 1.0, ..cluster.plan.climate })
     }),
+    ("store: behind a gateway that has no route", |it, cluster| {
+        it.storm(cluster, Weather { foreign_404s: 1.0, ..cluster.plan.climate })
+    }),
     ("store: throttling", |it, cluster| {
         it.storm(cluster, Weather { refusals: 0.6, ..cluster.plan.climate })
     }),

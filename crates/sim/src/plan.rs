@@ -101,6 +101,8 @@ impl Plan {
                 stalls: often(&[0.003, 0.02]),
                 longest_stall: 30_000,
                 garbling: often(&[0.01, 0.05]),
+                foreign_404s: often(&[0.01, 0.05]),
+                short_pages: often(&[0.2, 0.6]),
                 is_full: false,
             },
             limits: None,

@@ -32,6 +32,8 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "undurable log slowed an append",
         "memory for log slowed an append",
         "an evicted file was written over",
+        "a gateway's 404",
+        "a short page",
         "an unconfirmed route named a replaced owner",
         "a route was confirmed after a deletion had been dropped",
     ] {

@@ -33,6 +33,8 @@ pub(super) enum Fault {
     DamageWhileDown,
     /// The store refuses one server, or everyone.
     CutOff,
+    /// A gateway answers in the store's place, mostly with a 404 page.
+    Gateway,
     /// The store fails, garbles, throttles and stalls far more than it usually does.
     Storm,
     /// A server's commits land after it has been killed and replaced.
@@ -65,6 +67,7 @@ pub(super) const OF_SERVERS: &[Fault] = &[
     DamageWhileUp,
     DamageWhileDown,
     CutOff,
+    Gateway,
     Storm,
     LateCommits,
     UnheardCommits,
@@ -79,7 +82,7 @@ pub(super) const OF_A_LONE_CONTROLLER: &[Fault] = &[Kill, Pause, Wipe, OldDisk, 
 pub(super) const OF_SEVERAL_CONTROLLERS: &[Fault] =
     &[Kill, Terminate, Pause, Partition, Deaf, Mute, AloneWithClients, OneLink];
 /// The store is the truth, so it is never wiped or set back.
-pub(super) const OF_THE_STORE: &[Fault] = &[Kill, Pause, CutOff, Storm];
+pub(super) const OF_THE_STORE: &[Fault] = &[Kill, Pause, CutOff, Gateway, Storm];
 
 pub(super) struct Lane<'a> {
     pub stage: &'a Stage,
@@ -173,6 +176,7 @@ impl Lane<'_> {
                 let (layers, rng) = (cluster.dir_of(node).join("layers"), self.rng.fork());
                 self.must(disk::damage(layers, rng).await);
             }
+            Gateway => return self.mistreat(gateway).await,
             CutOff => return self.mistreat(|faults| Faults { down: true, ..faults }).await,
             Storm => return self.mistreat(storm).await,
             LateCommits => return self.hold(Hold::before(Method::Put, "indexes/")).await,
@@ -306,6 +310,10 @@ impl Lane<'_> {
     }
 }
 
+fn gateway(usual: Faults) -> Faults {
+    Faults { foreign_404: 0.6, foreign_200: 0.4, redirect: 0.4, ..usual }
+}
+
 fn storm(usual: Faults) -> Faults {
     Faults {
         latency_ms: 20.0,
@@ -317,6 +325,7 @@ fn storm(usual: Faults) -> Faults {
         put_error: 0.3,
         corrupt: 0.1,
         corrupt_upload: 0.1,
+        short_page: 0.6,
         stall: 0.05,
         stall_s: 6.0,
         ..usual

@@ -122,12 +122,19 @@ pub trait Bucket: Send + Sync + 'static {
         condition: Condition,
     ) -> Result<Version, Failure>;
 
-    /// Deletes up to 1,000 objects. One that does not exist is no error.
-    async fn delete(&self, keys: &[String]) -> Result<(), Failure>;
+    /// Deletes up to 1,000 objects, and returns the keys that the store refused to delete. An object
+    /// that does not exist is no error.
+    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure>;
 
-    /// One page of the objects under `prefix` that follow `after`, and whether more may follow.
-    async fn list(&self, prefix: &str, after: Option<&str>)
-    -> Result<(Vec<Listed>, bool), Failure>;
+    /// One page of the objects under `prefix` that follow `after`, from where `token` says.
+    ///
+    /// A page may be short or empty. Unless it is the last, it comes with the token for the next.
+    async fn list(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        token: Option<&str>,
+    ) -> Result<(Vec<Listed>, Option<String>), Failure>;
 
     /// Begins a multipart upload.
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure>;
@@ -151,12 +158,16 @@ pub trait Bucket: Send + Sync + 'static {
     /// Discards an upload and its parts.
     async fn abort_upload(&self, upload: &UnfinishedUpload) -> Result<(), Failure>;
 
-    /// As [`Bucket::list`], for unfinished uploads.
+    /// One page of the unfinished uploads under `prefix`, and the `after` of the next page, if any.
     async fn list_uploads(
         &self,
         prefix: &str,
         after: Option<&UnfinishedUpload>,
-    ) -> Result<(Vec<UnfinishedUpload>, bool), Failure>;
+    ) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure>;
+
+    /// From now on, makes the signature of each PUT and each part cover its bytes, if requests have
+    /// signatures. A store may verify those although it ignores checksums. This makes no request.
+    fn sign_payloads(&self) {}
 
     /// The store's clock in Unix seconds, if any reply has shown it. This makes no request.
     fn clock_seconds(&self) -> Option<u64>;

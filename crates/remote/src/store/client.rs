@@ -211,8 +211,9 @@ impl Store {
     pub(super) fn deadline(&self, bytes: u64, setbacks: Setbacks) -> Duration {
         let options = &self.0.options;
         let millis = bytes.saturating_mul(1000) / options.slowest_bytes_per_second.max(1);
-        (options.timeout + Duration::from_millis(millis.min(3_600_000)))
-            * (1 << setbacks.timeouts.min(4))
+        // Many transfers may share a slow link, so the time for the bytes goes on doubling.
+        options.timeout * (1 << setbacks.timeouts.min(4))
+            + Duration::from_millis(millis.min(3_600_000)) * (1 << setbacks.timeouts.min(16))
     }
 
     /// Waits before the next attempt, or hands `failure` back if there is to be none.

@@ -1,11 +1,13 @@
 //! Access to the object store: what is sent, when, and what happens when it fails.
 
+mod answer;
 mod bucket;
 mod client;
 mod damage;
 mod download;
 mod hedge;
 mod link;
+mod listing;
 mod metrics;
 mod options;
 mod outage;

@@ -34,10 +34,13 @@ pub struct StoreOptions {
     /// How long a small request, or a pause in a body, may take. It doubles on each retry after a
     /// timeout, up to 16 times this, so that a store which is merely slow still works.
     pub timeout: Duration,
-    /// A large request is given extra time as if it moved at this rate.
+    /// A large request is given extra time as if it moved at this rate. The rate halves on each
+    /// retry after a timeout.
     pub slowest_bytes_per_second: u64,
     /// The longest pause between two attempts.
     pub backoff_cap: Duration,
+    /// Whether the probe passes a store that would keep a garbled upload, and so could lose data.
+    pub accept_unverified_uploads: bool,
 }
 
 impl StoreOptions {
@@ -59,6 +62,7 @@ impl StoreOptions {
             timeout: Duration::from_secs(2),
             slowest_bytes_per_second: 2_000_000,
             backoff_cap: Duration::from_secs(2),
+            accept_unverified_uploads: false,
         }
     }
 

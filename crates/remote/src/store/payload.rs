@@ -1,5 +1,6 @@
 //! The bytes of a write, together with the checksum that the store must verify.
 
+use aws_lc_rs::digest::{Context, SHA256};
 use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 
@@ -25,6 +26,22 @@ impl Payload {
     /// The number of bytes.
     pub fn bytes(&self) -> u64 {
         self.pieces.iter().map(|piece| piece.len() as u64).sum()
+    }
+
+    /// Whether the bytes have this checksum now.
+    pub(super) fn has_checksum(&self, checksum: u32) -> bool {
+        Payload::new(self.pieces.clone()).checksum == checksum
+    }
+
+    /// The SHA-256 that stands in for the checksum. If the bytes do not have their checksum, they do
+    /// not have this digest either, so a store that verifies either refuses the same writes.
+    pub(super) fn sha256(&self) -> Vec<u8> {
+        let mut context = Context::new(&SHA256);
+        self.pieces.iter().for_each(|piece| context.update(piece));
+        if !self.has_checksum(self.checksum) {
+            context.update(b"wrong");
+        }
+        context.finish().as_ref().to_vec()
     }
 
     /// The CRC-32C of some earlier bytes followed by this payload, given that of the earlier bytes.

@@ -1,22 +1,37 @@
-//! Proves at start-up that the store honours conditional writes, in two round trips.
+//! Proves at start-up that the store can be trusted with data, in four round trips if it can.
 //!
-//! The first makes sure that the probe object exists. The second sends three writes at once: two
+//! **A listing** comes first. Its body shows that the store sent it, so its headers show how to tell
+//! the store's later replies from a gateway's.
+//!
+//! **Conditions.** One write makes sure that the probe object exists. Three more follow at once: two
 //! that must be refused and one that must not. The object is never deleted, so those two must be
 //! refused whatever other servers, lost replies and late requests do.
 //!
-//! One more write, sent beside those, has a wrong checksum. A store that accepts it is used all
-//! the same, with a warning: such a store is correct as long as the path to it is, whereas one that
-//! ignores conditions loses data in normal operation.
+//! **Checksums.** A PUT and a part are sent with a wrong checksum. If the store accepts one, every
+//! payload is signed from then on, and the store must refuse a wrong signed payload instead. Reading
+//! a write back would not do: by then a garbled root has replaced the only copy of an index.
+//!
+//! **Everything else that serving needs** is tried beside those: a multipart upload from its
+//! beginning to its completion, and a ranged read.
+
+use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::bucket::{Condition, Failure, Version};
+use super::bucket::{Condition, Failure, UnfinishedUpload, Version};
 use super::client::{Request, Store, Tries};
 use super::link::Lane;
 use super::metrics::Operation;
 use super::payload::Payload;
 
 const KEY: &str = "probe";
+/// A completion changes an object's version, so multipart uploads are tried on another key.
+const PARTS_KEY: &str = "probes/parts";
+const PARTS_PREFIX: &str = "probes/";
+/// An upload is begun again if the reply to its completion was lost, which is never this often.
+const UPLOAD_TRIALS: u32 = 64;
+/// An upload that is unfinished for this long is probably not that of a server which is starting.
+const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 const BODY: Bytes = Bytes::from_static(b"Tidewell writes this to test conditional writes.\n");
 const WRONG_VERSION: &str = "\"0123456789abcdef0123456789abcdef\"";
 
@@ -29,7 +44,16 @@ pub enum ProbeError {
     /// It refused a write whose condition held.
     #[error("the store refuses If-Match with the right ETag; use one that honours it")]
     RefusesCondition,
-    /// It does not let this process write.
+    /// It kept the write that is named here, whose checksum and signed digest were both wrong.
+    #[error(
+        "the store accepts {0} with a wrong checksum, so it would keep a garbled upload; use one \
+         that verifies x-amz-checksum-crc32c, or risk losing data with --accept-unverified-uploads"
+    )]
+    KeepsGarbled(&'static str),
+    /// It does not do what is named here.
+    #[error("the store must allow {0}: {1}")]
+    Lacks(&'static str, Failure),
+    /// It does not let this process list or write.
     #[error("check the bucket and the AWS_* variables: {0}")]
     Unusable(#[from] Failure),
 }
@@ -39,13 +63,18 @@ pub enum ProbeError {
 pub enum Checksums {
     /// It refuses a write whose bytes do not have their checksum.
     Verified,
-    /// It would keep an upload that was garbled in transit.
+    /// It accepts such a PUT or part, so payloads are signed instead.
     Ignored,
 }
 
 fn probe(operation: Operation, tries: Tries) -> Request<'static> {
     let bytes = BODY.len() as u64;
     Request { operation, lane: Lane::Index, tenant: None, key: KEY, bytes, tries }
+}
+
+fn wrong_payload() -> Payload {
+    let right = Payload::from(BODY);
+    Payload { checksum: !right.checksum, ..right }
 }
 
 impl Store {
@@ -59,31 +88,113 @@ impl Store {
         written.is_ok() && read.is_ok()
     }
 
-    /// Tries the store out. It fails as [`Store::prove_conditions`] does, and warns if the store
-    /// ignores checksums.
+    /// Tries the store out. It fails as [`Store::prove_conditions`] does, or if the store would keep
+    /// a garbled upload or refuses a kind of request. It waits out any other fault.
     pub async fn probe(&self) -> Result<Checksums, ProbeError> {
-        let ((), checksums) = tokio::try_join!(self.prove_conditions(), self.try_wrong_checksum())?;
-        if checksums == Checksums::Ignored {
-            self.0.metrics.ignores_checksums.set(1);
-            tracing::warn!(
-                "the store ignores checksums, so it would keep an upload that was garbled in \
-                 transit; reach it over TLS, or use a store that verifies x-amz-checksum-crc32c"
-            );
+        self.list_page(None, PARTS_PREFIX, None, Tries::UntilDenied).await?;
+        let put = || self.bucket().put(KEY, wrong_payload(), Condition::None);
+        let conditions_and_range = async {
+            self.prove_conditions().await?;
+            let read = || self.get_range(KEY, 1..2);
+            let read = self.send(probe(Operation::Get, Tries::UntilDenied), read).await;
+            read.map(drop).map_err(|why| ProbeError::Lacks("ranged reads", why))
+        };
+        let (conditions, puts, parts) = tokio::join!(
+            conditions_and_range,
+            self.prove_verification("a PUT", put),
+            self.prove_multipart(),
+        );
+        // In this order, wrong credentials are not reported as something that the store lacks.
+        conditions?;
+        let checksums = [puts?, parts?];
+        if !checksums.contains(&Checksums::Ignored) {
+            return Ok(Checksums::Verified);
         }
-        Ok(checksums)
+        self.0.metrics.ignores_checksums.set(1);
+        tracing::warn!("the store ignores checksums, so every upload is signed with its SHA-256");
+        Ok(Checksums::Ignored)
     }
 
-    async fn try_wrong_checksum(&self) -> Result<Checksums, ProbeError> {
-        let right = Payload::from(BODY);
-        let wrong = Payload { checksum: !right.checksum, ..right };
-        let put = || async {
-            match self.bucket().put(KEY, wrong.clone(), Condition::None).await {
-                Ok(_) => Ok(Checksums::Ignored),
-                Err(Failure::ChecksumMismatch) => Ok(Checksums::Verified),
+    /// Aborts the uploads that earlier probes have left unfinished. No sweep looks for those. If
+    /// another server is still using one, its probe begins another.
+    pub async fn abort_abandoned_probes(&self) {
+        let uploads = self.list_uploads(None, PARTS_PREFIX, Tries::Many).await;
+        let uploads = uploads.inspect_err(|why| tracing::warn!(%why, "cannot list uploads"));
+        tokio::time::sleep(ABANDONED_AFTER).await;
+        for upload in uploads.iter().flatten().filter(|upload| upload.key == PARTS_KEY) {
+            let abort = || self.bucket().abort_upload(upload);
+            _ = self.send(probe(Operation::Delete, Tries::Many), abort).await;
+        }
+    }
+
+    /// `write` sends a wrong payload. The store must refuse it, if need be once it is signed.
+    async fn prove_verification<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        what: &'static str,
+        write: impl Fn() -> F,
+    ) -> Result<Checksums, ProbeError> {
+        let is_refused = || async {
+            match write().await {
+                Ok(_) => Ok(false),
+                Err(Failure::ChecksumMismatch) => Ok(true),
                 Err(failure) => Err(failure),
             }
         };
-        Ok(self.send(probe(Operation::Put, Tries::UntilDenied), put).await?)
+        let request = probe(Operation::Put, Tries::UntilDenied);
+        if self.send(request, &is_refused).await? {
+            return Ok(Checksums::Verified);
+        }
+        self.bucket().sign_payloads();
+        if !self.send(request, &is_refused).await? {
+            if !self.options().accept_unverified_uploads {
+                return Err(ProbeError::KeepsGarbled(what));
+            }
+            tracing::warn!(
+                "the store would keep {what} that was garbled, and its data would be lost"
+            );
+        }
+        Ok(Checksums::Ignored)
+    }
+
+    async fn prove_multipart(&self) -> Result<Checksums, ProbeError> {
+        let lacks = |why| ProbeError::Lacks("multipart uploads with a full-object CRC-32C", why);
+        let (request, mut checksums) =
+            (probe(Operation::Put, Tries::UntilDenied), Checksums::Verified);
+        for trial in 1..=UPLOAD_TRIALS {
+            let begin = || self.bucket().begin_upload(PARTS_KEY);
+            let upload = self.send(request, begin).await.map_err(lacks)?;
+            match self.try_upload(&upload, &mut checksums).await {
+                Ok(()) => return Ok(checksums),
+                Err(ProbeError::Unusable(Failure::Missing)) => self.pause(trial).await,
+                Err(ProbeError::Unusable(why)) => return Err(lacks(why)),
+                Err(other) => return Err(other),
+            }
+        }
+        Err(lacks(Failure::Denied("it completes none".into())))
+    }
+
+    /// Sends a right part and a wrong one, and completes the upload with the right one alone.
+    async fn try_upload(
+        &self,
+        upload: &UnfinishedUpload,
+        checksums: &mut Checksums,
+    ) -> Result<(), ProbeError> {
+        let (request, bucket) = (probe(Operation::Put, Tries::UntilDenied), self.bucket());
+        let (receipt, verification) = tokio::join!(
+            self.send(request, || bucket.put_part(upload, 0, BODY.into())),
+            self.prove_verification("a part", || bucket.put_part(upload, 1, wrong_payload())),
+        );
+        if verification? == Checksums::Ignored {
+            *checksums = Checksums::Ignored;
+        }
+        let receipts = [receipt?];
+        let complete = || async {
+            match bucket.complete_upload(upload, &receipts, receipts[0].checksum).await {
+                Err(Failure::ChecksumMismatch) => Err(Failure::Missing),
+                outcome => outcome,
+            }
+        };
+        Ok(self.send(request, complete).await?)
     }
 
     /// Fails if the store ignores conditions or denies access. It waits out any other fault.

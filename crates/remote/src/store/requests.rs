@@ -1,5 +1,7 @@
 //! Whole-object reads, writes, listings and deletions, with their retries.
 
+use std::collections::BTreeSet;
+
 use bytes::{Bytes, BytesMut};
 use futures::TryStreamExt;
 use tidewell_types::TenantName;
@@ -13,6 +15,8 @@ use super::turns::REQUEST_BYTES;
 
 /// The most keys that one request may delete.
 pub(crate) const DELETE_BATCH_KEYS: usize = 1000;
+/// The store may also fail one key of a batch by chance.
+const DELETE_ATTEMPTS: u32 = 4;
 
 impl<'a> Request<'a> {
     /// A request that nobody waits for.
@@ -93,14 +97,31 @@ impl Store {
         }
     }
 
-    /// Deletes objects, however long that takes.
-    pub(crate) async fn delete(&self, tenant: Option<&TenantName>, keys: &[String]) {
+    /// Deletes objects, however long the store takes to answer. Returns the keys that it refused
+    /// several times, as it does for a locked object, so that those hold up no others.
+    pub(crate) async fn delete(&self, tenant: Option<&TenantName>, keys: &[String]) -> Vec<String> {
+        let mut refused = Vec::new();
         for batch in keys.chunks(DELETE_BATCH_KEYS) {
-            let request = Request::chore(Operation::Delete, tenant, &batch[0], Tries::ForEver);
-            // The store does a piece of work for each key, so a batch is given time like a transfer.
-            let request = Request { bytes: 4096 * batch.len() as u64, ..request };
-            self.insist(request, || self.bucket().delete(batch)).await;
+            let mut left = self.delete_batch(tenant, batch).await;
+            for failures in 1..DELETE_ATTEMPTS {
+                if !left.is_empty() {
+                    self.pause(failures).await;
+                    left = self.delete_batch(tenant, &left).await;
+                }
+            }
+            refused.append(&mut left);
         }
+        if let Some(key) = refused.first() {
+            tracing::warn!(key, keys = refused.len(), "the store refuses to delete some objects");
+        }
+        refused
+    }
+
+    async fn delete_batch(&self, tenant: Option<&TenantName>, batch: &[String]) -> Vec<String> {
+        let request = Request::chore(Operation::Delete, tenant, &batch[0], Tries::ForEver);
+        // The store does a piece of work for each key, so a batch is given time like a transfer.
+        let request = Request { bytes: 4096 * batch.len() as u64, ..request };
+        self.insist(request, || self.bucket().delete(batch)).await
     }
 
     /// Discards an unfinished upload, however long that takes.
@@ -120,14 +141,37 @@ impl Store {
         let mut all: Vec<Listed> = Vec::new();
         loop {
             let after = all.last().map(|object| object.key.as_str());
-            let page = self.list_page(tenant, prefix, after, tries).await?;
-            if !extend(&mut all, page)? {
+            let (page, more) = self.list_page(tenant, prefix, after, tries).await?;
+            all.extend(page);
+            if !more {
                 return Ok(all);
             }
         }
     }
 
-    /// As [`Bucket::list`](super::Bucket::list).
+    /// The groups that the objects under `prefix` belong to, without listing all of a large group.
+    ///
+    /// `group_of` gives the group of a key, if it has one, and the text that the keys of that group
+    /// have in common. A digit follows that text in each of them.
+    pub(crate) async fn list_groups<G: Ord>(
+        &self,
+        tenant: Option<&TenantName>,
+        prefix: &str,
+        tries: Tries,
+        group_of: impl Fn(&str) -> Option<(G, String)>,
+    ) -> Result<BTreeSet<G>, Failure> {
+        let (mut groups, mut after) = (BTreeSet::new(), None::<String>);
+        loop {
+            let (page, more) = self.list_page(tenant, prefix, after.as_deref(), tries).await?;
+            groups.extend(page.iter().filter_map(|object| Some(group_of(&object.key)?.0)));
+            let Some(Listed { key, .. }) = page.last().filter(|_| more) else { return Ok(groups) };
+            // `~` sorts after every digit.
+            after = Some(group_of(key).map_or_else(|| key.clone(), |(_, common)| common + "~"));
+        }
+    }
+
+    /// The first objects under `prefix` that follow `after`, and whether more may follow. It goes
+    /// past the store's empty pages, so it is empty only if there are no such objects.
     pub(crate) async fn list_page(
         &self,
         tenant: Option<&TenantName>,
@@ -135,8 +179,23 @@ impl Store {
         after: Option<&str>,
         tries: Tries,
     ) -> Result<(Vec<Listed>, bool), Failure> {
-        let request = Request::chore(Operation::List, tenant, prefix, tries);
-        self.send(request, || self.bucket().list(prefix, after)).await
+        let (request, mut token) = (Request::chore(Operation::List, tenant, prefix, tries), None);
+        loop {
+            let list = || async {
+                let (page, next) =
+                    self.bucket().list(prefix, after, Option::as_deref(&token)).await?;
+                let is_stuck = match page.last() {
+                    Some(last) => Some(last.key.as_str()) <= after,
+                    None => next == token,
+                };
+                if next.is_some() && is_stuck { Err(stuck()) } else { Ok((page, next)) }
+            };
+            let (page, next) = self.send(request, list).await?;
+            if !page.is_empty() || next.is_none() {
+                return Ok((page, next.is_some()));
+            }
+            token = next;
+        }
     }
 
     /// Every unfinished upload under `prefix`.
@@ -147,22 +206,22 @@ impl Store {
         tries: Tries,
     ) -> Result<Vec<UnfinishedUpload>, Failure> {
         let request = Request::chore(Operation::List, tenant, prefix, tries);
-        let mut all = Vec::new();
+        let (mut all, mut after) = (Vec::new(), None);
         loop {
-            let page =
-                self.send(request, || self.bucket().list_uploads(prefix, all.last())).await?;
-            if !extend(&mut all, page)? {
+            let list = || async {
+                let (page, next) = self.bucket().list_uploads(prefix, after.as_ref()).await?;
+                if next.is_some() && next == after { Err(stuck()) } else { Ok((page, next)) }
+            };
+            let (page, next) = self.send(request, list).await?;
+            all.extend(page);
+            if next.is_none() {
                 return Ok(all);
             }
+            after = next;
         }
     }
 }
 
-/// Adds a page to a listing, and says whether to ask for another.
-fn extend<T: PartialEq>(all: &mut Vec<T>, (page, more): (Vec<T>, bool)) -> Result<bool, Failure> {
-    if more && (page.is_empty() || page.last() == all.last()) {
-        return Err(Failure::Unsettled("a listing does not advance".into()));
-    }
-    all.extend(page);
-    Ok(more)
+fn stuck() -> Failure {
+    Failure::Unsettled("a listing does not advance".into())
 }

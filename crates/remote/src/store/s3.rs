@@ -1,12 +1,14 @@
 //! A [`Bucket`] in S3, through `object_store` with its retries and timeouts turned off.
 
-use std::error::Error as _;
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt};
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
@@ -17,18 +19,20 @@ use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{
-    ClientConfigKey, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, RetryError,
-    UpdateVersion,
+    ClientConfigKey, ClientOptions, GetOptions, ObjectStore, PutMode, RetryConfig, UpdateVersion,
 };
 use parking_lot::Mutex;
-use serde::Deserialize;
 use tokio::time::Instant;
 
+use super::answer::{ExpectedHeader, classify, status_of, unsettled, was_redirected};
 use super::bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, Receipt, UnfinishedUpload, Version,
 };
+use super::listing;
 use super::payload::Payload;
-use super::signing::{Amendment, CHECKSUM_HEADER, ReportedChecksum, encode_checksum};
+use super::signing::{
+    Amendment, CHECKSUM_HEADER, ReportedChecksum, encode_checksum, invalid, is_for_s3,
+};
 
 /// Makes a multipart upload's checksum that of the whole object, as it is for a single PUT.
 const FULL_OBJECT: (&str, &str) = ("x-amz-checksum-type", "FULL_OBJECT");
@@ -52,6 +56,10 @@ pub struct S3Bucket {
     prefix: String,
     region: Arc<str>,
     connector: Connector,
+    signs_payloads: AtomicBool,
+    /// S3's reply to a write repeats its checksum. A store may do so for PUTs and not for parts.
+    put_echo: ExpectedHeader,
+    part_echo: ExpectedHeader,
 }
 
 impl S3Bucket {
@@ -92,25 +100,51 @@ impl S3Bucket {
             .with_unsigned_payload(true)
             .with_http_connector(connector.clone())
             .build()?;
-        Ok(S3Bucket { s3, prefix, region, connector })
+        Ok(S3Bucket {
+            s3,
+            prefix,
+            region,
+            connector,
+            signs_payloads: false.into(),
+            put_echo: ExpectedHeader::default(),
+            part_echo: ExpectedHeader::default(),
+        })
     }
 
     /// Prepares to add `headers` to a request.
     async fn adding(&self, headers: &[(&'static str, &str)]) -> Result<Amendment, Failure> {
+        let credential = self.s3.credentials().get_credential().await.map_err(classify)?;
         Ok(Amendment {
             headers: headers.iter().map(|&(name, value)| (name, value.to_owned())).collect(),
             body: None,
-            credential: self.s3.credentials().get_credential().await.map_err(classify)?,
+            sha256: None,
+            echo: Cell::new(None),
+            credential,
             region: self.region.clone(),
         })
     }
 
-    fn path(&self, key: &str) -> Result<Path, Failure> {
-        Path::parse(format!("{}{key}", self.prefix)).map_err(|why| Failure::Denied(why.to_string()))
+    /// Makes a call that writes `payload`, and holds the store to the payload's checksum.
+    async fn write<T>(
+        &self,
+        payload: &Payload,
+        expected: &ExpectedHeader,
+        call: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let adding = self.adding(&[(CHECKSUM_HEADER, &encode_checksum(payload.checksum))]).await?;
+        let sha256 = self.signs_payloads.load(Ordering::Relaxed).then(|| payload.sha256());
+        let (reply, echo) = Amendment { sha256, ..adding }.with_echo(call).await;
+        let reply = reply?;
+        // The probe sends a wrong checksum, and must hear that a store has taken those bytes.
+        let is_right = echo.is_none_or(|it| it == payload.checksum || payload.has_checksum(it));
+        if is_right && expected.accepts(echo.is_some()) {
+            return Ok(reply);
+        }
+        Err(unsettled("the reply to a write does not repeat its checksum"))
     }
 
-    fn key(&self, path: &str) -> Option<String> {
-        path.strip_prefix(&self.prefix).map(str::to_owned)
+    fn path(&self, key: &str) -> Result<Path, Failure> {
+        Path::parse(format!("{}{key}", self.prefix)).map_err(|why| Failure::Denied(why.to_string()))
     }
 }
 
@@ -137,7 +171,14 @@ impl Bucket for S3Bucket {
     async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {
         let (path, options) = (self.path(key)?, GetOptions::new().with_head(true));
         let amendment = self.adding(&[("x-amz-checksum-mode", "ENABLED")]).await?;
-        let reply = amendment.during(self.s3.get_opts(&path, options)).await.map_err(classify)?;
+        let reply = match amendment.during(self.s3.get_opts(&path, options)).await {
+            // Its reply has no body, so only a GET shows whose 404 that was.
+            Err(error) if status_of(&error) == Some(404) => {
+                self.get(key, Some(0..1)).await?;
+                return Err(unsettled(error));
+            }
+            reply => reply.map_err(classify)?,
+        };
         Ok(ObjectInfo {
             version: version(reply.meta.e_tag)?,
             bytes: reply.meta.size,
@@ -152,6 +193,7 @@ impl Bucket for S3Bucket {
         condition: Condition,
     ) -> Result<Version, Failure> {
         let conditional = matches!(condition, Condition::Matches(_));
+        let creates = condition == Condition::Absent;
         let mode = match condition {
             Condition::None => PutMode::Overwrite,
             Condition::Absent => PutMode::Create,
@@ -159,10 +201,13 @@ impl Bucket for S3Bucket {
                 PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
             }
         };
-        let amendment =
-            self.adding(&[(CHECKSUM_HEADER, &encode_checksum(payload.checksum))]).await?;
-        let (path, body) = (self.path(key)?, payload.pieces.into_iter().collect());
-        match amendment.during(self.s3.put_opts(&path, body, mode.into())).await.map_err(classify) {
+        let (path, body) = (self.path(key)?, payload.pieces.iter().cloned().collect());
+        let put = self.s3.put_opts(&path, body, mode.into()).map_err(|error| {
+            // Some stores refuse `If-None-Match` with 304, which has no body to give a code in.
+            let exists = creates && status_of(&error) == Some(304);
+            if exists { Failure::ConditionFailed } else { classify(error) }
+        });
+        match self.write(&payload, &self.put_echo, put).await {
             Ok(reply) => version(reply.e_tag),
             Err(Failure::Missing) if conditional => Err(Failure::ConditionFailed),
             Err(Failure::Missing) => Err(Failure::Denied("the bucket does not exist".into())),
@@ -170,31 +215,46 @@ impl Bucket for S3Bucket {
         }
     }
 
-    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure> {
         let paths = keys.iter().map(|key| self.path(key)).collect::<Result<Vec<_>, _>>()?;
-        let deleted = self.s3.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
-        deleted.try_for_each(|_| async { Ok(()) }).await.map_err(unsettled)
+        let results = self.s3.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+        let mut refused = Vec::new();
+        // There is a result for each key, or else one error for the whole request. The library's
+        // errors are private, so only the text tells those two apart.
+        for (key, result) in keys.iter().zip(results.collect::<Vec<_>>().await) {
+            match result {
+                Ok(_) => {}
+                Err(error) if error.to_string().contains("request failed for key") => {
+                    tracing::debug!(key, %error, "the store refused a deletion");
+                    refused.push(key.clone());
+                }
+                Err(error) => return Err(unsettled(error)),
+            }
+        }
+        Ok(refused)
     }
 
     async fn list(
         &self,
         prefix: &str,
         after: Option<&str>,
-    ) -> Result<(Vec<Listed>, bool), Failure> {
-        let offset = after.map(|key| format!("{}{key}", self.prefix));
-        let options = PaginatedListOptions { offset, ..PaginatedListOptions::default() };
+        token: Option<&str>,
+    ) -> Result<(Vec<Listed>, Option<String>), Failure> {
+        let mut options = PaginatedListOptions {
+            offset: after.map(|key| format!("{}{key}", self.prefix)),
+            page_token: token.map(str::to_owned),
+            ..PaginatedListOptions::default()
+        };
+        options.extensions.insert(Listing::default());
         let prefix = format!("{}{prefix}", self.prefix);
         let page = self.s3.list_paginated(Some(&prefix), options).await.map_err(classify)?;
-        let objects = page.result.objects.iter().filter_map(|object| {
-            Some(Listed { key: self.key(object.location.as_ref())?, bytes: object.size })
-        });
-        Ok((objects.collect(), page.page_token.is_some()))
+        listing::objects(Listing::body(&page.result.extensions), &self.prefix)
     }
 
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
         let amendment = self.adding(&[("x-amz-checksum-algorithm", "CRC32C"), FULL_OBJECT]).await?;
         let path = self.path(key)?;
-        let id = amendment.during(self.s3.create_multipart(&path)).await.map_err(unsettled)?;
+        let id = amendment.during(self.s3.create_multipart(&path)).await.map_err(classify)?;
         Ok(UnfinishedUpload { key: key.to_owned(), id })
     }
 
@@ -204,11 +264,10 @@ impl Bucket for S3Bucket {
         part: usize,
         payload: Payload,
     ) -> Result<Receipt, Failure> {
-        let Payload { pieces, checksum } = payload;
-        let amendment = self.adding(&[(CHECKSUM_HEADER, &encode_checksum(checksum))]).await?;
-        let (path, body) = (self.path(&upload.key)?, pieces.into_iter().collect());
-        let reply = amendment.during(self.s3.put_part(&path, &upload.id, part, body)).await;
-        Ok(Receipt { tag: reply.map_err(classify)?.content_id, checksum })
+        let (path, body) = (self.path(&upload.key)?, payload.pieces.iter().cloned().collect());
+        let put = self.s3.put_part(&path, &upload.id, part, body).map_err(classify);
+        let tag = self.write(&payload, &self.part_echo, put).await?.content_id;
+        Ok(Receipt { tag, checksum: payload.checksum })
     }
 
     async fn complete_upload(
@@ -234,17 +293,17 @@ impl Bucket for S3Bucket {
         &self,
         prefix: &str,
         after: Option<&UnfinishedUpload>,
-    ) -> Result<(Vec<UnfinishedUpload>, bool), Failure> {
+    ) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure> {
         let mut query = vec![("uploads", String::new()), ("prefix", self.prefix.clone() + prefix)];
         if let Some(after) = after {
             query.push(("key-marker", self.prefix.clone() + &after.key));
-            query.push(("upload-id-marker", after.id.clone()));
+            query.extend((!after.id.is_empty()).then(|| ("upload-id-marker", after.id.clone())));
         }
-        let page: UploadsPage = self.query_bucket(query).await?;
-        let uploads = page.upload.into_iter().filter_map(|upload| {
-            Some(UnfinishedUpload { key: self.key(&upload.key)?, id: upload.upload_id })
-        });
-        Ok((uploads.collect(), page.is_truncated))
+        listing::uploads(Listing::body(self.query_bucket(query).await?.extensions()), &self.prefix)
+    }
+
+    fn sign_payloads(&self) {
+        self.signs_payloads.store(true, Ordering::Relaxed);
     }
 
     fn clock_seconds(&self) -> Option<u64> {
@@ -252,38 +311,41 @@ impl Bucket for S3Bucket {
     }
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct UploadsPage {
-    #[serde(default)]
-    upload: Vec<UploadEntry>,
-    #[serde(default)]
-    is_truncated: bool,
-}
+/// On a request, asks that the body of a successful reply be kept from the library's decoder. On the
+/// reply, holds that body.
+#[derive(Clone, Default)]
+struct Listing(Bytes);
 
-#[derive(Deserialize)]
-#[serde(rename_all = "PascalCase")]
-struct UploadEntry {
-    key: String,
-    upload_id: String,
+impl Listing {
+    fn body(extensions: &http::Extensions) -> &[u8] {
+        extensions.get().map_or(&[], |Listing(body)| body)
+    }
+
+    async fn set_aside(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
+        let (mut parts, body) = reply.into_parts();
+        parts.extensions.insert(Listing(body.bytes().await?));
+        Ok(HttpResponse::from_parts(parts, Bytes::from("<ListBucketResult/>").into()))
+    }
 }
 
 impl S3Bucket {
     /// A GET of the bucket itself that `object_store` has no call for, but can sign.
-    async fn query_bucket(&self, query: Vec<(&str, String)>) -> Result<UploadsPage, Failure> {
+    async fn query_bucket(&self, query: Vec<(&str, String)>) -> Result<HttpResponse, Failure> {
         let options = SignedUrlOptions::default().with_query(query);
         let (root, valid_for) = (Path::default(), Duration::from_secs(900));
         let url = self.s3.signed_url_opts(http::Method::GET, &root, valid_for, &options).await;
         let request = http::Request::get(url.map_err(unsettled)?.as_str());
-        let request = request.body(HttpRequestBody::empty()).map_err(unsettled)?;
+        let request = request
+            .extension(Listing::default())
+            .body(HttpRequestBody::empty())
+            .map_err(unsettled)?;
         let client = self.connector.latest.lock().clone();
         let client = client.ok_or_else(|| unsettled("there is no HTTP client"))?;
         let reply = client.execute(request).await.map_err(unsettled)?;
         if !reply.status().is_success() {
             return Err(unsettled(format!("listing uploads gave {}", reply.status())));
         }
-        let body = reply.into_body().bytes().await.map_err(unsettled)?;
-        quick_xml::de::from_reader(&body[..]).map_err(unsettled)
+        Ok(reply)
     }
 }
 
@@ -303,30 +365,6 @@ fn version(tag: Option<String>) -> Result<Version, Failure> {
     tag.map(Version).ok_or_else(|| Failure::Denied("its replies have no ETag".into()))
 }
 
-fn unsettled(why: impl ToString) -> Failure {
-    Failure::Unsettled(why.to_string())
-}
-
-/// Goes by the HTTP status, because `object_store`'s variants mix up 409 with 412.
-fn classify(error: object_store::Error) -> Failure {
-    let reply = std::iter::successors(error.source(), |&cause| cause.source())
-        .find_map(|cause| cause.downcast_ref::<RetryError>());
-    let body = reply.and_then(RetryError::body).unwrap_or_default();
-    let says = |codes: &[&str]| codes.iter().any(|code| body.contains(&format!("{code}</Code>")));
-    match reply.and_then(RetryError::status).map(|status| status.as_u16()) {
-        // A completion may fail after its reply has begun with 200, so these two go by the body.
-        _ if says(&["BadDigest", "InvalidDigest", "ChecksumMismatch"]) => Failure::ChecksumMismatch,
-        _ if says(&["InvalidPart"]) => Failure::Missing,
-        Some(404) if body.contains("NoSuchBucket") => {
-            Failure::Denied("the bucket does not exist".into())
-        }
-        Some(404 | 416) => Failure::Missing,
-        Some(304 | 412) => Failure::ConditionFailed,
-        Some(401 | 403 | 501) => Failure::Denied(error.to_string()),
-        _ => unsettled(error),
-    }
-}
-
 /// The `Date` of the latest reply in Unix seconds, and when it arrived.
 type LatestDate = Arc<Mutex<Option<(u64, Instant)>>>;
 
@@ -340,26 +378,57 @@ struct Connector {
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let inner = ReqwestConnector::default().connect(options)?;
-        let client = HttpClient::new(Interceptor { inner, date: self.date.clone() });
+        let client = HttpClient::new(Interceptor {
+            inner,
+            date: self.date.clone(),
+            request_id: ExpectedHeader::default(),
+        });
         *self.latest.lock() = Some(client.clone());
         Ok(client)
     }
 }
 
-/// Amends requests, and takes from replies the headers that `object_store` does not pass on.
+/// Amends requests, turns away replies that are not the store's, and takes from the others what
+/// `object_store` does not pass on.
 #[derive(Debug)]
 struct Interceptor {
     inner: HttpClient,
     date: LatestDate,
+    request_id: ExpectedHeader,
+}
+
+impl Interceptor {
+    async fn execute(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing = request.extensions().get::<Listing>().is_some();
+        if !is_listing && !is_for_s3(&request) {
+            return self.inner.execute(request).await;
+        }
+        let asked = request.uri().clone();
+        let reply = self.inner.execute(request).await?;
+        if was_redirected(&asked, &reply) {
+            return Err(invalid("the request was redirected"));
+        }
+        if !reply.status().is_success() && reply.status() != http::StatusCode::NOT_MODIFIED {
+            return Ok(reply);
+        }
+        let is_usual = self.request_id.accepts(reply.headers().contains_key("x-amz-request-id"));
+        match (is_listing, is_usual) {
+            // A listing shows by its body whose it is.
+            (true, _) => Listing::set_aside(reply).await,
+            (false, true) => Ok(reply),
+            (false, false) => Err(invalid("the reply is not the store's: it has no request id")),
+        }
+    }
 }
 
 #[async_trait]
 impl HttpService for Interceptor {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         Amendment::apply_current(&mut request)?;
-        let mut reply = self.inner.execute(request).await?;
+        let mut reply = self.execute(request).await?;
         if let Some(checksum) = ReportedChecksum::of(reply.headers()) {
             reply.extensions_mut().insert(checksum);
+            Amendment::note_echo(checksum);
         }
         let date = reply.headers().get(http::header::DATE).and_then(|date| {
             httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()

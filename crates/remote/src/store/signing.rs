@@ -5,6 +5,7 @@
 //! that the start-up probe needs. So the library builds each request, with whatever the `AWS_*`
 //! variables add to it, and the HTTP client below the library amends it and signs it again.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -25,6 +26,10 @@ pub(super) struct Amendment {
     pub(super) headers: Vec<(&'static str, String)>,
     /// Replaces the body that the library wrote.
     pub(super) body: Option<String>,
+    /// The digest of the body, if the signature is to cover the body.
+    pub(super) sha256: Option<Vec<u8>>,
+    /// The checksum in the reply, which the library does not pass on for a part.
+    pub(super) echo: Cell<Option<u32>>,
     pub(super) credential: Arc<AwsCredential>,
     pub(super) region: Arc<str>,
 }
@@ -35,11 +40,19 @@ impl Amendment {
         AMENDMENT.scope(self, call).await
     }
 
+    /// As [`Amendment::during`], and also gives the checksum that the reply had.
+    pub(super) async fn with_echo<T>(self, call: impl Future<Output = T>) -> (T, Option<u32>) {
+        self.during(async { (call.await, AMENDMENT.with(|amendment| amendment.echo.get())) }).await
+    }
+
+    /// Notes the checksum in the reply to the current call.
+    pub(super) fn note_echo(ReportedChecksum(checksum): ReportedChecksum) {
+        _ = AMENDMENT.try_with(|amendment| amendment.echo.set(Some(checksum)));
+    }
+
     /// Applies the current call's amendment, if it has one.
     pub(super) fn apply_current(request: &mut HttpRequest) -> Result<(), HttpError> {
-        // The same call may also ask another service for fresh credentials.
-        let signature = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        if !signature.is_some_and(|signature| signature.contains("/s3/aws4_request")) {
+        if !is_for_s3(request) {
             return Ok(());
         }
         AMENDMENT.try_with(|amendment| amendment.apply(request)).unwrap_or(Ok(()))
@@ -54,12 +67,19 @@ impl Amendment {
             *request.body_mut() = body.clone().into();
         }
         let signer = AwsAuthorizer::new(&self.credential, "s3", &self.region);
-        signer.with_sign_payload(false).try_authorize(request, None).map_err(invalid)
+        let signer = signer.with_sign_payload(self.sha256.is_some());
+        signer.try_authorize(request, self.sha256.as_deref()).map_err(invalid)
     }
 }
 
-fn invalid(why: impl std::error::Error + Send + Sync + 'static) -> HttpError {
-    HttpError::new(HttpErrorKind::Unknown, why)
+/// A call of the library may also ask another service for fresh credentials.
+pub(super) fn is_for_s3(request: &HttpRequest) -> bool {
+    let signature = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    signature.is_some_and(|signature| signature.contains("/s3/aws4_request"))
+}
+
+pub(super) fn invalid(why: impl ToString) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(why.to_string()))
 }
 
 /// A CRC-32C as S3 writes it in headers and XML.

@@ -41,6 +41,7 @@ struct Shared {
 struct View {
     faults: Faults,
     down: bool,
+    signs_payloads: bool,
     requests_before_crash: Option<usize>,
     traps: Vec<Arc<Trap>>,
     log: Vec<Logged>,
@@ -160,6 +161,11 @@ impl TestBucket {
         self.shared.contents.lock().objects.remove(key);
     }
 
+    /// From now on, refuses to delete these keys and no others.
+    pub fn lock(&self, keys: &[&str]) {
+        self.shared.contents.lock().locked = keys.iter().map(|&key| key.to_owned()).collect();
+    }
+
     /// Loses every unfinished upload.
     pub fn lose_uploads(&self) {
         self.shared.contents.lock().uploads.clear();
@@ -269,16 +275,22 @@ impl TestBucket {
     }
 
     /// The body as it reaches the store, and the checksum that the store will hold it to.
-    fn receive(&self, payload: Payload) -> (Bytes, Option<u32>) {
+    fn receive(&self, kind: Kind, payload: Payload) -> (Bytes, Option<u32>) {
         let (faults, mut body) = (self.view.lock().faults, Bytes::from(payload.pieces.concat()));
         if !body.is_empty() && self.happens(faults.corrupt_upload) {
             body = self.flip_a_bit(&body, body.len() * 8);
         }
-        (body, self.unless_ignored(payload.checksum))
+        let is_signed = self.view.lock().signs_payloads && !faults.ignore_signed_payloads;
+        (
+            body,
+            self.unless_ignored(kind, payload.checksum).or(is_signed.then_some(payload.checksum)),
+        )
     }
 
-    fn unless_ignored(&self, checksum: u32) -> Option<u32> {
-        (!self.view.lock().faults.ignore_checksums).then_some(checksum)
+    fn unless_ignored(&self, kind: Kind, checksum: u32) -> Option<u32> {
+        let Faults { ignore_checksums, ignore_part_checksums, .. } = self.view.lock().faults;
+        let of_parts = matches!(kind, Kind::PutPart | Kind::CompleteUpload);
+        (!(ignore_checksums || ignore_part_checksums && of_parts)).then_some(checksum)
     }
 
     /// Cuts a body into a few pieces, with this view's faults.
@@ -339,7 +351,7 @@ impl Bucket for TestBucket {
         let (request, key) = (logged(Kind::Head, key, 0), key.to_owned());
         let read = move |c: &mut Contents| c.objects.get(&key).cloned().ok_or(Failure::Missing);
         let (version, body) = self.serve(request, read).await?;
-        let checksum = self.unless_ignored(tidewell_layer::checksum(&body));
+        let checksum = self.unless_ignored(Kind::Head, tidewell_layer::checksum(&body));
         Ok(ObjectInfo { version, bytes: body.len() as u64, checksum })
     }
 
@@ -349,7 +361,7 @@ impl Bucket for TestBucket {
         payload: Payload,
         condition: Condition,
     ) -> Result<Version, Failure> {
-        let (body, checksum) = self.receive(payload);
+        let (body, checksum) = self.receive(Kind::Put, payload);
         let (key, faults) = (key.to_owned(), self.view.lock().faults);
         let condition = match condition {
             Condition::Absent if faults.ignore_absent => Condition::None,
@@ -364,22 +376,19 @@ impl Bucket for TestBucket {
         .await
     }
 
-    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure> {
         let request = logged(Kind::Delete, keys.first().map_or("", String::as_str), 0);
         let keys = keys.to_vec();
-        self.serve(request, move |contents| {
-            contents.delete(&keys);
-            Ok(())
-        })
-        .await
+        self.serve(request, move |contents| Ok(contents.delete(keys))).await
     }
 
     async fn list(
         &self,
         prefix: &str,
         after: Option<&str>,
-    ) -> Result<(Vec<Listed>, bool), Failure> {
-        let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
+        token: Option<&str>,
+    ) -> Result<(Vec<Listed>, Option<String>), Failure> {
+        let (prefix, after) = (prefix.to_owned(), token.or(after).map(str::to_owned));
         self.serve(logged(Kind::List, &prefix, 0), move |c| Ok(c.list(&prefix, after))).await
     }
 
@@ -395,7 +404,7 @@ impl Bucket for TestBucket {
         payload: Payload,
     ) -> Result<Receipt, Failure> {
         let receipt = Receipt { tag: part.to_string(), checksum: payload.checksum };
-        let (upload, (body, checksum)) = (upload.clone(), self.receive(payload));
+        let (upload, (body, checksum)) = (upload.clone(), self.receive(Kind::PutPart, payload));
         self.serve(logged(Kind::PutPart, &upload.key, body.len()), move |contents| {
             verify(&body, checksum)?;
             contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body);
@@ -411,7 +420,7 @@ impl Bucket for TestBucket {
         checksum: u32,
     ) -> Result<(), Failure> {
         let (upload, receipts) = (upload.clone(), receipts.to_vec());
-        let checksum = self.unless_ignored(checksum);
+        let checksum = self.unless_ignored(Kind::CompleteUpload, checksum);
         let request = logged(Kind::CompleteUpload, &upload.key, 0);
         self.serve(request, move |contents| contents.complete_upload(upload, &receipts, checksum))
             .await
@@ -427,10 +436,14 @@ impl Bucket for TestBucket {
         &self,
         prefix: &str,
         after: Option<&UnfinishedUpload>,
-    ) -> Result<(Vec<UnfinishedUpload>, bool), Failure> {
+    ) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure> {
         let (request, prefix) = (logged(Kind::List, prefix, 0), prefix.to_owned());
         let after = after.cloned();
         self.serve(request, move |c| Ok(c.list_uploads(&prefix, after.as_ref()))).await
+    }
+
+    fn sign_payloads(&self) {
+        self.view.lock().signs_payloads = true;
     }
 
     fn clock_seconds(&self) -> Option<u64> {

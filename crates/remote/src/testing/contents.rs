@@ -15,6 +15,8 @@ const PAGE: usize = 100;
 pub(super) struct Contents {
     pub(super) objects: BTreeMap<String, (Version, Bytes)>,
     pub(super) uploads: BTreeMap<UnfinishedUpload, BTreeMap<usize, Bytes>>,
+    /// Keys that a deletion is refused for.
+    pub(super) locked: BTreeSet<String>,
     writes: u64,
     /// Once this is set, every write is followed by a search for dangling objects.
     pub(super) ever_dangling: Option<BTreeSet<String>>,
@@ -45,23 +47,33 @@ impl Contents {
         Ok(version)
     }
 
-    pub(super) fn delete(&mut self, keys: &[String]) {
-        keys.iter().for_each(|key| drop(self.objects.remove(key)));
+    /// Returns the keys that are locked.
+    pub(super) fn delete(&mut self, keys: Vec<String>) -> Vec<String> {
+        let (locked, free): (Vec<_>, _) = keys.into_iter().partition(|it| self.locked.contains(it));
+        free.iter().for_each(|key| drop(self.objects.remove(key)));
         self.audit();
+        locked
     }
 
-    pub(super) fn list(&self, prefix: &str, after: Option<String>) -> (Vec<Listed>, bool) {
+    pub(super) fn list(
+        &self,
+        prefix: &str,
+        after: Option<String>,
+    ) -> (Vec<Listed>, Option<String>) {
         let objects = self.objects.range(after.clone().unwrap_or_else(|| prefix.to_owned())..);
         let objects = objects.filter(|(key, _)| Some(*key) != after.as_ref());
         let objects = objects.take_while(|(key, _)| key.starts_with(prefix));
-        page(objects.map(|(key, (_, body))| Listed { key: key.clone(), bytes: body.len() as u64 }))
+        let objects =
+            objects.map(|(key, (_, body))| Listed { key: key.clone(), bytes: body.len() as u64 });
+        let (objects, last) = page(objects);
+        (objects, last.map(|object| object.key))
     }
 
     pub(super) fn list_uploads(
         &self,
         prefix: &str,
         after: Option<&UnfinishedUpload>,
-    ) -> (Vec<UnfinishedUpload>, bool) {
+    ) -> (Vec<UnfinishedUpload>, Option<UnfinishedUpload>) {
         page(self.uploads.keys().filter(|u| u.key.starts_with(prefix) && Some(*u) > after).cloned())
     }
 
@@ -123,6 +135,9 @@ pub(super) fn verify(body: &[u8], expected: Option<u32>) -> Result<(), Failure> 
     }
 }
 
-fn page<T>(mut items: impl Iterator<Item = T>) -> (Vec<T>, bool) {
-    (items.by_ref().take(PAGE).collect(), items.next().is_some())
+/// A page, and its last item if more follow.
+fn page<T: Clone>(mut items: impl Iterator<Item = T>) -> (Vec<T>, Option<T>) {
+    let page: Vec<_> = items.by_ref().take(PAGE).collect();
+    let last = items.next().and(page.last().cloned());
+    (page, last)
 }

@@ -30,6 +30,10 @@ pub struct Faults {
     pub corrupt_upload: f64,
     /// The store neither verifies nor reports checksums.
     pub ignore_checksums: bool,
+    /// The store does not verify the checksums of parts, or of their completion.
+    pub ignore_part_checksums: bool,
+    /// The store does not verify a signed payload.
+    pub ignore_signed_payloads: bool,
     /// Every request takes this long, half before its effect and half after.
     pub latency: Duration,
     /// Writes happen whether or not the key is absent when they ask for that.

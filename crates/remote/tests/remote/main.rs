@@ -1,9 +1,11 @@
 //! The promises of the remote index, tested with faults, order and time under control.
 
+mod answers;
 mod attach;
 mod commit;
 mod deletion;
 mod integrity;
+mod large;
 mod life;
 mod link;
 mod map;

@@ -17,15 +17,15 @@ use crate::life::live;
 use crate::owner::{Owner, tenant};
 use crate::transfer::{noise, upload};
 
-struct S3 {
-    url: String,
-    control: Control,
+pub struct S3 {
+    pub url: String,
+    pub control: Control,
     _running: DropGuard,
     _dir: tempfile::TempDir,
 }
 
 impl S3 {
-    async fn start(faults: Faults) -> S3 {
+    pub async fn start(faults: Faults) -> S3 {
         let (dir, stop) = (tempfile::tempdir().unwrap(), CancellationToken::new());
         let emulator = Emulator::bind(Config { faults, ..Config::new(dir.path()) }).await.unwrap();
         let url = emulator.url().to_owned();
@@ -33,14 +33,14 @@ impl S3 {
         S3 { control: Control::new(&url).unwrap(), url, _running: stop.drop_guard(), _dir: dir }
     }
 
-    fn bucket(&self, url: &str) -> Arc<S3Bucket> {
+    pub fn bucket(&self, url: &str) -> Arc<S3Bucket> {
         let variables = aws_variables(&self.url, "test").into_iter();
         let needed =
             variables.filter(|(name, _)| name.contains("KEY") || name.contains("ENDPOINT"));
         Arc::new(S3Bucket::open(url, needed.map(|(name, value)| (name.into(), value)), 8).unwrap())
     }
 
-    fn store(&self, url: &str) -> Store {
+    pub fn store(&self, url: &str) -> Store {
         Store::new(self.bucket(url), StoreOptions::new(1))
     }
 }

@@ -100,3 +100,16 @@ async fn layers_that_are_compacted_away_during_the_audit_are_not_missing() {
     let report = auditing.await;
     assert!(report.is_sound() && report.orphans.iter().all(|orphan| !orphan.garbage));
 }
+
+#[tokio::test(start_paused = true)]
+async fn stray_keys_are_not_lost_tenants_and_hide_none() {
+    let bucket = TestBucket::new(1);
+    real_tenant(&bucket).await;
+    bucket.plant("objects/notes/todo.txt", "stray");
+    bucket.plant("indexes/old/t", "stray");
+    assert_eq!(audit(&bucket, false).await.damaged, []);
+
+    (0..250).for_each(|number| bucket.plant(&format!("objects/u/0-{number}.txt"), "stray"));
+    bucket.plant("objects/u/1/1-0", "its index is lost");
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/u"]);
+}

@@ -20,6 +20,9 @@ use crate::dice;
 use crate::tally::{count, demand};
 use crate::world::{self, Life};
 
+/// Small, so that listings reach a second page.
+const PAGE: usize = 20;
+
 pub fn bucket_of(life: &Life) -> Arc<dyn Bucket> {
     Arc::new(Client { life: life.clone(), date: Mutex::new(None) })
 }
@@ -41,6 +44,13 @@ impl Client {
         *self.date.lock() =
             Some((world::wall_seconds(with(|store| store.clock_skew)), Instant::now()));
         result
+    }
+
+    /// How many entries a page of a listing may have.
+    fn page_size(&self, least: usize) -> usize {
+        let is_short =
+            happens(weather_of(self.life.host).short_pages, "fault: store: a short page");
+        if is_short { dice::index(least..3) } else { PAGE }
     }
 
     /// The body of a write as it reaches the store.
@@ -126,11 +136,11 @@ impl Bucket for Client {
         .await
     }
 
-    async fn delete(&self, keys: &[String]) -> Result<(), Failure> {
+    async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure> {
         let keys = keys.to_vec();
         let delete = move |contents: &mut Contents, by: &Life| {
             contents.delete(by, &keys);
-            Ok(())
+            Ok(Vec::new())
         };
         self.ask(Kind::Delete, 0, delete).await
     }
@@ -139,9 +149,20 @@ impl Bucket for Client {
         &self,
         prefix: &str,
         after: Option<&str>,
-    ) -> Result<(Vec<Listed>, bool), Failure> {
-        let (prefix, after) = (prefix.to_owned(), after.map(str::to_owned));
-        self.ask(Kind::Read, 0, move |contents, _| Ok(contents.list(&prefix, after))).await
+        token: Option<&str>,
+    ) -> Result<(Vec<Listed>, Option<String>), Failure> {
+        // A token is a number that makes it new, and the last key so far.
+        let resume = token.and_then(|token| token.split_once(' '));
+        let pages = resume.map_or(0, |(pages, _)| pages.parse().unwrap_or(0)) + 1;
+        let after = resume.map(|(_, key)| key).or(after).unwrap_or_default().to_owned();
+        let (prefix, most) = (prefix.to_owned(), self.page_size(0));
+        self.ask(Kind::Read, 0, move |contents, _| {
+            let (page, more) = contents.list(&prefix, &after, most);
+            let last = page.last().map_or(&after, |object| &object.key);
+            let token = more.then(|| format!("{pages} {last}"));
+            Ok((page, token))
+        })
+        .await
     }
 
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
@@ -189,9 +210,14 @@ impl Bucket for Client {
         &self,
         prefix: &str,
         after: Option<&UnfinishedUpload>,
-    ) -> Result<(Vec<UnfinishedUpload>, bool), Failure> {
-        let (prefix, after) = (prefix.to_owned(), after.cloned());
-        self.ask(Kind::Read, 0, move |contents, _| Ok(contents.list_uploads(&prefix, after))).await
+    ) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure> {
+        let (prefix, after, most) = (prefix.to_owned(), after.cloned(), self.page_size(1));
+        self.ask(Kind::Read, 0, move |contents, _| {
+            let (page, more) = contents.list_uploads(&prefix, after, most);
+            let next = page.last().filter(|_| more).cloned();
+            Ok((page, next))
+        })
+        .await
     }
 
     fn clock_seconds(&self) -> Option<u64> {

@@ -13,9 +13,6 @@ use crate::model;
 use crate::tally::{count, demand, fail, trace, witness};
 use crate::world::Life;
 
-/// Small, so that listings reach a second page.
-const PAGE: usize = 20;
-
 #[derive(Default)]
 pub struct Contents {
     objects: BTreeMap<String, (Version, Bytes)>,
@@ -77,25 +74,31 @@ impl Contents {
         }
     }
 
-    pub fn list(&self, prefix: &str, after: Option<String>) -> (Vec<Listed>, bool) {
+    pub fn list(&self, prefix: &str, after: &str, most: usize) -> (Vec<Listed>, bool) {
         let objects = self.objects.range(prefix.to_owned()..);
         let objects = objects.take_while(|(key, _)| key.starts_with(prefix));
-        let objects = objects.filter(|(key, _)| Some(*key) > after.as_ref());
-        page(objects.map(|(key, (_, body))| Listed { key: key.clone(), bytes: body.len() as u64 }))
+        let objects = objects.filter(|(key, _)| key.as_str() > after);
+        page(
+            objects.map(|(key, (_, body))| Listed { key: key.clone(), bytes: body.len() as u64 }),
+            most,
+        )
     }
 
     pub fn list_uploads(
         &self,
         prefix: &str,
         after: Option<UnfinishedUpload>,
+        most: usize,
     ) -> (Vec<UnfinishedUpload>, bool) {
         let is_listed =
             |it: &&UnfinishedUpload| it.key.starts_with(prefix) && Some(*it) > after.as_ref();
-        page(self.uploads.keys().filter(is_listed).cloned())
+        page(self.uploads.keys().filter(is_listed).cloned(), most)
     }
 
     pub fn begin_upload(&mut self, key: String) -> UnfinishedUpload {
-        count("reached: a multipart upload");
+        if key.starts_with(keys::OBJECTS) {
+            count("reached: a multipart upload");
+        }
         self.uploads_begun += 1;
         let upload = UnfinishedUpload { key, id: self.uploads_begun.to_string() };
         self.uploads.insert(upload.clone(), BTreeMap::new());
@@ -117,11 +120,11 @@ impl Contents {
         self.put(by, upload.key, body.into(), &Condition::None).map(drop)
     }
 
-    /// Layers and chunks that no index needs, and unfinished uploads.
+    /// Layers and chunks that no index needs, and unfinished uploads of layers.
     pub fn orphans(&self) -> Vec<String> {
-        let objects = self.objects.keys().filter(|key| key.starts_with(keys::OBJECTS));
-        let orphans = objects.filter(|key| !self.is_named(key));
-        orphans.chain(self.uploads.keys().map(|upload| &upload.key)).cloned().collect()
+        let unnamed = self.objects.keys().filter(|key| !self.is_named(key));
+        let unfinished = self.uploads.keys().map(|upload| &upload.key);
+        unnamed.chain(unfinished).filter(|key| key.starts_with(keys::OBJECTS)).cloned().collect()
     }
 
     fn is_named(&self, key: &str) -> bool {
@@ -158,6 +161,6 @@ pub fn verify(body: &[u8], checksum: u32) -> Result<(), Failure> {
     if crc_fast::crc32_iscsi(body) == checksum { Ok(()) } else { Err(Failure::ChecksumMismatch) }
 }
 
-fn page<T>(mut items: impl Iterator<Item = T>) -> (Vec<T>, bool) {
-    (items.by_ref().take(PAGE).collect(), items.next().is_some())
+fn page<T>(mut items: impl Iterator<Item = T>, most: usize) -> (Vec<T>, bool) {
+    (items.by_ref().take(most).collect(), items.next().is_some())
 }

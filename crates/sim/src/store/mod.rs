@@ -51,6 +51,10 @@ pub struct Weather {
     pub longest_stall: u64,
     /// One byte of its body, or of its reply's body, is changed in transit.
     pub garbling: f64,
+    /// A gateway answers it with a 404 page of its own.
+    pub foreign_404s: f64,
+    /// A page of a listing ends early, perhaps before its first entry.
+    pub short_pages: f64,
     pub is_full: bool,
 }
 
@@ -129,6 +133,10 @@ async fn request<T: Send + 'static>(
         )
     {
         return std::future::pending().await;
+    }
+    if happens(weather.foreign_404s, "fault: store: a gateway's 404") {
+        world::wait(from.host, delay).await;
+        return Err(Failure::of_reply(404, "404 page not found", "a gateway's 404".into()));
     }
     let is_too_much = weather.is_full && matches!(kind, Kind::Write | Kind::WriteIndex);
     if happens(is_too_much.into(), "fault: store: a write found it full")

@@ -2,11 +2,12 @@
 
 use std::path::Path;
 use std::process::Stdio;
+use std::sync::Arc;
 
 use tidewell_client::WriterOptions;
 use tidewell_emulator::aws_variables;
 use tidewell_local::{Node, Store};
-use tidewell_remote::{Bucket, Payload, S3Bucket};
+use tidewell_remote::{Bucket, Payload, ProbeError, S3Bucket, StoreOptions};
 use tidewell_types::{ErrorCode, Lsn, Mark, PageNo};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
@@ -102,6 +103,18 @@ async fn moto_understands_a_multipart_upload_with_checksums() {
     assert_eq!(bucket.head("key").await.unwrap().bytes, whole.bytes());
 }
 
+/// It verifies neither checksums nor signed payloads.
+#[tokio::test]
+async fn moto_is_refused_unless_its_risk_is_accepted() {
+    let (_moto, url) = start_moto().await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    http.put(format!("{url}/pages")).send().await.unwrap().error_for_status().unwrap();
+    let variables = aws_variables(&url, "any").into_iter().map(|(name, it)| (name.into(), it));
+    let bucket = Arc::new(S3Bucket::open("s3://pages", variables, 1).unwrap());
+    let probed = tidewell_remote::Store::new(bucket, StoreOptions::new(1)).probe().await;
+    assert_eq!(probed, Err(ProbeError::KeepsGarbled("a PUT")));
+}
+
 #[tokio::test]
 async fn the_promises_hold_on_moto() {
     let (_moto, url) = start_moto().await;
@@ -109,5 +122,11 @@ async fn the_promises_hold_on_moto() {
     http.put(format!("{url}/pages")).send().await.unwrap().error_for_status().unwrap();
     let env = aws_variables(&url, "any").into_iter().map(|(name, value)| (name.into(), value));
     let store = Store::Bucket { url: "s3://pages/cluster".into(), env: env.collect() };
-    live_a_life(Rig::start_with(2, |options| options.store = store).await).await;
+    let rig = Rig::start_with(2, |options| {
+        options.store = store;
+        for server in &mut options.servers {
+            server.args.push("--accept-unverified-uploads".into());
+        }
+    });
+    live_a_life(rig.await).await;
 }

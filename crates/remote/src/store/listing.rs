@@ -1,0 +1,133 @@
+//! Decodes the pages of S3's listings.
+//!
+//! `object_store`'s decoder takes any XML or HTML for an empty page, and fails a whole page for one
+//! key that is not a valid path. Here a page must have S3's root element and say whether it is the
+//! last, and a key is any text.
+
+use serde::Deserialize;
+
+use super::answer::unsettled;
+use super::bucket::{Failure, Listed, UnfinishedUpload};
+
+#[derive(Deserialize)]
+enum Document {
+    ListBucketResult(ObjectsPage),
+    ListMultipartUploadsResult(UploadsPage),
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct ObjectsPage {
+    #[serde(default)]
+    contents: Vec<ObjectEntry>,
+    is_truncated: bool,
+    #[serde(default)]
+    next_continuation_token: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct ObjectEntry {
+    key: String,
+    size: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct UploadsPage {
+    #[serde(default)]
+    upload: Vec<UploadEntry>,
+    is_truncated: bool,
+    #[serde(default)]
+    next_key_marker: String,
+    #[serde(default)]
+    next_upload_id_marker: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct UploadEntry {
+    key: String,
+    upload_id: String,
+}
+
+fn decode(body: &[u8]) -> Result<Document, Failure> {
+    quick_xml::de::from_reader(body).map_err(|why| unsettled(format!("it is no listing: {why}")))
+}
+
+/// A page of objects, with `prefix` taken off their keys, and the token for the next page.
+pub(super) fn objects(body: &[u8], prefix: &str) -> Result<(Vec<Listed>, Option<String>), Failure> {
+    let Document::ListBucketResult(page) = decode(body)? else {
+        return Err(unsettled("it is no listing of objects"));
+    };
+    if page.is_truncated && page.next_continuation_token.is_empty() {
+        return Err(unsettled("a listing does not say where it goes on"));
+    }
+    let objects = page.contents.into_iter().filter_map(|ObjectEntry { key, size }| {
+        Some(Listed { key: key.strip_prefix(prefix)?.to_owned(), bytes: size })
+    });
+    Ok((objects.collect(), page.is_truncated.then_some(page.next_continuation_token)))
+}
+
+/// A page of uploads, with `prefix` taken off their keys, and what the next page follows.
+pub(super) fn uploads(
+    body: &[u8],
+    prefix: &str,
+) -> Result<(Vec<UnfinishedUpload>, Option<UnfinishedUpload>), Failure> {
+    let Document::ListMultipartUploadsResult(page) = decode(body)? else {
+        return Err(unsettled("it is no listing of uploads"));
+    };
+    let upload =
+        |key: &str, id| Some(UnfinishedUpload { key: key.strip_prefix(prefix)?.into(), id });
+    let uploads = page.upload.into_iter().filter_map(|it| upload(&it.key, it.upload_id));
+    let uploads: Vec<_> = uploads.collect();
+    if !page.is_truncated {
+        return Ok((uploads, None));
+    }
+    let marker = upload(&page.next_key_marker, page.next_upload_id_marker);
+    match marker.filter(|it| !it.key.is_empty()).or_else(|| uploads.last().cloned()) {
+        Some(next) => Ok((uploads, Some(next))),
+        None => Err(unsettled("a listing does not say where it goes on")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_whole_page_that_says_how_it_goes_on_is_a_listing() {
+        for root in ["ListBucketResult", "ListMultipartUploadsResult"] {
+            for body in [
+                String::new(),
+                "<html><IsTruncated>false</IsTruncated></html>".into(),
+                format!("<{root}/>"),
+                format!("<{root}><IsTruncated>false</IsTruncated>"),
+                format!("<{root}><IsTruncated>true</IsTruncated></{root}>"),
+            ] {
+                let body = body.as_bytes();
+                assert!(objects(body, "").is_err() && uploads(body, "").is_err());
+            }
+        }
+    }
+
+    #[test]
+    fn an_empty_page_of_uploads_goes_on_from_its_markers() {
+        let body = "<ListMultipartUploadsResult><NextKeyMarker>p/key</NextKeyMarker>\
+                    <NextUploadIdMarker>7</NextUploadIdMarker><IsTruncated>true</IsTruncated>\
+                    </ListMultipartUploadsResult>";
+        let next = UnfinishedUpload { key: "key".into(), id: "7".into() };
+        assert_eq!(uploads(body.as_bytes(), "p/"), Ok((vec![], Some(next))));
+    }
+
+    #[test]
+    fn a_key_may_be_any_text() {
+        let entry = |key| format!("<Contents><Key>{key}</Key><Size>1</Size></Contents>");
+        let entries = ["a//b", " a ", "a&#x1;", "&lt;"].map(entry).concat();
+        let body = format!(
+            "<ListBucketResult><IsTruncated>false</IsTruncated>{entries}</ListBucketResult>"
+        );
+        let (page, _) = objects(body.as_bytes(), "").unwrap();
+        assert_eq!(Vec::from_iter(page.iter().map(|it| &it.key)), ["a//b", " a ", "a\x01", "<"]);
+    }
+}

@@ -1,0 +1,23 @@
+# A page that was not a listing was taken for an empty one
+
+## How it showed
+
+It was found by reading, and then shown with a gateway that answers 200 and HTML. With lost records, the census would have
+denied every tenant, and `scrub` would have found nothing wrong.
+
+## The cause
+
+Every field of both decoders had a default.
+
+## The fix
+
+`store/listing.rs` decodes both kinds of page. It requires S3's root element, `IsTruncated`, and a way to go on if the page
+is not the last.
+
+## The test
+
+`a_page_that_is_not_a_listing_is_not_an_empty_one` (`remote`).
+
+## What it cost
+
+Nothing.
