@@ -24,6 +24,19 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### The controller
 
+- [Old records gave a confirmed route to a deleted incarnation](bug-confirmed-route-to-a-deleted-incarnation.md)
+- [A creation landed after its name had been denied](bug-creation-landed-after-its-name-was-denied.md)
+- [A drain was answered from records that nobody had checked](bug-drain-answered-from-unchecked-records.md)
+- [A move whose target failed got a final conflict](bug-move-blamed-another-request.md)
+- [Tenants were moved to a server that refused the controller](bug-move-into-a-server-that-refused.md)
+- [A detach that had to be repeated was never sent](bug-repeated-detach-never-sent.md)
+- [One damaged index made a server impossible to drain](bug-damaged-index-blocked-a-drain.md)
+- [A creation that named a dead server blocked its name](bug-creation-on-a-dead-server-blocked-its-name.md)
+- [A tenant on a server that old records called removed was never failed over](bug-tenant-on-a-removed-server.md)
+- [A server that crashed at every start kept its tenants](bug-crash-loop-kept-its-tenants.md)
+- [A removal that was refused for taking long did not go on](bug-refused-removal-did-not-go-on.md)
+- [A damaged index was `unavailable` through a controller without records](bug-damaged-index-was-unavailable.md)
+
 ### SQLite
 
 - [A failed COMMIT over two databases corrupted the first](bug-failed-commit-over-two-databases-corrupted-the-first.md)

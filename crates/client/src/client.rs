@@ -86,7 +86,7 @@ impl Client {
     /// Each request names the incarnation, so none that comes late deletes the name's next tenant.
     /// After a retryable error the tenant may or may not be deleted, so repeat the call.
     /// Success means that a tombstone is in the store. After `no_such_tenant` there may be none, so
-    /// a creation that was never answered may still take effect.
+    /// a creation that was never answered may still take effect if the controller's records were lost.
     pub async fn delete_tenant(&self, name: &TenantName) -> Result<(), Error> {
         self.delete(name, false).await
     }

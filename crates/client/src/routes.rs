@@ -104,6 +104,8 @@ pub(crate) struct Whereabouts {
     /// Whether the controller, when last asked, could rule out a higher generation than it gave,
     /// or that the tenant exists if it gave none. It is locked while an answer is stored.
     is_confirmed: Mutex<bool>,
+    /// What is wrong with its index, if that kept the controller from a route when last asked.
+    damage: Mutex<Option<String>>,
     /// Whether some request is pausing until the tenant answers again.
     missed: AtomicBool,
     /// Rung when the owner changes or the generation rises.
@@ -125,6 +127,7 @@ impl Whereabouts {
             owner: ArcSwapOption::empty(),
             generation: AtomicU64::new(0),
             is_confirmed: Mutex::new(false),
+            damage: Mutex::new(None),
             missed: AtomicBool::new(false),
             moved: Notify::new(),
             news: Notify::new(),
@@ -315,6 +318,9 @@ impl Router {
         let mut outcome = self.enqueue(tenant);
         let outcome = outcome.wait_for(Option::is_some).await.ok().and_then(|done| done.clone());
         outcome.unwrap_or_else(|| Err(Error::unavailable("a lookup ended with its runtime")))?;
+        if let Some(damage) = tenant.damage.lock().clone() {
+            return Err(Error::corrupt(damage));
+        }
         let (owner, is_confirmed) = tenant.last_answer();
         owner.ok_or_else(|| match is_confirmed {
             true => Error::no_such_tenant(format!("{} does not exist", tenant.name)),
@@ -370,18 +376,20 @@ impl Router {
                 Error::unavailable(format!("the controller at {} is silent", self.controllers.name))
             })??;
             for located in routes {
-                let (name, route, is_confirmed) = match located {
+                let (name, route, is_confirmed, damage) = match located {
                     Located::At(RouteAnswer { route, unconfirmed }) => {
-                        (route.tenant.clone(), Some(route), !unconfirmed)
+                        (route.tenant.clone(), Some(route), !unconfirmed, None)
                     }
-                    Located::Undecided { undecided } => (undecided, None, false),
+                    Located::Undecided { undecided, corrupt } => (undecided, None, false, corrupt),
                 };
                 if let Some(tenant) = tenants.remove(&name) {
+                    *tenant.damage.lock() = damage;
                     self.store_answer(&tenant, route, is_confirmed);
                 }
             }
         }
         for missing in tenants.values() {
+            *missing.damage.lock() = None;
             let mut flag = missing.is_confirmed.lock();
             missing.forget_owner();
             *flag = true;

@@ -149,7 +149,10 @@ async fn routes(
         placement.note_misses(&missed, &names, Instant::now());
         let locate = |name| match placement.knows(&name) {
             true => placement.answer(&name).map(Located::At),
-            false => Some(Located::Undecided { undecided: name }),
+            false => {
+                let corrupt = placement.index_damage(&name).map(|damage| damage.message.clone());
+                Some(Located::Undecided { undecided: name, corrupt })
+            }
         };
         names.into_iter().filter_map(locate).collect::<Vec<_>>()
     });

@@ -37,14 +37,20 @@ pub(crate) struct Converger {
 impl Converger {
     /// Runs until the ledger is closed. Dropping it ends every call.
     pub(crate) async fn run(&self) -> Result<(), Error> {
-        let mut under_way: HashMap<TenantName, (Call, AbortOnDropHandle<_>)> = HashMap::new();
+        let mut under_way: HashMap<TenantName, (Call, AbortOnDropHandle<Result<(), Error>>)> =
+            HashMap::new();
         let mut lanes: HashMap<(ServerId, bool), Arc<Semaphore>> = HashMap::new();
         let mut review = interval(REVIEW_INTERVAL);
         review.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let stirred = tokio::select! {
                 biased;
-                _ = review.tick() => None,
+                _ = review.tick() => {
+                    // A record may ask again for the very call that was just answered. This comes
+                    // before the records are read, so that they include each such answer.
+                    under_way.retain(|_, (_, task)| !task.is_finished());
+                    None
+                }
                 names = self.ledger.stirred() => Some(names),
             };
             let wanted = self.ledger.with(|placement| {
@@ -107,6 +113,74 @@ impl Converger {
             }
             sleep(pause).await;
             pause = SLOWEST_RETRY.min(pause * 2);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use serde_json::{from_value, json};
+    use tidewell_net::Network;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+    use tokio::time::timeout;
+    use tokio_util::sync::CancellationToken;
+
+    use super::*;
+    use crate::placement::Placement;
+    use crate::{Embedded, Lease, Records, Timing};
+
+    const HOUR: Duration = Duration::from_secs(3600);
+
+    #[tokio::test]
+    async fn a_call_that_is_wanted_again_just_after_its_answer_is_made_again() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let timing = Timing {
+            silence: HOUR,
+            failover: HOUR,
+            hold: HOUR,
+            handover: HOUR,
+            operation: HOUR,
+            rebalance: HOUR,
+            second_purge: HOUR,
+        };
+        let placement = Placement::new(Records::default(), timing, Instant::now());
+        let ledger = Arc::new(Ledger::new(placement, Lease::ENDLESS, CancellationToken::new()));
+        let (dir, saver) = (tempfile::tempdir().unwrap(), ledger.clone());
+        let mut storage = Embedded::open(dir.path()).unwrap();
+        tokio::spawn(async move { saver.keep_saving(&mut storage).await });
+        let claim = async |server: u32, generation: u64| {
+            let holding = json!([{"tenant": "a", "incarnation": 1, "generation": generation}]);
+            let run =
+                json!({"server": server, "boot": 1, "address": "", "url": url, "holding": holding});
+            let run = from_value(run).unwrap();
+            ledger
+                .with(|placement| placement.register(&run, Instant::now()))
+                .await
+                .unwrap()
+                .unwrap();
+        };
+        claim(1, 2).await;
+        let servers = Servers::new(&Network::default(), Default::default()).unwrap();
+        let converger = Converger { ledger: ledger.clone(), servers, metrics: Arc::default() };
+        let mut running = pin!(converger.run());
+
+        // The loop runs only until a call comes, so it never sees that the detach was not wanted.
+        for _ in 0..2 {
+            claim(0, 1).await;
+            let mut detach = tokio::select! {
+                ended = &mut running => panic!("the loop ended: {ended:?}"),
+                call = timeout(HOUR / 60, listener.accept()) => call.expect("no detach came").unwrap().0,
+            };
+            while detach.read_u8().await.unwrap() != b'}' {}
+            let answer = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 4\r\n\r\nnull";
+            detach.write_all(answer).await.unwrap();
+            while ledger.with(|placement| placement.unfinished().len()).await.unwrap() > 0 {
+                tokio::task::yield_now().await;
+            }
         }
     }
 }

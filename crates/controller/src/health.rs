@@ -7,6 +7,9 @@
 //!
 //! A server whose link is full loses packets, and can seem to fail in any of those ways. Moving its
 //! load would only fill another link, so an answer that comes late puts every verdict off.
+//!
+//! A server that crashes as it starts is heard from again and again, and serves nobody. It counts as
+//! silent until one of its runs has lasted as long as a failover takes.
 
 use std::time::Duration;
 
@@ -19,6 +22,8 @@ use crate::config::Timing;
 /// Clients stop trying a server that has lost its tenants to them, so nothing shows that it is
 /// mended. It is given no others for this long.
 const CLIENTLESS_REST: Duration = Duration::from_secs(300);
+/// Fewer brief runs in a row than this may be an operator's restarts.
+const CRASH_LOOP_RUNS: u32 = 3;
 
 /// How a server met the controller's last question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +39,10 @@ pub(crate) enum Probed {
 pub(crate) struct Signs {
     silence: Duration,
     failover: Duration,
+    /// When this run was first heard.
+    started: Instant,
+    /// How many brief runs came just before this one, and when the first of them started.
+    brief_runs: (u32, Instant),
     heard: Instant,
     answered: Instant,
     probed: Probed,
@@ -61,6 +70,8 @@ impl Signs {
         Signs {
             silence,
             failover,
+            started: now,
+            brief_runs: (0, now),
             heard: now,
             answered: now,
             probed: Probed::Answered,
@@ -74,6 +85,26 @@ impl Signs {
             store_since: now,
             well_since: now,
         }
+    }
+
+    /// The signs of the run that replaces this one. A server that was down for longer than a
+    /// failover takes has been judged for that, and starts afresh.
+    pub(crate) fn after_restart(&self, timing: &Timing, now: Instant) -> Signs {
+        let was_brief = (self.heard - self.started).max(now - self.heard) < self.failover;
+        let (count, since) = self.brief_runs;
+        let brief_runs = if was_brief { (count.saturating_add(1), since) } else { (0, now) };
+        Signs { brief_runs, ..Signs::new(timing, now) }
+    }
+
+    pub(crate) fn is_in_crash_loop(&self, now: Instant) -> bool {
+        let (count, since) = self.brief_runs;
+        count >= CRASH_LOOP_RUNS
+            && self.started - since >= self.failover
+            && now - self.started < self.failover
+    }
+
+    pub(crate) fn is_heard(&self, now: Instant) -> bool {
+        now - self.heard < self.silence
     }
 
     pub(crate) fn hear(&mut self, store: StoreReach, now: Instant) {
@@ -155,7 +186,7 @@ impl Signs {
 
     pub(crate) fn health(&self, now: Instant) -> Health {
         let answers = matches!(self.probed, Probed::Answered | Probed::Late);
-        if now - self.heard >= self.silence {
+        if !self.is_heard(now) || self.is_in_crash_loop(now) {
             Health::Silent
         } else if !answers && now - self.answered >= self.silence {
             Health::Unreachable
@@ -173,6 +204,7 @@ impl Signs {
         let health = self.health(now);
         let lasted = match health {
             Health::Well => return None,
+            Health::Silent if self.is_in_crash_loop(now) => now - self.brief_runs.1,
             Health::Silent => now - self.heard,
             // It is running, and may only be very busy.
             Health::Unreachable => (now - self.answered) / 2,

@@ -122,8 +122,17 @@ impl Lifecycle {
                 // The record was old, and mending it undid the move.
                 _ if !was_confirmed => {}
                 TenantState { server: other, .. } => {
-                    let why = format!("another request moved {name} to server {other}");
-                    return Err(Error::conflict(why));
+                    // Only a request changes the pin. A failover or a drain leaves it.
+                    let (target, pin) = (request.server, |it: &mut Placement| it.record(name)?.pin);
+                    return Err(match self.ledger.with(pin).await?.filter(|&pin| pin != target) {
+                        Some(pin) => {
+                            Error::conflict(format!("another request moved {name} to server {pin}"))
+                        }
+                        None => Error::unavailable(format!(
+                            "server {target} failed or was drained during the move, \
+                             and {name} is on server {other}"
+                        )),
+                    });
                 }
             }
         };

@@ -4,7 +4,8 @@
 //! that too; all the while the owner serves. Only then does the record change. The target's attach
 //! fences the old owner, which is told next and sends its clients on, and the writer sends again the
 //! little log that came after the flush.
-//! The steps before the record changes only make the pause short, so any of them may fail.
+//! The steps before the record changes only make the pause short, so any of them may fail. But a target
+//! that refuses this controller's token will refuse the attach too, and the move then ends there.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,13 +13,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_protocol::control::WARM_LIMIT;
 use tidewell_protocol::http::Migrate;
-use tidewell_types::{Error, TenantName};
+use tidewell_types::{Error, ErrorCode, TenantName};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Timing;
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
-use crate::placement::{Balancer, Move};
+use crate::placement::{Balancer, Move, Placement};
 use crate::servers::Servers;
 
 /// Log gathers meanwhile, and will have to be sent again.
@@ -44,17 +45,26 @@ impl Mover {
             })
         };
         let Some((owner, target)) = look().await?? else { return Ok(()) };
+        let (owner, target) = (&owner, &target);
+        let warm = |limit| async move {
+            match timeout(limit, self.servers.warm(target, owner)).await {
+                // It is not the user's token that is refused, so the user may try again.
+                Ok(Err(why)) if why.code == ErrorCode::Unauthorized => Err(Error::unavailable(
+                    format!("server {} refuses the controller's calls: {why}", to.server),
+                )),
+                _ => Ok(()),
+            }
+        };
         let mut is_flushed = false;
         // An owner that does not even refuse is serving nobody, so there is no time to lose.
-        if timeout(self.timing.handover, self.servers.publish_heat(&owner)).await.is_ok() {
-            _ = timeout(WARM_LIMIT + self.timing.handover, self.servers.warm(&target, &owner))
-                .await;
-            let flushed = timeout(self.timing.handover, self.servers.flush(&owner)).await;
+        if timeout(self.timing.handover, self.servers.publish_heat(owner)).await.is_ok() {
+            warm(WARM_LIMIT + self.timing.handover).await?;
+            let flushed = timeout(self.timing.handover, self.servers.flush(owner)).await;
             is_flushed = matches!(flushed, Ok(Ok(_)));
         }
         if is_flushed {
             // Every page that has changed lately needs the new layer, so nearly every first read does.
-            _ = timeout(LAST_WARM_LIMIT, self.servers.warm(&target, &owner)).await;
+            warm(LAST_WARM_LIMIT).await?;
         } else {
             tracing::warn!(tenant = %name, from = %owner.server, "moving without a flush");
         }
@@ -67,6 +77,7 @@ impl Mover {
         loop {
             let moves = self.ledger.with(|placement| {
                 let now = Instant::now();
+                placement.finish_removals(now);
                 let mut urgent = balancer.moves_for_clients(placement, now);
                 if urgent.is_empty() {
                     urgent = Balancer::ordered_moves(placement, now);
@@ -89,7 +100,12 @@ impl Mover {
         if self.ledger.with(|placement| placement.make(planned, Instant::now())).await? {
             self.metrics.balanced.inc();
             let deadline = Instant::now() + self.timing.operation;
-            self.ledger.wait_for(tenant, deadline, |it| it.served_route(tenant)).await?;
+            // The next round waits for this one, and a damaged index may never be attached.
+            let has_ended = |it: &mut Placement| {
+                let is_damaged = it.index_damage(tenant).is_some();
+                Ok((is_damaged || it.served_route(tenant)?.is_some()).then_some(()))
+            };
+            self.ledger.wait_for(tenant, deadline, has_ended).await?;
         }
         Ok(())
     }

@@ -57,6 +57,8 @@ pub(crate) struct Placement {
     reports: BTreeMap<TenantName, (ServerId, Instant)>,
     /// The tenants that an earlier order may still delete, until their next attach has committed.
     unfenced: HashSet<TenantName>,
+    /// The names that an earlier leader's order may still create, until their index has been read.
+    interrupted: HashSet<TenantName>,
 }
 
 impl Placement {
@@ -74,8 +76,12 @@ impl Placement {
             reports: BTreeMap::new(),
             unconfirmed: saved.tenants.iter().map(|(name, _)| name.clone()).collect(),
             unfenced: HashSet::new(),
+            interrupted: HashSet::new(),
         };
         for (name, mut record) in saved.tenants {
+            if record.life == Life::Unknown && record.generation > record.seen {
+                placement.interrupted.insert(name.clone());
+            }
             // Tenants are saved before servers, so a term may have ended between the two.
             let is_ownerless = placement.roster.record(record.server).is_none();
             if is_ownerless && matches!(record.life, Life::Attaching(_) | Life::Attached(_)) {
@@ -228,6 +234,9 @@ impl Placement {
 
     /// Says what a name is waiting for.
     pub(crate) fn explain_delay(&self, name: &TenantName) -> Error {
+        if let Some(damage) = self.index_damage(name) {
+            return damage.clone();
+        }
         let state = match self.tenants.get(name).map(|record| (record.life, record.server)) {
             Some((Life::Creating(_), id)) => format!("is still being created on server {id}"),
             Some((Life::Attaching(_), id)) => format!("is still attaching to server {id}"),
@@ -318,6 +327,9 @@ impl Placement {
         }
         if !matches!(record.life, Life::Attaching(_) | Life::Deleting(_)) {
             self.unfenced.remove(name);
+        }
+        if record.life != Life::Unknown {
+            self.interrupted.remove(name);
         }
         let is_settled = matches!(record.life, Life::Attached(_) | Life::Deleted);
         if is_settled && record.former.is_empty() && !self.needs_purge(name, &record) {

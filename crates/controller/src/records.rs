@@ -124,4 +124,7 @@ pub struct ServerRecord {
     pub url: String,
     /// What the operator wants of the server.
     pub duty: Duty,
+    /// Whether it is to be removed once it is drained.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_leaving: bool,
 }

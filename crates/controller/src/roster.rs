@@ -54,7 +54,9 @@ impl Roster {
     pub(crate) fn new(saved: Vec<(ServerId, ServerRecord)>, timing: Timing, now: Instant) -> Self {
         let (servers, unsaved, burdens) = Default::default();
         let mut roster = Roster { timing, servers, unsaved, burdens };
-        saved.into_iter().for_each(|(id, record)| roster.enter(id, record, None, now));
+        for (id, record) in saved {
+            roster.enter(id, record, None, Signs::new(&timing, now));
+        }
         roster
     }
 
@@ -63,9 +65,9 @@ impl Roster {
         id: ServerId,
         record: ServerRecord,
         registration: Option<u64>,
-        now: Instant,
+        signs: Signs,
     ) {
-        let (signs, status) = (Signs::new(&self.timing, now), ServerStatus::default());
+        let status = ServerStatus::default();
         self.servers.insert(id, Server { record, signs, status, registration });
     }
 
@@ -75,7 +77,7 @@ impl Roster {
     /// would be wrong: the "replacement" may be a late message from a run that died before it.
     pub(crate) fn register(&mut self, message: &Register, now: Instant) -> Result<bool, Error> {
         let &Register { server: id, boot, attempt, ref address, ref url, .. } = message;
-        let alive = self.health(id, now) != Health::Silent;
+        let alive = self.servers.get(&id).is_some_and(|server| server.signs.is_heard(now));
         let mut replaced_boots = Vec::new();
         if let Some(Server { record, signs, registration, .. }) = self.servers.get_mut(&id) {
             if record.boot == boot {
@@ -93,8 +95,16 @@ impl Roster {
         }
         let (address, url) = (address.clone(), url.clone());
         let duty = self.duty(id).unwrap_or(Duty::Serving);
-        let record = ServerRecord { boot, replaced_boots, address, url, duty };
-        self.enter(id, record, Some(attempt), now);
+        let is_leaving = self.record(id).is_some_and(|record| record.is_leaving);
+        let record = ServerRecord { boot, replaced_boots, address, url, duty, is_leaving };
+        let signs = match self.servers.get(&id) {
+            Some(earlier) => earlier.signs.after_restart(&self.timing, now),
+            None => Signs::new(&self.timing, now),
+        };
+        if signs.is_in_crash_loop(now) {
+            tracing::warn!(server = %id, "a server keeps restarting, and counts as silent");
+        }
+        self.enter(id, record, Some(attempt), signs);
         self.unsaved.insert(id);
         Ok(true)
     }
@@ -180,6 +190,11 @@ impl Roster {
         self.servers.get(&id).and_then(|server| server.registration).unwrap_or(0)
     }
 
+    /// Whether its current run has told this leader what it holds.
+    pub(crate) fn has_registered(&self, id: ServerId) -> bool {
+        self.servers.get(&id).is_some_and(|server| server.registration.is_some())
+    }
+
     pub(crate) fn runs(&self) -> Vec<Run> {
         self.members().filter_map(|(id, _)| self.run(id)).collect()
     }
@@ -206,9 +221,22 @@ impl Roster {
     pub(crate) fn set_duty(&mut self, id: ServerId, duty: Duty) {
         if let Some(server) = self.servers.get_mut(&id).filter(|it| it.record.duty != duty) {
             tracing::info!(server = %id, ?duty, "a server's duty changes");
-            server.record.duty = duty;
+            (server.record.duty, server.record.is_leaving) = (duty, false);
             self.unsaved.insert(id);
         }
+    }
+
+    /// Notes whether a drain is to end in a removal. Any change of duty calls that off.
+    pub(crate) fn set_leaving(&mut self, id: ServerId, is_leaving: bool) {
+        let server = self.servers.get_mut(&id).filter(|it| it.record.is_leaving != is_leaving);
+        if let Some(server) = server {
+            server.record.is_leaving = is_leaving;
+            self.unsaved.insert(id);
+        }
+    }
+
+    pub(crate) fn leaving(&self) -> Vec<ServerId> {
+        self.members().filter(|(_, it)| it.record.is_leaving).map(|(id, _)| id).collect()
     }
 
     /// Fails unless a user may put a tenant on this server.
@@ -241,6 +269,13 @@ impl Roster {
     /// Whether calls to it can be expected to arrive.
     pub(crate) fn is_in_touch(&self, id: ServerId, now: Instant) -> bool {
         matches!(self.health(id, now), Health::Well | Health::Storeless | Health::Clientless)
+    }
+
+    /// Whether a call is worth trying. A server in a crash loop is not waited for, but its present
+    /// run may be the one that lasts.
+    pub(crate) fn may_take_calls(&self, id: ServerId, now: Instant) -> bool {
+        let is_back = |it: &Server| it.signs.is_in_crash_loop(now) && it.signs.is_heard(now);
+        self.is_in_touch(id, now) || self.servers.get(&id).is_some_and(is_back)
     }
 
     pub(crate) fn is_well(&self, id: ServerId, now: Instant) -> bool {
@@ -308,7 +343,13 @@ impl Roster {
         self.burdens.get(&id).copied().unwrap_or_default()
     }
 
+    /// Old records may call a server removed that proves to have tenants. Nobody watches a removed
+    /// server or moves anything off it, so its removal begins again.
     pub(crate) fn add_tenant(&mut self, id: ServerId, weight: Weight) {
+        if self.record(id).is_some_and(|record| record.duty == Duty::Removed) {
+            self.set_duty(id, Duty::Draining);
+            self.set_leaving(id, true);
+        }
         let burden = self.burdens.entry(id).or_default();
         *burden = Burden { tenants: burden.tenants + 1, weight: burden.weight + weight };
     }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use reqwest::RequestBuilder;
+use reqwest::{RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use tidewell_access::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
     ATTACH_PATH, Attach, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete, Detach,
-    FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH, Outcome, PUBLISH_HEAT_PATH, PURGE_PATH,
-    PublishHeat, Subject, WARM_PATH, Warm,
+    FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH, Inspect, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH,
+    PURGE_PATH, PublishHeat, Subject, WARM_PATH, Warm,
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
@@ -66,13 +66,15 @@ impl Servers {
             Action::Purge { .. } => {
                 post(PURGE_PATH).json(&Subject { tenant }).timeout(LISTING_LIMIT)
             }
-            Action::Inspect => post(INSPECT_PATH).json(&Subject { tenant }),
+            Action::Inspect { fence } => {
+                post(INSPECT_PATH).json(&Inspect { tenant, fence: fence.then_some(generation) })
+            }
         };
         let outcome = self.send(server, request).await?;
         let fits = match outcome {
             None => matches!(action, Action::Detach | Action::Purge { .. }),
             Some(Outcome::Attached { .. }) => matches!(action, Action::Attach(_)),
-            Some(Outcome::Superseded { .. }) => action != Action::Inspect,
+            Some(Outcome::Superseded { .. }) => !matches!(action, Action::Inspect { .. }),
             Some(Outcome::Deleted { .. } | Outcome::Found { .. }) => true,
         };
         let misfit =
@@ -85,13 +87,19 @@ impl Servers {
             .await
     }
 
+    /// A probe takes the token, as every call does, so a server that refuses it is given no tenant.
     pub(crate) async fn probe(&self, run: &Run, patience: Duration) -> Probed {
-        let request = self.prober.get(format!("{}/healthz", run.url)).timeout(patience);
-        // It needs no token, but with one its connection is safe from a flood of strangers.
+        let request = self.prober.get(format!("{}{PROBE_PATH}", run.url)).timeout(patience);
         let request = self.credentials.authorize(request, None);
-        // The body is read so that the connection is kept.
-        let answer =
-            async { Ok(self.prober.send(request).await?.error_for_status()?.bytes().await?) };
+        let answer = async {
+            let response = self.prober.send(request).await?;
+            // A server that is not upgraded yet lacks the path, and says so only to a good token.
+            if response.status() != StatusCode::BAD_REQUEST {
+                response.error_for_status_ref()?;
+            }
+            // The body is read so that the connection is kept.
+            Ok(response.bytes().await?)
+        };
         let asked = Instant::now();
         match answer.await {
             Ok(_) if asked.elapsed() > PROMPT_ANSWER => Probed::Late,
@@ -184,6 +192,26 @@ mod tests {
 
     async fn answer(stream: &mut TcpStream) {
         stream.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n{}").await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_server_that_refuses_the_controllers_token_has_not_answered_its_probe() {
+        // A server of an earlier version takes the token, and then finds no such path.
+        for (status, counts) in [(401, false), (400, true)] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            tokio::spawn(async move {
+                let (mut stream, mut start) = (listener.accept().await.unwrap().0, [0; 12]);
+                stream.read_exact(&mut start).await.unwrap();
+                take_request(&mut stream).await;
+                let status = if &start == b"GET /healthz" { 200 } else { status };
+                let reply = format!("HTTP/1.1 {status} So\r\ncontent-length: 0\r\n\r\n");
+                stream.write_all(reply.as_bytes()).await.unwrap();
+            });
+            let servers = Servers::new(&Network::default(), Credentials::default()).unwrap();
+            let probed = servers.probe(&Run { server: ServerId(0), boot: 1, url }, PATIENCE).await;
+            assert_eq!(probed != Probed::Unanswered, counts, "{status}");
+        }
     }
 
     #[tokio::test]

@@ -24,7 +24,9 @@ pub const DELETE_PATH: &str = "/v1/internal/delete";
 pub const FORCE_DELETE_PATH: &str = "/v1/internal/force-delete";
 /// On any server: takes [`Subject`], and answers `null` once its dead incarnations have no objects.
 pub const PURGE_PATH: &str = "/v1/internal/purge";
-/// On any server: takes [`Subject`], reads its index, and answers [`Outcome`] or an error.
+/// On any server, by GET: answers at once, to show that it takes the controller's calls.
+pub const PROBE_PATH: &str = "/v1/internal/probe";
+/// On any server: takes [`Inspect`], reads its index, and answers [`Outcome`] or an error.
 pub const INSPECT_PATH: &str = "/v1/internal/inspect";
 /// On any server: takes nothing, lists the bucket's indexes, and answers [`Census`] or an error.
 pub const CENSUS_PATH: &str = "/v1/internal/census";
@@ -240,6 +242,17 @@ pub struct ForceDelete {
     /// As in [`Attach`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub attempt: Option<u64>,
+}
+
+/// Asks any server what a name's index holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inspect {
+    /// The name.
+    pub tenant: TenantName,
+    /// The generation of a creation that an earlier leader may have ordered. If the name is free,
+    /// the server first puts a tombstone of that generation in the creation's way.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fence: Option<Generation>,
 }
 
 /// Names the tenant that a request is about.

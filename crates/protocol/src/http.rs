@@ -417,6 +417,9 @@ pub enum Located {
     Undecided {
         /// Its name.
         undecided: TenantName,
+        /// What is wrong with its index, if that is the reason.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        corrupt: Option<String>,
     },
 }
 

@@ -45,5 +45,7 @@ pub use store::{
 };
 pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index};
 pub use sweep::{SweepError, Sweeper, Swept};
-pub use tombstone::{DeleteError, Tombstone, delete_tenant, delete_unreadable, purge, purge_dead};
+pub use tombstone::{
+    DeleteError, Tombstone, delete_tenant, delete_unreadable, fence_creations, purge, purge_dead,
+};
 pub use upload::{Upload, UploadError, Uploaded};

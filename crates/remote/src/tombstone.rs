@@ -158,6 +158,39 @@ pub async fn delete_unreadable<E>(
     })
 }
 
+/// Keeps every creation up to `generation` from landing, unless one has landed (rule D7). It waits
+/// for the store however long that takes, and repeating it is harmless, however late.
+///
+/// A creation's PUT is on condition of the free name's index as it was read, so any other tombstone
+/// keeps it out. By rule D6 its order is then refused too.
+pub async fn fence_creations(store: &Store, tenant: &TenantName, generation: Generation) {
+    let (key, body) = (IndexKey { store, tenant }, encode_tombstone(tenant, generation));
+    let mut refused = None;
+    loop {
+        let found = key.read().await;
+        let is_open = match &found {
+            Found::Whole(_, Decoded::Tombstone { generation: stored, .. }) => *stored < generation,
+            // Objects without an index are a damaged tenant's, and a tombstone would have them purged.
+            Found::Missing => {
+                let prefix = keys::objects_of(tenant);
+                insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver)).await.is_empty()
+            }
+            Found::Whole(_, Decoded::Live(_)) | Found::Unreadable(..) => false,
+        };
+        if !is_open {
+            return;
+        }
+        let condition = found.condition();
+        if refused.as_ref() == Some(&condition) {
+            store.pause(u32::MAX).await;
+        }
+        if key.replace(&body, &condition).await.is_some() {
+            return;
+        }
+        refused = Some(condition);
+    }
+}
+
 /// Removes the objects, unfinished uploads and heat maps of every incarnation before the tombstone,
 /// however long that takes. A write that lands later is left to the next purge or sweep of the name.
 pub async fn purge(store: &Store, tombstone: &Tombstone) {

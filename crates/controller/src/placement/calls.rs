@@ -30,12 +30,18 @@ pub(crate) enum Action {
     Detach,
     Delete(Incarnation),
     ForceDelete(Option<Incarnation>),
-    Purge { left: u8 },
-    Inspect,
+    Purge {
+        left: u8,
+    },
+    /// With `fence`, a creation in the call's generation or an earlier one is kept out first.
+    Inspect {
+        fence: bool,
+    },
 }
 
 impl Placement {
     /// Takes a create away from a server that is not well, unless the user chose that server.
+    /// Such a create waits for the server to be failed over.
     pub(crate) fn hand_over_if_stuck(&mut self, name: &TenantName, now: Instant) {
         if let Some(record @ TenantRecord { life: Life::Creating(_), pin: None, .. }) =
             self.record(name)
@@ -75,22 +81,24 @@ impl Placement {
             let server = own.or_else(|| self.roster.helpers(now).next()).unwrap_or(record.server);
             call(action, server, record.generation)
         };
+        let former = record.former.iter().find(|(id, _)| self.roster.may_take_calls(*id, now));
+        // No attach of a damaged index may ever succeed, and a drain waits for the detach.
+        let is_due = matches!(record.life, Life::Attached(_) | Life::Deleted)
+            || self.index_damage(name).is_some();
+        if let Some(&(server, generation)) = former.filter(|_| is_due) {
+            return call(Action::Detach, server, generation);
+        }
         match record.life {
             Life::Creating(_) | Life::Attaching(_) => {
                 call(Action::Attach(intent(record)?), record.server, record.generation)
             }
             Life::Deleting(meant) => call(Action::Delete(meant), record.server, record.generation),
             Life::ForceDeleting(meant) => of_anyone(Action::ForceDelete(meant)),
-            Life::Unknown => of_anyone(Action::Inspect),
-            Life::Attached(_) | Life::Deleted => {
-                match record.former.iter().find(|(id, _)| self.roster.is_in_touch(*id, now)) {
-                    Some(&(server, generation)) => call(Action::Detach, server, generation),
-                    None if self.needs_purge(name, record) => {
-                        of_anyone(Action::Purge { left: record.purges })
-                    }
-                    None => None,
-                }
+            Life::Unknown => of_anyone(Action::Inspect { fence: self.interrupted.contains(name) }),
+            Life::Attached(_) | Life::Deleted if self.needs_purge(name, record) => {
+                of_anyone(Action::Purge { left: record.purges })
             }
+            Life::Attached(_) | Life::Deleted => None,
         }
     }
 
@@ -124,7 +132,7 @@ impl Placement {
 
             (Action::Delete(_), Life::Deleting(_), Some(outcome))
             | (Action::ForceDelete(_), Life::ForceDeleting(_), Some(outcome))
-            | (Action::Inspect, Life::Unknown, Some(outcome)) => match outcome {
+            | (Action::Inspect { .. }, Life::Unknown, Some(outcome)) => match outcome {
                 Outcome::Deleted { stored } => {
                     release(&mut record);
                     (record.life, record.purges) = (Life::Deleted, PURGES);

@@ -11,12 +11,23 @@ impl Placement {
     /// Wants a server without tenants. That is refused if they, or the next new one, would have
     /// nowhere to go.
     pub(crate) fn drain(&mut self, id: ServerId) -> Result<(), Error> {
-        self.empty(id, false)
+        self.empty(id, false)?;
+        self.roster.set_leaving(id, false);
+        Ok(())
     }
 
     /// Begins a removal. Even the last server may go, if it has no tenants.
     pub(crate) fn dismiss(&mut self, id: ServerId) -> Result<(), Error> {
-        self.empty(id, self.roster.burden(id).tenants == 0)
+        self.empty(id, self.roster.burden(id).tenants == 0)?;
+        self.roster.set_leaving(id, true);
+        Ok(())
+    }
+
+    /// Forgets the dismissed servers that are drained, whether or not anybody still waits for that.
+    pub(crate) fn finish_removals(&mut self, now: Instant) {
+        for id in self.roster.leaving() {
+            _ = self.remove_if_drained(id, now);
+        }
     }
 
     fn empty(&mut self, id: ServerId, may_be_last: bool) -> Result<(), Error> {
@@ -32,7 +43,8 @@ impl Placement {
     }
 
     /// Whether a server may be stopped: its tenants are served elsewhere, and it has let go of them,
-    /// which is what sends their clients on.
+    /// which is what sends their clients on. The records may be old, so one that is in touch must
+    /// have told this leader what it holds.
     pub(crate) fn is_drained(&self, id: ServerId, now: Instant) -> Result<bool, Error> {
         if self.roster.duty(id).is_some_and(|duty| duty != Duty::Draining) {
             return Err(Error::conflict(format!(
@@ -41,8 +53,9 @@ impl Placement {
         }
         let must_let_go = |record: &TenantRecord| record.former.iter().any(|&(it, _)| it == id);
         let mut unfinished = self.unfinished().filter_map(|name| self.record(name));
+        let mut may_hold_any = || !self.roster.has_registered(id) || unfinished.any(must_let_go);
         Ok(self.roster.burden(id).tenants == 0
-            && !(self.roster.is_in_touch(id, now) && unfinished.any(must_let_go)))
+            && !(self.roster.is_in_touch(id, now) && may_hold_any()))
     }
 
     /// Wants a server to have its share now, and the tenants that are pinned to it.

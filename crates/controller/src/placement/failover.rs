@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use tokio::time::Instant;
 
 use super::Placement;
-use crate::records::Life;
 use crate::weight::Weight;
 
 const BATCH: usize = 1024;
@@ -24,8 +23,6 @@ impl Placement {
         let failed = self.roster.failed(now);
         let mut stranded: Vec<_> =
             failed.keys().filter_map(|id| self.owned.get(id)).flatten().collect();
-        // A tenant that does not exist yet has nobody to serve, and its user chose the server.
-        stranded.retain(|(name, _)| !matches!(self.tenants[*name].life, Life::Creating(_)));
         stranded.sort_by_key(|&(_, &weight)| Reverse(weight));
         let batch = stranded.into_iter().take(BATCH).map(|(name, &weight)| (name.clone(), weight));
         let batch: Vec<_> = batch.collect();

@@ -25,16 +25,21 @@ impl Placement {
     }
 
     /// Why the name's index cannot be read, if that is what stopped the last call for it.
-    pub(super) fn index_damage(&self, name: &TenantName) -> Option<&Error> {
+    pub(crate) fn index_damage(&self, name: &TenantName) -> Option<&Error> {
         self.unfinished.get(name)?.as_ref().filter(|failure| failure.code == ErrorCode::Corrupt)
     }
 
     /// Takes a server's word for a tenant, unless the record is as new.
+    ///
+    /// A generation on record may never have reached the index, and may since have been given to a
+    /// later tenant of the name. The server's has reached it, so the server knows whose it is.
     pub(super) fn believe(&mut self, server: ServerId, held: &Held) {
         let &Held { ref tenant, incarnation, generation } = held;
         let mut record = self.record(tenant).cloned().unwrap_or(TenantRecord::blank(server));
         let is_its_own = record.server == server && record.life.is_wanted();
-        if generation > record.generation {
+        let is_of_another =
+            matches!(record.life, Life::Attaching(it) | Life::Attached(it) if it != incarnation);
+        if generation > record.generation || generation == record.generation && is_of_another {
             if !is_its_own {
                 release(&mut record);
             }

@@ -210,7 +210,11 @@ impl Bucket {
                 self.objects.retain(|&incarnation| Some(incarnation) == self.tenant);
                 return None;
             }
-            Action::Inspect | Action::ForceDelete(_) => self.inspect(),
+            Action::Inspect { fence: true } if self.tenant.is_none() => {
+                self.generation = stored.max(call.generation);
+                self.inspect()
+            }
+            Action::Inspect { .. } | Action::ForceDelete(_) => self.inspect(),
             Action::Delete(meant) if self.tenant != Some(meant) => self.inspect(),
             Action::Delete(_) if call.generation != stored => Outcome::Superseded { stored },
             Action::Delete(_) => {

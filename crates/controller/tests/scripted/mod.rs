@@ -4,6 +4,7 @@
 
 mod claims;
 mod lifecycle;
+mod refusals;
 mod requests;
 pub mod rig;
 mod saving;

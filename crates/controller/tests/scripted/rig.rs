@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use tidewell_access::serving::ServerKeys;
 use tidewell_controller::{Records, RunError, Standing, Storage, StorageError, Timing, serve};
 use tidewell_net::Network;
-use tidewell_protocol::control::{ATTACH_PATH, CENSUS_PATH, Census, REGISTER_PATH};
+use tidewell_protocol::control::{ATTACH_PATH, CENSUS_PATH, Census, PROBE_PATH, REGISTER_PATH};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -182,7 +182,7 @@ impl Rig {
         let (sender, requests) = mpsc::channel(1024);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
-        let router = routes.route("/healthz", get("ok")).fallback(pass_to_test).with_state(sender);
+        let router = routes.route(PROBE_PATH, get("ok")).fallback(pass_to_test).with_state(sender);
         tokio::spawn(axum::serve(listener, router).into_future());
         let server = Server { id, url, requests };
         assert_eq!(self.register(&server, 1).await.unwrap().status, 200);
@@ -218,6 +218,11 @@ impl Request {
     pub fn refuse(self, message: &str) {
         let body = json!({"code": "unavailable", "retryable": true, "message": message});
         _ = self.reply.send((StatusCode::SERVICE_UNAVAILABLE, Json(body)));
+    }
+
+    pub fn refuse_token(self) {
+        let body = json!({"code": "unauthorized", "retryable": false, "message": "it has expired"});
+        _ = self.reply.send((StatusCode::UNAUTHORIZED, Json(body)));
     }
 }
 

@@ -55,11 +55,13 @@ pub(super) struct Leader {
     pub(super) is_confirmed: bool,
     /// The order to delete whose answer it is waiting for.
     pub(super) awaited: Option<usize>,
+    /// Whether an earlier leader's order may still create the name.
+    is_interrupted: bool,
 }
 
 impl Leader {
     pub(super) fn starting_on(record: Record) -> Leader {
-        Leader { record, is_confirmed: false, awaited: None }
+        Leader { record, is_confirmed: false, awaited: None, is_interrupted: false }
     }
 
     pub(super) fn has_a_confirmed_route(&self) -> bool {
@@ -106,7 +108,14 @@ impl Cluster {
         self.leader.awaited = self.give(Task::Force, Progress::Taken);
     }
 
+    /// Whether the name is free, and an interrupted creation has yet to be kept out.
+    pub(super) fn awaits_fence(&self) -> bool {
+        let Leader { record, is_interrupted, .. } = self.leader;
+        is_interrupted && self.index.is_free_below(record.generation)
+    }
+
     pub(super) fn inspect(&mut self, rules: &Requests) {
+        self.leader.is_interrupted = false;
         match self.index {
             Index::Tombstone { generation } => self.note_tombstone(generation),
             Index::Live { incarnation, generation, .. } => {
@@ -118,6 +127,7 @@ impl Cluster {
     }
 
     pub(super) fn note_tombstone(&mut self, stored: u8) {
+        self.may_create &= self.has_lost_records;
         let Record { generation, seen, .. } = self.leader.record;
         let (generation, seen) = (generation.max(stored), seen.max(stored));
         self.leader =
@@ -152,10 +162,17 @@ impl Cluster {
         record.reissue(stored);
     }
 
-    pub(super) fn restart_on(&mut self, record: Record) {
+    pub(super) fn restart_on(&mut self, record: Record, rules: &Requests) {
         self.used[RESTARTS] += 1;
         self.orders.iter_mut().for_each(|order| order.is_of_this_term = false);
         self.leader = Leader::starting_on(record);
+        if record.life == Life::Unknown
+            && record.generation > record.seen
+            && !rules.has(RequestFlaw::DeniesAnInterruptedCreation)
+        {
+            self.leader.is_interrupted = true;
+            self.give(Task::Fence, Progress::Taken);
+        }
         // Only a flaw saves a deletion, and the new leader then orders it again.
         self.order_deletion();
     }

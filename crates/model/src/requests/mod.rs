@@ -1,4 +1,4 @@
-//! A model of rules D1 to D6: how requests to create and to delete one name reach its index, while
+//! A model of rules D1 to D7: how requests to create and to delete one name reach its index, while
 //! the controller restarts on its records, on none, or on a backup.
 //!
 //! It has no layers and no commits, which the model of the index covers. An order may be carried
@@ -57,6 +57,8 @@ pub enum RequestFlaw {
     ForcesWithoutItsLeader,
     /// D6: a creation replaces any tombstone of a lower generation.
     CreatesOverAnyTombstone,
+    /// D7: a name whose creation was interrupted is denied without a fence.
+    DeniesAnInterruptedCreation,
 }
 
 /// Something that holds in every state.
@@ -64,7 +66,8 @@ pub enum RequestFlaw {
 pub enum RequestPromise {
     /// An owner's tombstone lands only if a user has asked for it since the last confirmed route.
     ConfirmedRoutesEndDeletions,
-    /// A tenant is made only if a user has asked for one since the last tombstone.
+    /// A tenant is made only if a user has asked for one since the last deletion, and since the
+    /// name was last denied from records that were never lost.
     DeletedNamesStayDeleted,
     /// A forced tombstone replaces only an unreadable index, of a tenant that it was asked for.
     ForceSparesOthers,
@@ -94,6 +97,7 @@ pub struct Cluster {
     may_create: bool,
     may_delete: bool,
     may_force: Option<u8>,
+    has_lost_records: bool,
     broken: Option<RequestPromise>,
 }
 
@@ -163,6 +167,7 @@ impl Model for Requests {
             may_create: false,
             may_delete: false,
             may_force: None,
+            has_lost_records: false,
             broken: None,
         }]
     }
@@ -173,7 +178,8 @@ impl Model for Requests {
         let mut offer = |step, is_possible: bool| steps.extend(is_possible.then_some(step));
         let life = leader.record.life;
         let attaches = orders.iter().filter(|it| matches!(it.task, Task::Attach { .. })).count();
-        let may_order_deletion = orders.len() - attaches < self.deletions.into();
+        let deletions = orders.iter().filter(|it| it.task.is_deletion()).count();
+        let may_order_deletion = deletions < self.deletions.into();
         let needs_attach = matches!(life, Life::Creating | Life::Attaching(_));
         let has_owner = !matches!(life, Life::Unknown | Life::Deleted | Life::ForceDeleting);
         let may_restart = used[RESTARTS] < self.restarts;
@@ -183,7 +189,7 @@ impl Model for Requests {
         offer(UserDeletes, is_served && may_order_deletion);
         let is_stuck = needs_attach || life == Life::Unknown;
         offer(UserForces, is_stuck && index.is_unreadable() && may_order_deletion);
-        offer(Inspects, life == Life::Unknown && !index.is_unreadable());
+        offer(Inspects, life == Life::Unknown && !index.is_unreadable() && !cluster.awaits_fence());
         let is_unordered = leader.record.owner.is_none();
         offer(OrdersAnAttach, needs_attach && is_unordered && attaches < self.attaches.into());
         offer(FailsOver, has_owner && used[FAILOVERS] < self.failovers);
@@ -207,7 +213,7 @@ impl Model for Requests {
             offer(BeginsDeleting(at), cluster.may_begin_deleting(order));
             offer(ReadsTheIndex(at), order.progress == Progress::Taken);
             offer(PutLands(at), order.may_land(*index, self));
-            let is_buried = !is_attach && order.progress == Progress::Done;
+            let is_buried = order.task.is_deletion() && order.progress == Progress::Done;
             offer(HearsOfTheTombstone(at), is_buried && leader.awaited == Some(at));
         }
     }
@@ -216,6 +222,7 @@ impl Model for Requests {
         use RequestStep::*;
         let mut next = cluster.clone();
         let saved = cluster.leader.record.as_saved(self);
+        next.has_lost_records |= matches!(step, RestartsEmpty | Restores(_));
         match step {
             UserCreates => next.create(),
             UserDeletes => next.delete(),
@@ -225,9 +232,9 @@ impl Model for Requests {
             FailsOver => next.fail_over(self),
             HearsOfTheTombstone(at) => next.note_tombstone(cluster.orders[at].tombstone()),
             BacksUp => next.backups.push(saved),
-            Restarts => next.restart_on(saved),
-            RestartsEmpty => next.restart_on(Record::default()),
-            Restores(backup) => next.restart_on(cluster.backups[backup]),
+            Restarts => next.restart_on(saved, self),
+            RestartsEmpty => next.restart_on(Record::default(), self),
+            Restores(backup) => next.restart_on(cluster.backups[backup], self),
             Registers(at) => next.register(at, self),
             ChecksTheIndex(_) => next.leader.is_confirmed = true,
             BeginsDeleting(at) => next.begin_deleting(at, self),
@@ -263,10 +270,11 @@ impl Model for Requests {
                 "a route is confirmed while a tombstone is on its way",
                 |_, it: &Cluster| {
                     let is_on_its_way = |order: &Order| {
-                        matches!(
-                            order.progress,
-                            Progress::Sent { body: Index::Tombstone { .. }, .. }
-                        )
+                        order.task.is_deletion()
+                            && matches!(
+                                order.progress,
+                                Progress::Sent { body: Index::Tombstone { .. }, .. }
+                            )
                     };
                     it.orders.iter().any(is_on_its_way) && it.leader.has_a_confirmed_route()
                 },
@@ -285,6 +293,6 @@ impl Cluster {
     /// The orders whose tombstones have landed.
     fn tombstones(&self) -> impl Iterator<Item = &Order> {
         let done = self.orders.iter().filter(|order| order.progress == Progress::Done);
-        done.filter(|order| !matches!(order.task, Task::Attach { .. }))
+        done.filter(|order| order.task.is_deletion())
     }
 }

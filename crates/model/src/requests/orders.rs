@@ -29,6 +29,10 @@ impl Index {
         if let Index::Live { incarnation, .. } = self { Some(incarnation) } else { None }
     }
 
+    pub(super) fn is_free_below(self, limit: u8) -> bool {
+        matches!(self, Index::Tombstone { generation } if generation < limit)
+    }
+
     pub(super) fn is_unreadable(self) -> bool {
         matches!(self, Index::Live { is_readable: false, .. })
     }
@@ -51,6 +55,14 @@ pub(super) enum Task {
         owner: usize,
     },
     Force,
+    /// Keeps out the creations up to the order's generation.
+    Fence,
+}
+
+impl Task {
+    pub(super) fn is_deletion(self) -> bool {
+        matches!(self, Task::Delete { .. } | Task::Force)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -139,6 +151,9 @@ impl Cluster {
             {
                 tombstone(order.generation)
             }
+            (Task::Fence, _) if condition.is_free_below(order.generation) => {
+                tombstone(order.generation)
+            }
             _ => None,
         };
         self.orders[at].progress =
@@ -180,6 +195,8 @@ impl Cluster {
                 self.may_create || replaced.incarnation().is_some(),
                 RequestPromise::DeletedNamesStayDeleted,
             ),
+            // Its condition is a tombstone, so it deletes nothing.
+            Task::Fence => return,
             Task::Delete { .. } => (self.may_delete, RequestPromise::ConfirmedRoutesEndDeletions),
             Task::Force => (
                 replaced.is_unreadable() && replaced.incarnation() == self.may_force,

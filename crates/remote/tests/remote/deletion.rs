@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewell_remote::testing::{Kind, TestBucket};
 use tidewell_remote::{
     AttachError, CommitError, DeleteError, Deleter, Edit, Expect, Store, Tombstone, attach,
-    delete_tenant, delete_unreadable, purge, purge_dead,
+    delete_tenant, delete_unreadable, fence_creations, purge, purge_dead,
 };
 use tidewell_types::{Generation, Incarnation};
 use tokio_util::sync::CancellationToken;
@@ -172,6 +172,21 @@ async fn a_creation_does_not_replace_a_tombstone_that_its_sender_never_saw() {
     };
     assert_eq!(create(1).await, Err(AttachError::Deleted { stored: Generation(2) }));
     assert_eq!(create(2).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_against_creations_spares_a_tenant_even_if_its_index_is_unreadable_or_gone() {
+    let bucket = TestBucket::new(1);
+    let (store, name) = (bucket.store(), tenant());
+    Owner::attach(store.clone(), 1).await.flush(1).await;
+    for index in [bucket.object("indexes/t"), Some("garbage".into()), None] {
+        match index.clone() {
+            Some(bytes) => bucket.plant("indexes/t", bytes),
+            None => bucket.lose("indexes/t"),
+        }
+        fence_creations(&store, &name, Generation(9)).await;
+        assert_eq!(bucket.object("indexes/t"), index);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,11 +8,13 @@ use axum::body::Body;
 use axum::extract::State;
 use parking_lot::MutexGuard;
 use tidewell_protocol::control::{
-    Attach, Census, Delete, Detach, ForceDelete, Outcome, PublishHeat, Subject, WARM_LIMIT, Warm,
+    Attach, Census, Delete, Detach, ForceDelete, Inspect, Outcome, PublishHeat, Subject,
+    WARM_LIMIT, Warm,
 };
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_remote::{
-    DeleteError, Identity, Tombstone, delete_tenant, delete_unreadable, identify, purge_dead,
+    DeleteError, Identity, Tombstone, delete_tenant, delete_unreadable, fence_creations, identify,
+    purge_dead,
 };
 use tidewell_tenant::{AttachFailure, Loss};
 use tidewell_types::{Error, ErrorCode, Generation, TenantName};
@@ -137,7 +139,11 @@ pub async fn purge(State(server): Shared, body: Body) -> Result<Json<()>, Refusa
 }
 
 pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
-    let Subject { tenant } = parse_body(body, SMALL_BODY_BYTES).await?;
+    let Inspect { tenant, fence } = parse_body(body, SMALL_BODY_BYTES).await?;
+    if let Some(generation) = fence {
+        server.wait_until_registered(START_LIMIT).await?;
+        fence_creations(&server.store, &tenant, generation).await;
+    }
     let Identity { incarnation, generation: stored } =
         identify(&server.store, &tenant).await.map_err(Error::corrupt)?;
     Ok(Json(match incarnation {

@@ -21,7 +21,7 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use tidewell_protocol::control::{
     ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, FORCE_DELETE_PATH, INSPECT_PATH,
-    PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
+    PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
@@ -62,6 +62,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route(PUBLISH_HEAT_PATH, post(control::publish_heat))
         .route(WARM_PATH, post(control::warm))
         .route(PURGE_PATH, post(control::purge))
+        .route(PROBE_PATH, get("ok\n"))
         .route(INSPECT_PATH, post(control::inspect))
         .route(CENSUS_PATH, post(control::census))
         .route("/v1/status", get(status))

@@ -181,3 +181,21 @@ fn clients_can_have_their_tenant_moved_only_once_a_minute() {
     }
     assert_eq!(moves, 2);
 }
+
+#[test]
+fn a_drain_ends_although_a_tenant_cannot_be_attached_for_its_damaged_index() {
+    let (mut world, server) = (World::with_tenants(&[1, 0], false), ServerId(0));
+    world.placement.drain(server).unwrap();
+    let planned = Balancer::ordered_moves(&mut world.placement, world.now).remove(0);
+    assert!(world.placement.make(&planned, world.now));
+    let attach = world.next_call(&planned.tenant).unwrap();
+    world.placement.failed(&attach, Error::unavailable("the store is down"));
+    assert_eq!(world.next_call(&planned.tenant).as_ref(), Some(&attach));
+
+    world.placement.failed(&attach, Error::corrupt("the index is damaged"));
+    let detach = world.next_call(&planned.tenant).unwrap();
+    assert_eq!((detach.action, detach.run.server), (Action::Detach, server));
+    world.placement.answered(&detach, None, world.now);
+    assert_eq!(world.placement.is_drained(server, world.now), Ok(true));
+    assert_eq!(world.next_call(&planned.tenant), Some(attach));
+}

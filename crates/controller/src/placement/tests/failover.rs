@@ -284,3 +284,44 @@ fn a_client_is_not_heard_about_a_server_that_has_none_of_its_tenants() {
     }
     assert_eq!(world.counts(), [2, 2]);
 }
+
+#[test]
+fn a_creation_that_names_a_failed_server_is_finished_elsewhere_and_keeps_its_pin() {
+    let (mut world, tenant) = (World::new(2), name("a"));
+    world.pass(10, &[Dead, Well]);
+    world.create(&tenant, Some(0));
+    world.pass(1, &[Dead, Well]);
+    assert_eq!(world.attach(&tenant).run.server, ServerId(1));
+    assert_eq!(world.placement.record(&tenant).unwrap().pin, Some(ServerId(0)));
+}
+
+#[test]
+fn a_server_that_keeps_crashing_as_it_starts_loses_its_tenants_until_a_run_lasts() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    world.pass(10, &[Well; 2]);
+    let crash = |world: &mut World, boots: std::ops::Range<u64>| {
+        for boot in boots {
+            world.register(0, boot).unwrap();
+            world.pass(1, &[Well; 2]);
+        }
+    };
+    crash(&mut world, 1..4);
+    assert_eq!(world.counts(), [2, 2]);
+    crash(&mut world, 4..10);
+    world.create(&name("new"), None);
+    assert_eq!(world.counts(), [0, 5]);
+
+    world.pass(5, &[Well; 2]);
+    world.create(&name("newer"), None);
+    assert_eq!(world.counts(), [1, 5]);
+}
+
+#[test]
+fn a_server_that_serves_between_its_restarts_keeps_its_tenants() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    for boot in 1..20 {
+        world.pass(6, &[Well; 2]);
+        world.register(0, boot).unwrap();
+    }
+    assert_eq!(world.counts(), [2, 2]);
+}

@@ -277,3 +277,49 @@ fn a_claimed_tenant_whose_server_was_not_saved_is_not_denied_even_after_the_cens
     world.converge(&mut bucket);
     assert_eq!(world.placement.answer(&tenant).unwrap().route.generation, bucket.generation);
 }
+
+/// The record's generation never reached the index, and a later tenant of the name was given it too.
+#[test]
+fn a_holder_is_believed_about_which_tenant_has_the_generation_on_record() {
+    let (mut world, tenant) = (World::new(1), name("a"));
+    world.create(&tenant, None);
+    world.attach(&tenant);
+    (101..104).for_each(|boot| _ = world.register(0, boot).unwrap());
+    let backup = world.placement.take_changed();
+    world.restore(backup);
+
+    world.boots[0] = 200;
+    let assigned = world.claim(0, (4, 4));
+    assert_eq!(assigned[0].intent, Intent::Existing(Incarnation(4)));
+    world.placement.heartbeat(&Heartbeat { is_sure: true, ..world.plain_heartbeat(0) }, world.now);
+    let route = world.placement.served_route(&tenant).unwrap().unwrap();
+    assert_eq!((route.incarnation.0, route.generation.0), (4, 4));
+}
+
+#[test]
+fn a_server_is_not_called_drained_before_it_has_told_this_leader_what_it_holds() {
+    let (mut world, server) = (World::new(2), ServerId(0));
+    let backup = world.placement.take_changed();
+    world.restore(backup);
+    world.placement.drain(server).unwrap();
+    assert!(!world.heartbeat(0, 100, vec![]));
+    assert_eq!(world.placement.is_drained(server, world.now), Ok(false));
+    // One that is dead is not waited for.
+    assert_eq!(world.placement.is_drained(server, world.now + SILENCE), Ok(true));
+    world.claim(0, (1, 1));
+    assert_eq!(world.placement.is_drained(server, world.now), Ok(false));
+}
+
+#[test]
+fn a_tenant_on_a_server_that_old_records_call_removed_is_failed_over() {
+    use super::failover::Seems::{Dead, Well};
+    let (mut world, server) = (World::new(2), ServerId(0));
+    world.placement.dismiss(server).unwrap();
+    assert_eq!(world.placement.remove_if_drained(server, world.now), Ok(true));
+    let backup = world.placement.take_changed();
+    world.restore(backup);
+    world.register(1, 100).unwrap();
+    world.claim(0, (1, 1));
+    world.pass(10, &[Dead, Well]);
+    assert_eq!(world.owner("a"), 1);
+}

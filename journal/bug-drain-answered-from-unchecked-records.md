@@ -1,0 +1,24 @@
+# A drain was answered from records that nobody had checked
+
+## How it showed
+
+Just after the records were restored from a backup, a drain was answered with 0 tenants while the server was serving
+one.
+
+## The cause
+
+The drain counted the tenants on record. The server had not yet told the new leader what it held.
+
+## The fix
+
+A server that is in touch is drained only once it has registered with this leader. One that is out of touch is not
+waited for, as before.
+
+## The test
+
+`a_server_is_not_called_drained_before_it_has_told_this_leader_what_it_holds`, in `placement::tests::rebuild`.
+
+## What it cost
+
+Just after a change of leader, a drain or a removal waits for the server's registration, or for the 3 s after which it
+counts as silent.
