@@ -75,6 +75,10 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 ### Clocks and power cuts
 
 - [A power cut under `tidewell up` lost durable commits](bug-power-cut-under-up.md)
+- [One wrong clock erased history for good](bug-wrong-clock-erased-history.md)
+- [A wrong `Date` spoiled `lsn-at` for all earlier history](bug-wrong-date-spoiled-lsn-at.md)
+- [`lsn-at` gave a position that was not durable by then](bug-lsn-at-too-new.md)
+- [A time's offset from UTC was dropped](bug-utc-offset-dropped.md)
 
 ### Hostile clients
 

@@ -103,6 +103,13 @@ groups:
           summary: "The store accepted a write from {{ $labels.instance }} with a wrong checksum"
           description: "Uploads are hashed instead, and unless the store verifies that, it would keep a garbled one. See Checksums in docs/operations.md."
 
+      - alert: TidewellCommitsAreUndated
+        expr: increase(tidewell_store_undated_commits_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Commits on {{ $labels.instance }} get no time stamp"
+          description: "A clock is wrong, or was, so retention and lsn-at stand still. See Clocks in docs/operations.md."
+
   - name: tidewell-caches
     rules:
       - alert: TidewellColdReadsAreSlow

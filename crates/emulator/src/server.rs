@@ -8,7 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use axum::response::IntoResponse;
@@ -180,7 +180,12 @@ impl Front {
         }
         let task =
             self.tasks.spawn(shutdown.run_until_cancelled_owned(run(self.s3.clone(), request)));
-        task.await.ok().flatten().unwrap_or(Err(ConnectionCut))
+        let mut reply = task.await.ok().flatten().unwrap_or(Err(ConnectionCut))?;
+        // The `Date` that `hyper` would add is cached, and does not follow a clock that is set back.
+        if let Ok(date) = httpdate::fmt_http_date(SystemTime::now()).try_into() {
+            reply.headers_mut().insert(hyper::header::DATE, date);
+        }
+        Ok(reply)
     }
 }
 

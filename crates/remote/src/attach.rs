@@ -4,9 +4,11 @@
 //! still committing lasts one round trip however large the tenant is. The chunks are read
 //! afterwards, when the old owner can no longer drop any of them.
 
+use parking_lot::Mutex;
 use tidewell_layer::Namespace;
 use tidewell_types::{Generation, Incarnation, TenantName, TenantSettings};
 
+use crate::clock::Tenure;
 use crate::commit::Committer;
 use crate::index::{Decoded, Head, Root, encode_root};
 use crate::keys;
@@ -66,11 +68,15 @@ pub async fn attach(
     expect: Expect,
 ) -> Result<Committer, AttachError> {
     let key = IndexKey { store, tenant };
-    let attach = Attach { key, generation, nonce: store.nonce(), expect };
+    let attach = Attach { key, generation, nonce: store.nonce(), expect, tenure: Mutex::default() };
     let (version, root) = attach.fence().await?;
+    let tenure = attach
+        .tenure
+        .lock()
+        .map_or_else(|| Tenure::begin(store, root.head.timeline.last_seconds()), Tenure::renewed);
     loop {
         match key.load(root.clone(), Tries::ForEver).await {
-            Ok(index) => return Ok(Committer::new(store.clone(), index, version)),
+            Ok(index) => return Ok(Committer::new(store.clone(), index, version, tenure)),
             // A still newer owner may have dropped the chunk, which is no corruption.
             Err(IndexError::Corrupt(corruption)) => {
                 attach.decide(key.read().await)?;
@@ -86,6 +92,8 @@ struct Attach<'a> {
     generation: Generation,
     nonce: u128,
     expect: Expect,
+    /// By the stamps in the root that the last proposal replaces.
+    tenure: Mutex<Option<Tenure>>,
 }
 
 enum Step {
@@ -118,12 +126,17 @@ impl Attach<'_> {
     }
 
     fn decide(&self, found: Found<Decoded>) -> Result<Step, AttachError> {
-        let Attach { key, generation, nonce, expect } = *self;
+        let Attach { key, generation, nonce, expect, .. } = *self;
         let create = |settings| {
             let (tenant, incarnation) = (key.tenant.clone(), Incarnation(generation.0));
-            let seconds = key.store.stamp_seconds();
+            let seconds = key.store.creation_seconds();
             let head = Head::first(Namespace { tenant, incarnation }, nonce, settings, seconds);
-            Ok(Step::Propose(Root { head, chunks: Vec::new(), top: Vec::new() }))
+            Ok(Step::Propose(Root {
+                head,
+                chunks: Vec::new(),
+                top: Vec::new(),
+                modified_seconds: None,
+            }))
         };
         if let (Found::Missing, Expect::Create { settings, .. }) = (&found, expect) {
             return create(settings);
@@ -149,7 +162,11 @@ impl Attach<'_> {
             (Decoded::Tombstone { .. }, Expect::Create { settings, .. }) => create(settings),
             (Decoded::Live(root), _) => {
                 let sequence = root.head.sequence.wrapping_add(1);
-                let head = Head { generation, nonce, sequence, ..root.head };
+                let mut head = Head { generation, nonce, sequence, ..root.head };
+                let tenure = Tenure::begin(key.store, head.timeline.last_seconds());
+                let (now, durable) = (tenure.stamp_time(key.store), head.durable().lsn);
+                head.timeline.inherit(now, root.modified_seconds, durable);
+                *self.tenure.lock() = Some(tenure);
                 Ok(Step::Propose(Root { head, ..root }))
             }
         }

@@ -14,6 +14,7 @@ use tidewell_layer::{Layer, Stratum};
 use tidewell_types::{Generation, Lsn, Mark, TenantSettings};
 use tokio::time::Instant;
 
+use crate::clock::Tenure;
 use crate::index::{Change, Decoded, ImageUses, Index, Plan, Rejection, encode_root, plan};
 use crate::keys;
 use crate::ledger::{Ledger, Names, NewObject};
@@ -114,6 +115,8 @@ pub struct Committer {
     unreported: Dropped,
     ended: Option<CommitError>,
     streak: Streak,
+    tenure: Tenure,
+    has_warned_of_clocks: bool,
 }
 
 struct Proposal {
@@ -124,8 +127,8 @@ struct Proposal {
 }
 
 impl Committer {
-    pub(crate) fn new(store: Store, index: Index, version: Version) -> Committer {
-        let index = Arc::new(index);
+    pub(crate) fn new(store: Store, index: Index, version: Version, tenure: Tenure) -> Committer {
+        let index = Arc::new(index.held(tenure));
         Committer {
             store,
             version,
@@ -136,6 +139,8 @@ impl Committer {
             unreported: Dropped::NOTHING,
             ended: None,
             streak: Streak { commits: 0, gap_ends: Instant::now() },
+            tenure,
+            has_warned_of_clocks: false,
         }
     }
 
@@ -182,7 +187,7 @@ impl Committer {
             marks: &edit.marks,
             horizon: edit.horizon,
             settings: edit.settings,
-            now_seconds: self.store.stamp_seconds(),
+            now: self.tenure.stamp_time(&self.store),
         };
         let (names, mut claims) = (self.names(), Vec::new());
         let plan = plan(&self.index, &self.image_uses, &change, || {
@@ -214,7 +219,7 @@ impl Committer {
         let Some(proposal) = self.open.take() else { return Ok(()) };
         self.version = outcome.inspect_err(|error| self.ended = Some(error.clone()))?;
         let Proposal { plan, claims, .. } = *proposal;
-        self.index = Arc::new(plan.index);
+        self.index = Arc::new(self.dated(plan.index));
         self.image_uses.update(plan.image_uses);
         self.store.pins().watch(&plan.dropped_layers);
         self.ledger.confirm(self.index.clone(), &claims);
@@ -223,6 +228,19 @@ impl Committer {
         self.unreported.layers.extend(plan.dropped_layers.into_iter().filter(ours));
         self.unreported.chunks.extend(plan.dropped_chunks);
         Ok(())
+    }
+
+    /// Stamps an index whose commit has just been confirmed, which no proposal can do for itself.
+    fn dated(&mut self, index: Index) -> Index {
+        let now = self.tenure.stamp_time(&self.store);
+        if now.is_none() && self.tenure.meets_a_wrong_clock(&self.store) {
+            self.store.note_undated_commit();
+            if !std::mem::replace(&mut self.has_warned_of_clocks, true) {
+                let tenant = &index.namespace().tenant;
+                tracing::warn!(%tenant, "a commit got no time stamp: a clock is wrong, or was");
+            }
+        }
+        index.held(self.tenure).confirmed(now)
     }
 }
 

@@ -91,7 +91,7 @@ pub async fn read_heat(
 ) -> Result<(HeatVersion, HeatMap), ReadError> {
     let key = keys::heat(namespace);
     let request = request(Operation::Get, namespace, &key);
-    let decode = |body: &[u8]| decode(body, store.stamp_seconds());
+    let decode = |body: &[u8]| decode(body, store.latest_wall_seconds());
     let found = store.get_decoded(request, MOST_BYTES, decode).await?;
     let version = HeatVersion(found.condition());
     match found {
@@ -110,7 +110,8 @@ pub async fn write_heat(
     zones: Vec<(Zone, u64)>,
     over: &HeatVersion,
 ) -> Result<HeatVersion, HeatNotWritten> {
-    let (key, body) = (keys::heat(namespace), encode(generation, store.stamp_seconds(), zones));
+    let (key, body) =
+        (keys::heat(namespace), encode(generation, store.latest_wall_seconds(), zones));
     let payload = Payload::from(body);
     let put = || store.bucket().put(&key, payload.clone(), over.0.clone());
     let request = Request { bytes: payload.bytes(), ..request(Operation::Put, namespace, &key) };

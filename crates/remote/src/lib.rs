@@ -30,6 +30,7 @@ mod upload;
 
 pub use attach::{AttachError, Expect, attach};
 pub use census::{Identity, census, identify};
+pub use clock::Dating;
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
 pub use deleter::{Deleter, Deletion};
 pub use heat::{HeatMap, HeatNotWritten, HeatVersion, MOST_ZONES, Zone, read_heat, write_heat};

@@ -158,13 +158,16 @@ impl<'a> IndexKey<'a> {
     }
 
     pub(crate) async fn try_read(self, tries: Tries) -> Result<Found<Decoded>, ReadError> {
-        let decode = |body: &[u8]| match decode_root(body)? {
+        let decode = |body: &[u8], modified_seconds| match decode_root(body)? {
+            Decoded::Live(root) if root.head.namespace.tenant == *self.tenant => {
+                Ok(Decoded::Live(Root { modified_seconds, ..root }))
+            }
             decoded if decoded.tenant() == self.tenant => Ok(decoded),
             _ => Err(Malformed("it is another tenant's index")),
         };
         let key = keys::index(self.tenant);
         let request = self.request(Operation::Get, &key, USUAL_ROOT_BYTES, tries);
-        self.store.get_decoded(request, MOST_ROOT_BYTES, decode).await
+        self.store.get_dated(request, MOST_ROOT_BYTES, decode).await
     }
 
     /// Sends a root until the store either takes it or says that `condition` does not hold.
@@ -180,7 +183,7 @@ impl<'a> IndexKey<'a> {
 
     /// Reads the chunks that `root` names, and checks the whole.
     pub(crate) async fn load(self, root: Root, tries: Tries) -> Result<Index, IndexError> {
-        let Root { head, chunks, top } = root;
+        let Root { head, chunks, top, .. } = root;
         let chunks = futures::stream::iter(chunks).map(|stored| self.load_chunk(stored, tries));
         let chunks = chunks.buffered(CHUNKS_IN_FLIGHT).try_collect().await?;
         let index = LayerMap::assemble(chunks, top).and_then(|map| Index::new(head, map));

@@ -72,6 +72,10 @@ pub struct Config {
     /// Runs even on a store that verifies no upload, where one that is garbled loses durable data
     #[arg(long, env = "TIDEWELL_ACCEPT_UNVERIFIED_UPLOADS")]
     pub accept_unverified_uploads: bool,
+    /// Vouch for the clocks, and drop time stamps that are later than now. With clocks that are
+    /// behind, history then expires early
+    #[arg(long)]
+    pub drop_future_stamps: bool,
     /// Its keys.
     #[command(flatten)]
     pub access: AccessConfig,

@@ -142,6 +142,7 @@ fn this_machine(
     let affordable = open_files.min(u64::from(config.memory_mb).max(512));
     let mut options = StoreOptions::new(boot).with_open_files(affordable);
     options.link_bytes_per_second = config.link_bytes_per_second();
+    options.drops_future_stamps = config.drop_future_stamps;
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
     options.accept_unverified_uploads = config.accept_unverified_uploads;
     let layers = config.layers_directory();

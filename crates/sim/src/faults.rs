@@ -146,8 +146,6 @@ pub struct Nemesis {
     set: usize,
     backups: Vec<etcd::Data>,
     old_disks: Vec<disk::Copy>,
-    /// Retention survives wrong clocks on the servers or a wrong one in the store, but not both.
-    store_clock_is_wrong: bool,
 }
 
 impl Nemesis {
@@ -158,7 +156,6 @@ impl Nemesis {
             set: 0,
             backups: vec![etcd::Data::default()],
             old_disks: vec![disk::Copy::default()],
-            store_clock_is_wrong: chance(0.3),
         };
         if chance(0.02) {
             count("fault: store: conditions ignored at the start");
@@ -211,6 +208,9 @@ impl Nemesis {
 
     fn pause(&mut self, host: Host, cluster: &mut Cluster, clock_runs: bool) {
         trace!("{host:?} is paused");
+        if !clock_runs {
+            model::clocks::suspended();
+        }
         cluster.machines.pause(host);
         self.undo_later(move |cluster| cluster.machines.resume(host, clock_runs));
     }
@@ -314,16 +314,27 @@ impl Nemesis {
         restore_etcd(cluster, during);
     }
 
+    /// Strikes one server, the store, or everything at once, as a bad source of time does.
     fn jump_a_clock(&mut self, cluster: &mut Cluster) {
         let skew = dice::scale(1 << 28) as i64 * one_of(&[-1, 1]);
-        trace!("by {skew} s; the store's: {}", self.store_clock_is_wrong);
-        if self.store_clock_is_wrong {
-            store::with(|store| store.clock_skew = skew);
-            return self.undo_later(|_| store::with(|store| store.clock_skew = 0));
-        }
-        let clock = cluster.node(cluster.plan.any_server()).clock_skew.clone();
-        clock.store(skew, Relaxed);
-        self.undo_later(move |_| clock.store(0, Relaxed));
+        let all = Vec::from_iter((0..cluster.plan.servers).map(Host::Server));
+        let (what, servers, strikes_the_store) = match number(0..3) {
+            0 => ("a server's", vec![cluster.plan.any_server()], false),
+            1 => ("the store's", Vec::new(), true),
+            _ => ("every", all, true),
+        };
+        trace!("{what} by {skew} s");
+        count(&format!("fault: {what} clock was {}", if skew < 0 { "behind" } else { "ahead" }));
+        model::clocks::stepped(if strikes_the_store { skew } else { 0 });
+        let clocks = Vec::from_iter(servers.iter().map(|&it| cluster.node(it).clock_skew.clone()));
+        let set = move |skew| {
+            clocks.iter().for_each(|clock| clock.store(skew, Relaxed));
+            if strikes_the_store {
+                store::with(|store| store.contents.clock_skew = skew);
+            }
+        };
+        set(skew);
+        self.undo_later(move |_| set(0));
     }
 }
 

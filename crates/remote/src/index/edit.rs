@@ -14,6 +14,7 @@ use super::format::{decode_chunk, encode_chunk};
 use super::layout::{Run, arrange};
 use super::map::{Chunk, ChunkRef, LayerMap, check_run, place};
 use super::snapshot::{Head, Index, RECENT_MARKS};
+use super::timeline::StampTime;
 
 /// The rule that an edit breaks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,8 +49,8 @@ pub(crate) struct Change<'a> {
     pub(crate) marks: &'a [Mark],
     pub(crate) horizon: Option<Lsn>,
     pub(crate) settings: Option<TenantSettings>,
-    /// A time that has certainly not been passed.
-    pub(crate) now_seconds: u64,
+    /// When it is proposed, if the clocks can be trusted.
+    pub(crate) now: Option<StampTime>,
 }
 
 /// The next index, and what it takes to get there.
@@ -153,7 +154,7 @@ fn next_head(head: &Head, change: &Change<'_>) -> Result<Head, Rejection> {
     next.sequence = head.sequence.wrapping_add(1);
     next.horizon = head.horizon.max(change.horizon.unwrap_or_default());
     next.settings = change.settings.unwrap_or(head.settings);
-    next.timeline.stamp(change.now_seconds, next.durable().lsn, next.horizon);
+    next.timeline.propose(change.now, next.durable().lsn, next.horizon);
     Ok(next)
 }
 

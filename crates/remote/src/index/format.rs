@@ -29,6 +29,8 @@ pub(crate) struct Root {
     pub(crate) head: Head,
     pub(crate) chunks: Vec<ChunkRef>,
     pub(crate) top: Vec<Stratum>,
+    /// When the store wrote it, by the store's clock, if it was read from there.
+    pub(crate) modified_seconds: Option<u64>,
 }
 
 /// What the key of an index can hold.
@@ -209,9 +211,10 @@ fn put_head(out: &mut Vec<u8>, head: &Head) {
         put_step(out, &mut lsn, mark.lsn.0);
         out.extend_from_slice(&mark.digest.0.to_le_bytes());
     }
-    put_varint(out, head.timeline.stamps().len() as u64);
+    let stamps = head.timeline.stored();
+    put_varint(out, stamps.len() as u64);
     let (mut seconds, mut lsn) = (0, 0);
-    for stamp in head.timeline.stamps() {
+    for stamp in stamps {
         put_step(out, &mut seconds, stamp.seconds);
         put_step(out, &mut lsn, stamp.lsn.0);
     }
@@ -281,7 +284,7 @@ pub(crate) fn decode_root(body: &[u8]) -> Result<Decoded, Malformed> {
                 let name = object_name(fields, &head.namespace)?;
                 Ok(ChunkRef { name, bytes: fields.varint()?, checksum: fields.u32()? })
             })?;
-            Decoded::Live(Root { head, chunks, top: strata(&mut fields)? })
+            Decoded::Live(Root { head, chunks, top: strata(&mut fields)?, modified_seconds: None })
         }
         TOMBSTONE => {
             let tenant = tenant(&mut fields)?;

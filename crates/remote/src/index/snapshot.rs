@@ -6,7 +6,8 @@ use tidewell_layer::Namespace;
 use tidewell_types::{Generation, Lsn, Malformed, Mark, Retention, TenantSettings};
 
 use super::map::LayerMap;
-use super::timeline::Timeline;
+use super::timeline::{StampTime, Timeline};
+use crate::clock::Tenure;
 
 /// How many ends of appends an index remembers.
 pub(super) const RECENT_MARKS: usize = 32;
@@ -35,7 +36,7 @@ impl Head {
         seconds: u64,
     ) -> Head {
         let mut timeline = Timeline::default();
-        timeline.stamp(seconds, Lsn(0), Lsn(0));
+        timeline.stamp(Some(StampTime { seconds, believed_seconds: seconds }), Lsn(0));
         Head {
             generation: Generation(namespace.incarnation.0),
             namespace: Arc::new(namespace),
@@ -65,12 +66,30 @@ impl Head {
 pub struct Index {
     head: Head,
     map: LayerMap,
+    /// That of the attachment which holds it, if one does.
+    tenure: Option<Tenure>,
 }
 
 impl Index {
     pub(crate) fn new(head: Head, map: LayerMap) -> Result<Index, Malformed> {
         map.check_coverage(head.horizon, head.durable().lsn)?;
-        Ok(Index { head, map })
+        Ok(Index { head, map, tenure: None })
+    }
+
+    /// The same index in the hands of an attachment.
+    pub(crate) fn held(self, tenure: Tenure) -> Index {
+        Index { tenure: Some(tenure), ..self }
+    }
+
+    /// The same index once its commit has been confirmed, at `now`.
+    pub(crate) fn confirmed(mut self, now: Option<StampTime>) -> Index {
+        let durable = self.durable().lsn;
+        self.head.timeline.stamp(now, durable);
+        self
+    }
+
+    pub(crate) fn tenure(&self) -> Option<Tenure> {
+        self.tenure
     }
 
     pub(crate) fn head(&self) -> &Head {

@@ -44,7 +44,7 @@ pub struct RootSummary {
 /// Reads the object at `indexes/TENANT`.
 pub fn summarize_root(body: &[u8]) -> Result<RootSummary, Malformed> {
     Ok(match decode_root(body)? {
-        Decoded::Live(Root { head, chunks, top }) => RootSummary {
+        Decoded::Live(Root { head, chunks, top, .. }) => RootSummary {
             tenant: head.namespace.tenant.clone(),
             incarnation: Some(head.namespace.incarnation),
             generation: head.generation,

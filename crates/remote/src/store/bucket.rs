@@ -63,6 +63,8 @@ pub struct Body {
     pub version: Version,
     /// The size of the whole object.
     pub object_bytes: u64,
+    /// When the store wrote this version, in Unix seconds by its own clock, if it says.
+    pub modified_seconds: Option<u64>,
     /// The part of the range asked for that the object has.
     pub pieces: BoxStream<'static, Result<Bytes, Failure>>,
 }
@@ -169,6 +171,6 @@ pub trait Bucket: Send + Sync + 'static {
     /// signatures. A store may verify those although it ignores checksums. This makes no request.
     fn sign_payloads(&self) {}
 
-    /// The store's clock in Unix seconds, if any reply has shown it. This makes no request.
+    /// The store's clock in Unix seconds, if a successful reply has shown it. This makes no request.
     fn clock_seconds(&self) -> Option<u64>;
 }

@@ -20,6 +20,7 @@ use super::pace::Pace;
 use super::pins::Pins;
 use super::s3::{OpenError, S3Bucket};
 use super::turns::Turns;
+use crate::clock::Clock;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// How long a request that may fail waits for its turn during an outage.
@@ -44,6 +45,7 @@ pub(super) struct Shared {
     pub(super) hedging: Mutex<Hedging>,
     pub(super) metrics: Metrics,
     pins: Pins,
+    clock: Clock,
     random: Mutex<fastrand::Rng>,
 }
 
@@ -101,6 +103,7 @@ impl Store {
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
+            clock: Clock::new(),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             options,
         }))
@@ -132,6 +135,14 @@ impl Store {
 
     pub(crate) fn pins(&self) -> &Pins {
         &self.0.pins
+    }
+
+    pub(crate) fn clock(&self) -> &Clock {
+        &self.0.clock
+    }
+
+    pub(crate) fn note_undated_commit(&self) {
+        self.0.metrics.undated_commits.inc();
     }
 
     pub(crate) fn nonce(&self) -> u128 {
@@ -204,6 +215,8 @@ impl Store {
         }
         if result.is_ok() && request.operation == Operation::Put {
             self.0.metrics.written_bytes.inc_by(request.bytes);
+            // From the probe on, so that a step is seen even by a server that has no tenant yet.
+            self.read_clocks();
         }
         result
     }

@@ -93,6 +93,16 @@ impl Store {
         most_bytes: u64,
         decode: impl Fn(&[u8]) -> Result<T, Malformed>,
     ) -> Result<Found<T>, ReadError> {
+        self.get_dated(request, most_bytes, |body, _| decode(body)).await
+    }
+
+    /// The same for a `decode` that is also told when the store wrote the object.
+    pub(crate) async fn get_dated<T>(
+        &self,
+        request: Request<'_>,
+        most_bytes: u64,
+        decode: impl Fn(&[u8], Option<u64>) -> Result<T, Malformed>,
+    ) -> Result<Found<T>, ReadError> {
         match self.decode_or_condemn(request, most_bytes, decode).await {
             Ok(Some(found)) => Ok(found),
             Ok(None) => Err(garbled(request.key)),
@@ -106,12 +116,12 @@ impl Store {
         &self,
         request: Request<'_>,
         most_bytes: u64,
-        decode: impl Fn(&[u8]) -> Result<T, Malformed>,
+        decode: impl Fn(&[u8], Option<u64>) -> Result<T, Malformed>,
     ) -> Result<Option<Found<T>>, Failure> {
         let mut bad = BadReplies::default();
         while bad.count() < MOST_BAD_REPLIES {
-            let (version, body) = self.get(request, most_bytes).await?;
-            let why = match decode(&body) {
+            let (version, body, modified_seconds) = self.get(request, most_bytes).await?;
+            let why = match decode(&body, modified_seconds) {
                 Ok(whole) => return Ok(Some(Found::Whole(version, whole))),
                 Err(why) => why,
             };

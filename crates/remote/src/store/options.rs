@@ -11,8 +11,10 @@ pub type WallClock = Arc<dyn Fn() -> u64 + Send + Sync>;
 pub struct StoreOptions {
     /// Seeds nonces and jitter. Give each run of a process a new one.
     pub seed: u64,
-    /// The local clock. Only retention uses it.
+    /// The local clock. Only retention and `lsn-at` use it.
     pub wall_clock: WallClock,
+    /// Whether an inherited time stamp that is later than now is taken to be wrong.
+    pub drops_future_stamps: bool,
     /// What the link carries each way. Bulk transfers leave a tenth of it to small requests.
     pub link_bytes_per_second: u64,
     /// Requests in flight in all, and so open sockets.
@@ -50,6 +52,7 @@ impl StoreOptions {
         StoreOptions {
             seed,
             wall_clock: Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().map_or(0, |t| t.as_secs())),
+            drops_future_stamps: false,
             link_bytes_per_second: 1_250_000_000,
             connections: 256,
             uploads: 64,

@@ -221,7 +221,7 @@ impl Store {
             Ok(_) => Ok(()),
             // That is no fault if another write, perhaps our own, has changed the version since.
             Err(Failure::ConditionFailed) => {
-                let (stored, _) = self.get(request(Operation::Get), 0).await?;
+                let (stored, ..) = self.get(request(Operation::Get), 0).await?;
                 if stored == version { Err(ProbeError::RefusesCondition) } else { Ok(()) }
             }
             Err(failure) => Err(failure.into()),

@@ -31,16 +31,18 @@ impl<'a> Request<'a> {
 }
 
 impl Store {
-    /// Reads a whole object, or the first `most_bytes` of one that is larger.
+    /// Reads a whole object, or the first `most_bytes` of one that is larger, and tells when the
+    /// store wrote it.
     pub(crate) async fn get(
         &self,
         request: Request<'_>,
         most_bytes: u64,
-    ) -> Result<(Version, Bytes), Failure> {
+    ) -> Result<(Version, Bytes, Option<u64>), Failure> {
         self.send(request, || async {
             let body = self.bucket().get(request.key, None).await?;
             let (version, bytes) = (body.version.clone(), body.object_bytes.min(most_bytes));
-            Ok((version, self.collect(request, body, bytes as usize).await?))
+            let modified_seconds = body.modified_seconds;
+            Ok((version, self.collect(request, body, bytes as usize).await?, modified_seconds))
         })
         .await
     }

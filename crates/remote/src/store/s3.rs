@@ -164,6 +164,10 @@ impl Bucket for S3Bucket {
         Ok(Body {
             version: version(reply.meta.e_tag.clone())?,
             object_bytes: reply.meta.size,
+            // A missing `Last-Modified` is read as 0.
+            modified_seconds: u64::try_from(reply.meta.last_modified.timestamp())
+                .ok()
+                .filter(|&it| it > 0),
             pieces: reply.into_stream().map_err(unsettled).boxed(),
         })
     }
@@ -307,7 +311,8 @@ impl Bucket for S3Bucket {
     }
 
     fn clock_seconds(&self) -> Option<u64> {
-        self.connector.date.lock().map(|(seconds, seen)| seconds + seen.elapsed().as_secs())
+        let date = *self.connector.date.lock().lock();
+        date.map(|(seconds, seen)| seconds + seen.elapsed().as_secs())
     }
 }
 
@@ -365,24 +370,24 @@ fn version(tag: Option<String>) -> Result<Version, Failure> {
     tag.map(Version).ok_or_else(|| Failure::Denied("its replies have no ETag".into()))
 }
 
-/// The `Date` of the latest reply in Unix seconds, and when it arrived.
+/// The `Date` of one client's latest successful reply in Unix seconds, and when it arrived.
 type LatestDate = Arc<Mutex<Option<(u64, Instant)>>>;
 
 /// Makes `object_store`'s HTTP clients, and keeps the last, which is the one for the bucket.
 #[derive(Clone, Debug, Default)]
 struct Connector {
-    date: LatestDate,
+    /// That of the last client. The others ask for credentials, often on this very machine.
+    date: Arc<Mutex<LatestDate>>,
     latest: Arc<Mutex<Option<HttpClient>>>,
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let inner = ReqwestConnector::default().connect(options)?;
-        let client = HttpClient::new(Interceptor {
-            inner,
-            date: self.date.clone(),
-            request_id: ExpectedHeader::default(),
-        });
+        let date = LatestDate::default();
+        *self.date.lock() = date.clone();
+        let client =
+            HttpClient::new(Interceptor { inner, date, request_id: ExpectedHeader::default() });
         *self.latest.lock() = Some(client.clone());
         Ok(client)
     }
@@ -433,7 +438,8 @@ impl HttpService for Interceptor {
         let date = reply.headers().get(http::header::DATE).and_then(|date| {
             httpdate::parse_http_date(date.to_str().ok()?).ok()?.duration_since(UNIX_EPOCH).ok()
         });
-        if let Some(date) = date {
+        // An error may come from a proxy, and a success shows that the store took our signature's time.
+        if let Some(date) = date.filter(|_| reply.status().is_success()) {
             *self.date.lock() = Some((date.as_secs(), Instant::now()));
         }
         Ok(reply)

@@ -335,8 +335,11 @@ impl Bucket for TestBucket {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {
         let request = Logged { range: range.clone(), ..logged(Kind::Get, key, 0) };
         let key = key.to_owned();
-        let read = move |c: &mut Contents| c.objects.get(&key).cloned().ok_or(Failure::Missing);
-        let (version, body) = self.serve(request, read).await?;
+        let read = move |c: &mut Contents| {
+            let object = c.objects.get(&key).cloned().ok_or(Failure::Missing)?;
+            Ok((object, c.modified.get(&key).copied()))
+        };
+        let ((version, body), modified_seconds) = self.serve(request, read).await?;
         let object_bytes = body.len() as u64;
         let body = match range {
             Some(range) if range.start >= object_bytes => return Err(Failure::Missing),
@@ -344,7 +347,7 @@ impl Bucket for TestBucket {
             None => body,
         };
         let pieces = futures::stream::iter(self.deliver(body)).boxed();
-        Ok(Body { version, object_bytes, pieces })
+        Ok(Body { version, object_bytes, modified_seconds, pieces })
     }
 
     async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {
@@ -369,9 +372,12 @@ impl Bucket for TestBucket {
             condition => condition,
         };
         let request = logged(Kind::Put, &key, body.len());
+        let shared = Arc::downgrade(&self.shared);
         self.serve(request, move |contents| {
             verify(&body, checksum)?;
-            contents.put(key, body, &condition)
+            let version = contents.put(key.clone(), body, &condition)?;
+            contents.modified.extend(shared.upgrade().map(|shared| (key, shared.seconds())));
+            Ok(version)
         })
         .await
     }

@@ -17,6 +17,8 @@ pub(super) struct Contents {
     pub(super) uploads: BTreeMap<UnfinishedUpload, BTreeMap<usize, Bytes>>,
     /// Keys that a deletion is refused for.
     pub(super) locked: BTreeSet<String>,
+    /// When each object that a PUT made was written, by the store's clock.
+    pub(super) modified: BTreeMap<String, u64>,
     writes: u64,
     /// Once this is set, every write is followed by a search for dangling objects.
     pub(super) ever_dangling: Option<BTreeSet<String>>,

@@ -1,71 +1,239 @@
-//! How far the horizon may go, when clocks jump.
+//! How far the horizon may go, and which position a time gives, when clocks are wrong.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
-use tidewell_remote::testing::TestBucket;
+use tidewell_remote::testing::{Logged, TestBucket};
 use tidewell_remote::{Edit, Store, StoreOptions};
-use tidewell_types::{Lsn, Retention, TenantSettings};
+use tidewell_types::{Retention, TenantSettings};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::owner::Owner;
 
-const DAY: u64 = 24 * 60 * 60;
+const HOUR: u64 = 60 * 60;
+const DAY: u64 = 24 * HOUR;
 const START: u64 = 20_000 * DAY;
+
+/// The true time, which is that of the test's paused clock, and two wall clocks.
+#[derive(Clone)]
+struct Clocks {
+    origin: Instant,
+    bucket: Arc<TestBucket>,
+    local_skew: Arc<AtomicI64>,
+}
+
+impl Clocks {
+    fn now(&self) -> u64 {
+        START + self.origin.elapsed().as_secs()
+    }
+
+    async fn start_process(&self, generation: u64, options: StoreOptions) -> Owner {
+        let clocks = self.clone();
+        let local =
+            move || clocks.now().strict_add_signed(clocks.local_skew.load(Ordering::SeqCst));
+        let options = StoreOptions { wall_clock: Arc::new(local), ..options };
+        Owner::attach(Store::new(self.bucket.clone(), options), generation).await
+    }
+}
 
 struct Clocked {
     owner: Owner,
-    bucket: Arc<TestBucket>,
-    local: Arc<AtomicU64>,
+    clocks: Clocks,
 }
 
 impl Clocked {
     async fn new() -> Clocked {
-        let (bucket, local) = (TestBucket::new(1), Arc::new(AtomicU64::new(START)));
+        let bucket = TestBucket::new(1);
         bucket.set_clock(START);
-        let clock = local.clone();
-        let wall_clock = Arc::new(move || clock.load(Ordering::SeqCst));
-        let store = Store::new(bucket.clone(), StoreOptions { wall_clock, ..bucket.options() });
-        Clocked { owner: Owner::attach(store, 1).await, bucket, local }
+        let clocks = Clocks { origin: Instant::now(), bucket, local_skew: Arc::default() };
+        Clocked { owner: clocks.start_process(1, clocks.bucket.options()).await, clocks }
     }
 
-    fn set_days(&self, local: i64, store: i64) {
-        self.local.store(START.strict_add_signed(local * DAY as i64), Ordering::SeqCst);
-        self.bucket.set_clock(START.strict_add_signed(store * DAY as i64));
+    /// With a commit of 10 positions on each of the days from 1 to `days`.
+    async fn written_for(days: u64) -> Clocked {
+        let mut tenant = Clocked::new().await;
+        for day in 1..=days {
+            tenant.wait_for_day(day).await;
+            tenant.owner.flush(1).await;
+        }
+        tenant
+    }
+
+    async fn restart(&mut self) {
+        self.restart_with(self.clocks.bucket.options()).await;
+    }
+
+    async fn restart_with(&mut self, options: StoreOptions) {
+        let generation = self.owner.committer.index().generation().0 + 1;
+        self.owner = self.clocks.start_process(generation, options).await;
+    }
+
+    async fn wait_for_day(&self, day: u64) {
+        sleep_until(self.clocks.origin + Duration::from_secs(day * DAY)).await;
+    }
+
+    /// Puts the server's clock and the store's so many days ahead of the true time.
+    fn skew_by_days(&self, local: i64, store: i64) {
+        self.clocks.local_skew.store(local * DAY as i64, Ordering::SeqCst);
+        self.clocks.bucket.set_clock(self.clocks.now().strict_add_signed(store * DAY as i64));
     }
 
     fn horizon(&self) -> u64 {
         self.owner.store.retention_horizon(self.owner.committer.index()).0
     }
+
+    fn lsn_at(&self, seconds: u64) -> Option<u64> {
+        self.owner.committer.index().lsn_at(seconds).map(|lsn| lsn.0)
+    }
+
+    fn at_noon_of(&self, day: u64) -> Option<u64> {
+        self.lsn_at(START + day * DAY + 12 * HOUR)
+    }
+}
+
+async fn pass(seconds: u64) {
+    sleep(Duration::from_secs(seconds)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn thirty_days_are_kept_and_the_record_of_times_moves_with_the_tenant() {
     let mut tenant = Clocked::new().await;
     for day in 1..=40 {
-        tenant.set_days(day, day);
+        tenant.wait_for_day(day).await;
         tenant.owner.flush(1).await;
-        assert_eq!(tenant.horizon() as i64, 10 * (day - 31).max(0));
+        assert_eq!(tenant.horizon(), 10 * day.saturating_sub(31));
     }
-    let heir = Owner::attach(tenant.bucket.store(), 2).await;
-    let at = |seconds| heir.committer.index().lsn_at(seconds);
-    assert_eq!(
-        [at(START - 1), at(START), at(START + 5 * DAY)],
-        [None, Some(Lsn(0)), Some(Lsn(50))]
-    );
+    tenant.restart().await;
+    let times = [START - 1, START, START + 5 * DAY];
+    assert_eq!(times.map(|seconds| tenant.lsn_at(seconds)), [None, Some(0), Some(50)]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_clock_that_jumps_a_year_either_way_erases_nothing() {
-    for (local, store) in [(365, 0), (-365, 0), (0, 365), (0, -365)] {
+async fn one_clock_or_both_jumping_a_year_either_way_erases_nothing() {
+    for (local, store) in [(1, 0), (-1, 0), (0, 1), (0, -1), (1, 1), (-1, -1), (1, -1), (-1, 1)] {
         let mut tenant = Clocked::new().await;
-        for (day, wrong) in [(1, 0), (2, 1), (3, 1), (4, 0), (30, 1), (30, 0)] {
-            tenant.set_days(day + local * wrong, day + store * wrong);
-            assert_eq!(tenant.horizon(), 0);
+        for (day, wrong) in [(1, 0), (2, 365), (3, 365), (4, 0), (30, 365), (30, 0)] {
+            tenant.wait_for_day(day).await;
+            tenant.skew_by_days(local * wrong, store * wrong);
+            assert_eq!(tenant.horizon(), 0, "{local}, {store}");
             tenant.owner.flush(1).await;
-            assert_eq!(tenant.horizon(), 0);
+            assert_eq!(tenant.horizon(), 0, "{local}, {store}");
         }
-        tenant.set_days(61, 61);
+        assert_eq!([1, 4, 30].map(|day| tenant.at_noon_of(day)), [10, 40, 60].map(Some));
+        tenant.wait_for_day(61).await;
         assert_eq!(tenant.horizon(), 60, "retention goes on afterwards");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_starts_with_both_clocks_behind_erases_nothing() {
+    let mut tenant = Clocked::written_for(3).await;
+    tenant.skew_by_days(-40, -40);
+    tenant.restart().await;
+    for day in 4..=6 {
+        tenant.wait_for_day(day).await;
+        tenant.owner.flush(1).await;
+    }
+    tenant.skew_by_days(0, 0);
+    tenant.restart().await;
+    tenant.wait_for_day(9).await;
+    assert_eq!((tenant.horizon(), tenant.lsn_at(START - DAY)), (0, None));
+    assert_eq!([1, 2, 3, 8].map(|day| tenant.at_noon_of(day)), [10, 20, 30, 60].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_starts_with_both_clocks_ahead_erases_nothing_for_a_day() {
+    let mut tenant = Clocked::written_for(3).await;
+    tenant.skew_by_days(40, 40);
+    tenant.restart().await;
+    for _ in 0..23 {
+        tenant.owner.flush(1).await;
+        pass(HOUR).await;
+        assert_eq!(tenant.horizon(), 0);
+    }
+    tenant.skew_by_days(0, 0);
+    tenant.wait_for_day(10).await;
+    assert_eq!((tenant.horizon(), tenant.at_noon_of(2)), (0, Some(20)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stamps_that_an_earlier_process_left_in_the_future_go_only_if_the_operator_says_so() {
+    let mut tenant = Clocked::written_for(3).await;
+    tenant.skew_by_days(365, 365);
+    tenant.owner.flush(1).await;
+    tenant.skew_by_days(0, 0);
+    for (drops_future_stamps, found) in [(false, 30), (true, 40)] {
+        tenant
+            .restart_with(StoreOptions { drops_future_stamps, ..tenant.clocks.bucket.options() })
+            .await;
+        assert_eq!([2, 3].map(|day| tenant.at_noon_of(day)), [20, found].map(Some));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_clocks_stepping_back_date_no_commit_too_early() {
+    let mut tenant = Clocked::written_for(1).await;
+    tenant.wait_for_day(20).await;
+    tenant.skew_by_days(-10, -10);
+    tenant.owner.flush(1).await;
+    assert_eq!([19, 20].map(|day| tenant.at_noon_of(day)), [10, 20].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_step_that_lasts_as_long_as_it_is_large_is_believed() {
+    let mut tenant = Clocked::written_for(20).await;
+    tenant.skew_by_days(5, 5);
+    tenant.owner.flush(1).await;
+    tenant.wait_for_day(24).await;
+    assert_eq!(tenant.horizon(), 0);
+    tenant.wait_for_day(28).await;
+    assert_eq!(tenant.horizon(), 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn half_an_hour_of_clocks_that_are_a_year_ahead_spoils_no_earlier_time() {
+    for (local, store) in [(0, 365), (365, 0), (365, 365)] {
+        let mut tenant = Clocked::written_for(20).await;
+        for ahead in [1; 1800].into_iter().chain([0]) {
+            pass(1).await;
+            tenant.skew_by_days(local * ahead, store * ahead);
+            tenant.owner.flush(1).await;
+        }
+        assert_eq!([2, 5, 10, 15].map(|day| tenant.at_noon_of(day)), [20, 50, 100, 150].map(Some));
+        assert_eq!(tenant.at_noon_of(20), Some(tenant.owner.durable()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_dates_what_was_committed_while_the_clocks_disagreed() {
+    let mut tenant = Clocked::new().await;
+    tenant.skew_by_days(0, 365);
+    tenant.owner.flush(1).await;
+    tenant.skew_by_days(0, 0);
+    tenant.wait_for_day(2).await;
+    tenant.restart().await;
+    assert_eq!(tenant.at_noon_of(2), Some(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_commit_is_dated_by_when_it_landed_even_if_its_owner_then_crashes() {
+    for crashes in [false, true] {
+        let mut tenant = Clocked::written_for(1).await;
+        pass(HOUR).await;
+        let (clocks, hold) =
+            (tenant.clocks.clone(), tenant.clocks.bucket.hold(Logged::is_index_put));
+        let release = async {
+            pass(10).await;
+            hold.release();
+            clocks.now()
+        };
+        let (landed, _) = tokio::join!(release, tenant.owner.flush(1));
+        if crashes {
+            tenant.wait_for_day(5).await;
+            tenant.restart().await;
+        }
+        assert_eq!([landed - 1, landed + 1].map(|at| tenant.lsn_at(at)), [10, 20].map(Some));
     }
 }
 

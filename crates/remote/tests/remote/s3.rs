@@ -87,7 +87,7 @@ async fn listings_go_past_their_first_page() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_library_sends_each_request_once_and_its_replies_tell_the_time() {
+async fn the_library_sends_each_request_once_and_only_a_success_tells_the_time() {
     let s3 = S3::start(Faults { put_error: 1.0, get_error: 1.0, ..Faults::default() }).await;
     let bucket = s3.bucket("s3://tidewell");
     assert_eq!(bucket.clock_seconds(), None);
@@ -97,6 +97,9 @@ async fn the_library_sends_each_request_once_and_its_replies_tell_the_time() {
         assert!(matches!(put, Err(Failure::Unsettled(_))), "{put:?}");
     }
     assert_eq!(s3.control.stats().await.unwrap().clients["test"].puts, 20);
+    assert_eq!(bucket.clock_seconds(), None, "anything on the way may have sent an error");
+    s3.control.set_faults(&Faults::default()).await.unwrap();
+    bucket.put("key", noise(1).into(), Condition::None).await.unwrap();
     assert!(bucket.clock_seconds().unwrap() + 2 >= before);
 }
 

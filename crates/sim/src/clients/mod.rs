@@ -81,10 +81,11 @@ pub fn start(cluster: &mut Cluster) {
             ],
             false => &[|job| Box::pin(writers::library(job))],
         };
-        let others: [Work; 3] = [
+        let others: [Work; 4] = [
             |job| Box::pin(readers::through_the_controller(job)),
             |job| Box::pin(readers::at_any_old_address(job)),
             |job| Box::pin(operator::tend(job)),
+            |job| Box::pin(operator::look_back(job)),
         ];
         let follower: Work = |job| Box::pin(readers::behind_the_writer(job));
         let follower = (tenant.build == Build::Growing).then_some(&follower);

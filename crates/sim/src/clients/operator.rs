@@ -98,6 +98,18 @@ async fn delete(client: &Client, name: &TenantName) {
     model::name(name, |it| it.deleted(name, meant));
 }
 
+/// Asks which position was durable at a recent time.
+pub async fn look_back(Job { tenant, id, .. }: Job) {
+    while rest(3000).await {
+        let seconds = crate::world::wall_seconds(0) - scale(32);
+        match tenant.lsn_at(seconds).await {
+            Ok(found) => model::tenant(&id, |it| it.found_at(&id, seconds, found)),
+            Err(error) if error.code == ErrorCode::BelowHorizon || id.refused(&error) => {}
+            Err(_) => return,
+        }
+    }
+}
+
 pub async fn tend(Job { plan, tenant, id, .. }: Job) {
     while rest(1000).await && rest(8000).await {
         let (what, answer) = match number(0..9) {

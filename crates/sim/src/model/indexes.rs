@@ -64,6 +64,7 @@ impl Name {
 impl Tenant {
     fn attached(&mut self, by: &Life, root: &RootSummary) {
         count("done: attaches");
+        self.landings.attached();
         let (name, durable, horizon) = (&root.tenant, self.durable(), self.horizon);
         demand!(
             root.durable == durable,
@@ -108,6 +109,7 @@ impl Tenant {
         );
         self.holds(*generation, saved);
         self.durable = saved;
+        self.landings.committed(durable.lsn);
         self.owners.entry(*generation).and_modify(|owner| owner.saved = durable.lsn);
 
         let by_time = |kept| self.history.sent_by(saved, world::now().saturating_sub(1000 * kept));

@@ -5,6 +5,7 @@
 //! the names that `docs/promises.md` gives them.
 
 mod answers;
+pub mod clocks;
 mod history;
 mod indexes;
 mod requests;
@@ -66,6 +67,7 @@ pub struct Tenant {
     /// The highest that anybody has asked for.
     horizon_asked: Lsn,
     may_be_deleted: bool,
+    landings: clocks::Landings,
     owners: BTreeMap<Generation, Owner>,
     /// Every route that a client has been given.
     pub routes: Vec<Route>,

@@ -41,8 +41,12 @@ impl Client {
         effect: impl FnOnce(&mut Contents, &Life) -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
         let result = request(&self.life, kind, bytes, Box::new(effect)).await;
-        *self.date.lock() =
-            Some((world::wall_seconds(with(|store| store.clock_skew)), Instant::now()));
+        if result.is_ok() {
+            *self.date.lock() = Some((
+                world::wall_seconds(with(|store| store.contents.clock_skew)),
+                Instant::now(),
+            ));
+        }
         result
     }
 
@@ -94,15 +98,17 @@ impl Client {
 impl Bucket for Client {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {
         let key = key.to_owned();
-        let (version, body) =
-            self.ask(Kind::Read, 0, move |contents, _| contents.get(&key)).await?;
+        let read = move |contents: &mut Contents, _: &Life| {
+            Ok((contents.get(&key)?, contents.modified.get(&key).copied()))
+        };
+        let ((version, body), modified_seconds) = self.ask(Kind::Read, 0, read).await?;
         let object_bytes = body.len() as u64;
         let body = match range {
             Some(range) if range.start >= object_bytes => return Err(Failure::Missing),
             Some(range) => body.slice(range.start as usize..range.end.min(object_bytes) as usize),
             None => body,
         };
-        Ok(Body { version, object_bytes, pieces: self.deliver(body).boxed() })
+        Ok(Body { version, object_bytes, modified_seconds, pieces: self.deliver(body).boxed() })
     }
 
     async fn head(&self, key: &str) -> Result<ObjectInfo, Failure> {

@@ -11,12 +11,16 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::model;
 use crate::tally::{count, demand, fail, trace, witness};
-use crate::world::Life;
+use crate::world::{self, Life};
 
 #[derive(Default)]
 pub struct Contents {
     objects: BTreeMap<String, (Version, Bytes)>,
     pub uploads: BTreeMap<UnfinishedUpload, BTreeMap<usize, Bytes>>,
+    /// When each index was written, by the store's clock.
+    pub modified: BTreeMap<String, u64>,
+    /// How many seconds that clock is ahead.
+    pub clock_skew: i64,
     uploads_begun: u64,
     /// For each index, the keys that it needs.
     needed: BTreeMap<String, BTreeSet<String>>,
@@ -56,6 +60,7 @@ impl Contents {
         witness(version.0.as_bytes());
         if is_index {
             self.check_index(by, &key, &body);
+            self.modified.insert(key.clone(), world::wall_seconds(self.clock_skew));
         } else if key.starts_with(keys::OBJECTS) {
             trace!("{:?} stores {key}, {} bytes", by.host, body.len());
             let first = self.written.entry(key.clone()).or_insert_with(|| version.clone());

@@ -32,7 +32,6 @@ pub struct Store {
     pub climate: Weather,
     pub weather: BTreeMap<Host, Weather>,
     pub traps: BTreeMap<Host, Trap>,
-    pub clock_skew: i64,
     pub ignores_conditions: bool,
     pub ever_ignored_conditions: bool,
 }

@@ -169,6 +169,9 @@ fn retention_by_position_keeps_its_minimum_period_and_then_expires_only_what_is_
         checked.reattach(&server).await;
         checked.check_history().await;
 
+        // A new owner cannot tell a true hour from clocks that are ahead, so it counts one itself.
+        sleep(55 * MINUTE).await;
+        assert_eq!(checked.tenant.progress().horizon, Lsn(0));
         sleep(10 * MINUTE).await;
         assert_eq!(checked.tenant.progress().horizon.0, checked.tip().0 - 10);
         checked.check_history().await;
@@ -201,7 +204,8 @@ fn retention_by_time_keeps_its_period_and_expires_the_rest_even_when_the_tenant_
 #[test]
 fn a_clock_that_jumps_a_year_erases_nothing() {
     const YEAR: i64 = 365 * 24 * 60 * 60;
-    for (local_jump, store_jump) in [(YEAR, 0), (-YEAR, 0), (0, YEAR)] {
+    for (local_jump, store_jump) in [(YEAR, 0), (-YEAR, 0), (0, YEAR), (YEAR, YEAR), (-YEAR, -YEAR)]
+    {
         simulate(async {
             let server = Server::new(Setup::roomy());
             let mut checked = retaining(&server, Retention::Seconds(HOUR.as_secs())).await;
@@ -218,6 +222,27 @@ fn a_clock_that_jumps_a_year_erases_nothing() {
             checked.check_history().await;
             sleep(HOUR).await;
             assert_eq!(checked.tenant.progress().horizon, checked.tip());
+        });
+    }
+}
+
+#[test]
+fn an_idle_tenants_last_commit_gets_a_time_once_the_clocks_are_right_again() {
+    const YEAR: i64 = 365 * 24 * 60 * 60;
+    for local_jump in [0, YEAR] {
+        simulate(async {
+            let server = Server::new(Setup::roomy());
+            let mut checked = Checked::create(&server, "a").await;
+            for sign in [1, -1] {
+                server.bucket.set_clock(server.bucket.seconds().strict_add_signed(sign * YEAR));
+                server.clock_skew.fetch_add(sign * (local_jump - YEAR), Ordering::SeqCst);
+                if sign == 1 {
+                    checked.touch(0..4).await;
+                    checked.flush().await;
+                }
+                sleep(2 * MINUTE).await;
+            }
+            assert_eq!(checked.tenant.index().lsn_at(server.bucket.seconds()), Some(checked.tip()));
         });
     }
 }
