@@ -23,6 +23,7 @@ registering.
 
 `frames_and_bodies_that_trickle_give_their_memory_back`, in `tidewell/tests/access/shares.rs`, and
 `ten_floods_of_any_size_leave_room_for_an_ordinary_append`, in `access/src/serving/budget.rs`.
+For the controller, `bodies_that_the_controller_discards_take_no_room_from_its_own_callers`, in `shares.rs`.
 
 ## What it cost
 

@@ -92,6 +92,10 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Frames that trickled kept the budget for ever](bug-trickled-frames-kept-the-budget.md)
 - [Idle connections and tiny held appends kept whole buffers](bug-connections-kept-their-buffers.md)
 - [Strangers at the HTTP port got a healthy server failed over](bug-strangers-caused-a-failover.md)
+- [A JSON body of tiny entries took seven times its size](bug-tiny-json-entries-passed-the-budget.md)
+- [A request spent its `wait_ms` twice](bug-wait-was-spent-twice.md)
+- [OpenSSL could not read the key that signs tokens](bug-openssl-could-not-read-the-token-key.md)
+- A connection ran all the small appends in its inbox at once, whatever was left of its turn. That was found by reading and not reproduced. [The fix for untaken refusals](bug-untaken-refusals-spent-the-read-budget.md) ends such a turn too.
 
 ### Memory
 

@@ -7,6 +7,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use aws_lc_rs::rand::SystemRandom;
+use aws_lc_rs::signature::Ed25519KeyPair;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ED25519,
@@ -60,7 +62,10 @@ impl Keyring {
     pub fn generate(&self) -> Result<(), KeyError> {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(&self.0);
         made.map_err(|why| KeyError::File(self.0.clone(), why))?;
-        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        // OpenSSL 3.0, and so many a JWT library, reads only version 1 of PKCS #8.
+        let der = Ed25519KeyPair::generate_pkcs8v1(&SystemRandom::new());
+        let der = der.map_err(|_| rcgen::Error::RingUnspecified)?;
+        let key = KeyPair::from_pkcs8_der_and_sign_algo(&der.as_ref().into(), &PKCS_ED25519)?;
         create_secret(&self.signing_key(), &key.serialize_pem())?;
         create_public(&self.public_key(), &key.public_key_pem())?;
         let key = KeyPair::generate()?;

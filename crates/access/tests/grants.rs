@@ -121,3 +121,10 @@ fn claims_are_as_the_protocol_shows_them_and_doubtful_ones_are_refused() {
         assert_eq!(read(doubtful), None, "{doubtful}");
     }
 }
+
+#[test]
+fn the_key_that_signs_tokens_is_in_the_form_that_openssl_reads() {
+    // RFC 8410, section 10.3: version 1 of PKCS #8, which ends with the 32 bytes of the seed.
+    let pem = fs::read_to_string(Keys::new().0.signing_key()).unwrap();
+    assert!(pem.lines().nth(1).unwrap().starts_with("MC4CAQAwBQYDK2VwBCIEI"));
+}

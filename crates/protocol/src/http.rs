@@ -140,6 +140,7 @@ pub struct AppendLog {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub end_digest: Option<Digest>,
     /// The entries.
+    #[serde(deserialize_with = "crate::compact_lists::objects")]
     pub entries: Vec<JsonEntry>,
 }
 
@@ -150,15 +151,8 @@ pub struct JsonEntry {
     /// Its position.
     pub lsn: Lsn,
     /// Its changes.
-    #[serde(deserialize_with = "without_spare_room")]
+    #[serde(deserialize_with = "crate::compact_lists::changes")]
     pub changes: Vec<JsonChange>,
-}
-
-/// A list of one change would keep room for four, which is three times the size of its JSON.
-fn without_spare_room<'de, D: serde::Deserializer<'de>>(
-    json: D,
-) -> Result<Vec<JsonChange>, D::Error> {
-    Box::<[JsonChange]>::deserialize(json).map(Vec::from)
 }
 
 /// A change and its page, with data in Base64.

@@ -54,6 +54,11 @@ pub async fn run(args: Args) -> Result<()> {
     options.emulator.args.push("--sync".into());
     if let Some(url) = store {
         options.store = Store::Bucket { url, env: Vec::new() };
+    } else if secure {
+        eprintln!(
+            "warning: the emulator has no keys, so any user of this machine can read or delete \
+             the tenants' data there; --store keeps it in a real bucket"
+        );
     }
     eprintln!("starting a cluster; its data and logs are in {}", dir.display());
     let Some(cluster) = shutdown.run_until_cancelled(Cluster::launch(options)).await else {

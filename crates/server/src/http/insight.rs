@@ -48,9 +48,10 @@ pub async fn explain(
     Path((_, page)): Path<(String, String)>,
     uri: Uri,
 ) -> Result<Json<Explanation>, Refusal> {
-    let ((page, lsn), tenant) = (page_at(&page, &uri)?, asked.find().await?);
+    let (page, lsn) = page_at(&page, &uri)?;
+    let (tenant, wait) = asked.find_with_wait(DEFAULT_WAIT_MS).await?;
     let mut contents = Box::new([0; PAGE_BYTES]);
-    let trace = tenant.trace(lsn, page, &mut contents, asked.wait(DEFAULT_WAIT_MS)).await?;
+    let trace = tenant.trace(lsn, page, &mut contents, wait).await?;
     Ok(Json(Explanation {
         server: asked.server.config.id,
         generation: tenant.generation(),

@@ -20,7 +20,7 @@ use tidewell_protocol::serving::{
 };
 use tidewell_tenant::{Progress, Tenant};
 use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::offload::run_json_work;
 use crate::server::Server;
@@ -54,7 +54,7 @@ impl FromRequestParts<Arc<Server>> for Asked {
 }
 
 impl Asked {
-    pub fn wait(&self, default_ms: u32) -> Duration {
+    fn wait(&self, default_ms: u32) -> Duration {
         Duration::from_millis(self.wait_ms.unwrap_or(default_ms).into())
     }
 
@@ -63,13 +63,20 @@ impl Asked {
         self.server.find(&self.name, incarnation, generation, self.wait(DEFAULT_WAIT_MS)).await
     }
 
+    /// The tenant, and how much of the request's wait is left once it has been found.
+    pub async fn find_with_wait(&self, default_ms: u32) -> Result<(Tenant, Duration), Error> {
+        let began = Instant::now();
+        let tenant = self.find().await?;
+        Ok((tenant, self.wait(default_ms).saturating_sub(began.elapsed())))
+    }
+
     /// Does `work` with the tenant and the time that it may wait, and answers with its state.
     async fn run<Work>(self, work: impl FnOnce(Tenant, Duration) -> Work) -> Answer
     where
         Work: Future<Output = Result<Option<Progress>, Error>>,
     {
-        let tenant = self.find().await?;
-        match work(tenant.clone(), self.wait(DEFAULT_WRITE_WAIT_MS)).await {
+        let (tenant, wait) = self.find_with_wait(DEFAULT_WRITE_WAIT_MS).await?;
+        match work(tenant.clone(), wait).await {
             Ok(progress) => Ok(Json(self.state(&tenant, progress))),
             Err(error) => {
                 let mut refusal = Refusal::from(error);
@@ -133,8 +140,8 @@ pub async fn read(
 ) -> Result<Vec<u8>, Refusal> {
     let (page, lsn) = page_at(&page, &uri)?;
     let mut contents = Box::new([0; PAGE_BYTES]);
-    let wait = asked.wait(DEFAULT_WAIT_MS);
-    asked.find().await?.read(lsn, &mut [(page, &mut contents, false)], wait).await?;
+    let (tenant, wait) = asked.find_with_wait(DEFAULT_WAIT_MS).await?;
+    tenant.read(lsn, &mut [(page, &mut contents, false)], wait).await?;
     Ok(contents.to_vec())
 }
 

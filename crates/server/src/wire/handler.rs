@@ -106,10 +106,12 @@ pub async fn answer_log_request(
     highest_lsn: Lsn,
     operation: Operation,
 ) -> Response {
+    let began = Instant::now();
     let tenant = match server.find(&tenant, Some(incarnation), Some(generation), wait).await {
         Ok(tenant) => tenant,
         Err(error) => return refusal(error),
     };
+    let wait = wait.saturating_sub(began.elapsed());
     let progress = match operation {
         Operation::Read { .. } => unreachable!("the connection queues reads by themselves"),
         Operation::Append { previous, end_digest, entries } => {

@@ -96,6 +96,20 @@ async fn the_refusal_of_a_body_is_short_and_keeps_the_server_within_its_budget()
 }
 
 #[tokio::test]
+async fn the_largest_body_of_the_smallest_entries_keeps_the_server_within_its_budget() {
+    let rig = start_small().await;
+    let token = rig.token(Scope::Write(name("shop")));
+    let valid = r#"{"lsn":9,"changes":[{"kind":"add","page":1,"offset":0,"value":1}]}"#;
+    for entry in ["[9,[]]", r#"{"lsn":9,"changes":[]}"#, valid] {
+        let entries = format!("{entry},").repeat((95 << 20) / (entry.len() + 1));
+        let body = format!(r#"{{"prev_lsn":1,"entries":[{entries}{entry}]}}"#);
+        let append = (&Method::POST, "/v1/tenants/shop/log", &*body);
+        assert_eq!(rig.ask(SERVER, append, Some(&token)).await.status(), 400);
+        assert!(peak_mb(&rig) <= BUDGET_MB, "{} MB with {entry}", peak_mb(&rig));
+    }
+}
+
+#[tokio::test]
 async fn tiny_appends_that_are_held_do_not_keep_the_buffers_that_they_came_in() {
     let (rig, mut writer) = start_with_a_held_writer().await;
     let mut tiny = next_append(&rig, "shop", 1).await;

@@ -138,6 +138,31 @@ async fn frames_and_bodies_that_trickle_give_their_memory_back() {
 }
 
 #[tokio::test]
+async fn bodies_that_the_controller_discards_take_no_room_from_its_own_callers() {
+    let rig = Rig::start().await;
+    let address = rig.cluster.url_of(Node::Controller).replace("https://", "");
+    let (mebibyte, mut unfinished) = (vec![b' '; 1 << 20], Vec::new());
+    // If they were charged, each would take nearly half of what the others have left.
+    for (tenant, mebibytes) in [124, 64, 33, 17, 8, 4].into_iter().enumerate() {
+        let token = rig.token(Scope::Write(name(&format!("t{tenant}"))));
+        let head = format!(
+            "POST /v1/tenants/t{tenant}/log HTTP/1.1\r\nauthorization: Bearer {}\r\n\
+             content-length: 1000000000\r\n\r\n",
+            token.expose()
+        );
+        let mut stream = rig.cluster.network().connect(&address).await.unwrap();
+        stream.write_all(head.as_bytes()).await.unwrap();
+        for _ in 0..mebibytes {
+            stream.write_all(&mebibyte).await.and(stream.flush().await).unwrap();
+        }
+        unfinished.push(stream);
+    }
+    let names = format!("[]{}", " ".repeat(7 << 20));
+    let (lookup, token) = ((&Method::POST, "/v1/routes", &*names), rig.token(Scope::Admin));
+    assert_eq!(rig.ask(Node::Controller, lookup, Some(&token)).await.status(), 200);
+}
+
+#[tokio::test]
 async fn a_large_answer_over_http_is_charged_until_it_is_taken() {
     let rig = Rig::start().await;
     let shop = rig.client.tenant(&name("shop"));

@@ -3,9 +3,12 @@
 use std::fs;
 
 use tidewell_emulator::{Hold, Method};
+use tidewell_protocol::wire::{Operation, Request};
 use tidewell_types::{ErrorCode, Lsn, PageNo};
+use tokio::time::Instant;
 
-use crate::rig::{Pattern, Rig, SERVER, eventually};
+use crate::rig::{Pattern, Rig, SERVER, eventually, read_request};
+use crate::wire::Wire;
 
 async fn assert_stops_when_asked(rig: &Rig) {
     rig.cluster.stop(SERVER).await;
@@ -46,6 +49,39 @@ async fn a_hung_store_request_blocks_neither_shutdown_nor_attach() {
     }
     rig.start().await;
     pattern.check(&stuck, 0..10).await;
+}
+
+/// Reads of a position that never comes are the clock, so the server's speed does not matter.
+#[tokio::test]
+async fn a_wait_for_the_attach_is_taken_out_of_a_requests_wait() {
+    let rig = Rig::launch().await;
+    let route = rig.create("shop", None).await.route().await.unwrap();
+    rig.cluster.kill(SERVER).await;
+    let attach = rig.store.hold(Hold::before(Method::Put, "indexes/shop")).await.unwrap();
+    rig.start().await;
+    rig.store.wait_until_held(attach, 1).await.unwrap();
+
+    let Request::Tenant { target, operation: read, .. } = read_request(&route, 99, [0]) else {
+        panic!("a read names its tenant")
+    };
+    let request =
+        |wait_ms, operation| Request::Tenant { target: target.clone(), wait_ms, operation };
+    let (watch, mut wire) = (Operation::Watch { durable_above: Lsn(99) }, Wire::open(&rig).await);
+    let binary = async {
+        wire.send([(1, request(5500, read.clone())), (2, request(6000, watch))]).await;
+        wire.send([(3, request(11_000, read))]).await;
+        let mut order = vec![wire.next().await.0];
+        rig.store.release(attach).await.unwrap();
+        order.extend([wire.next().await.0, wire.next().await.0]);
+        (order, Instant::now())
+    };
+    let http = async {
+        rig.get("/v1/tenants/shop/pages/0?lsn=99&wait_ms=6000").await;
+        Instant::now()
+    };
+    let ((order, clock_ended), http_ended) = tokio::join!(binary, http);
+    assert_eq!(order[2], 3, "the watch outwaited a read that could wait 5 s longer");
+    assert!(http_ended < clock_ended, "so did the read over HTTP");
 }
 
 #[tokio::test]

@@ -1,0 +1,23 @@
+# OpenSSL could not read the key that signs tokens
+
+## How it showed
+
+The protocol says that any JWT library can make a token, but OpenSSL 3.0 refused the `token.key` that `tidewell token
+keys` wrote.
+
+## The cause
+
+The key was in version 2 of PKCS #8, which includes the public key.
+
+## The fix
+
+New keys are written in version 1. Tidewell reads both. An existing key is not replaced, so whoever needs OpenSSL to
+read it must rotate it.
+
+## The test
+
+`the_key_that_signs_tokens_is_in_the_form_that_openssl_reads`, in `access/tests/grants.rs`.
+
+## What it cost
+
+Nothing.
