@@ -190,7 +190,7 @@ fn http_seeds() -> Vec<Vec<u8>> {
             ("server POST /v1/internal/census", ""),
         ],
         &[
-            ("controller DELETE /v1/tenants/t", ""),
+            ("controller DELETE /v1/tenants/t?incarnation=1", ""),
             ("controller PUT /v1/tenants/t", r#"{"server":0,"settings":{"layer_bytes":1000}}"#),
             ("controller POST /v1/tenants/t/migrate", r#"{"server":0,"force":true}"#),
         ],
