@@ -36,6 +36,9 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A server that crashed at every start kept its tenants](bug-crash-loop-kept-its-tenants.md)
 - [A removal that was refused for taking long did not go on](bug-refused-removal-did-not-go-on.md)
 - [A damaged index was `unavailable` through a controller without records](bug-damaged-index-was-unavailable.md)
+- [One lost heartbeat had a healthy server failed over](bug-one-lost-heartbeat-caused-a-failover.md)
+- [A name's generation fell after a forced deletion](bug-generation-fell-after-a-forced-deletion.md)
+- [A removed server joined again without being restarted](bug-removed-server-joined-again.md)
 
 ### SQLite
 

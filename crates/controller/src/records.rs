@@ -127,4 +127,7 @@ pub struct ServerRecord {
     /// Whether it is to be removed once it is drained.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_leaving: bool,
+    /// Whether it was removed by a leader that it had not registered with, so that `boot` may be old.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_removed_unseen: bool,
 }

@@ -94,9 +94,19 @@ impl Roster {
             replaced_boots.drain(..replaced_boots.len().saturating_sub(REPLACED_BOOTS_KEPT));
         }
         let (address, url) = (address.clone(), url.clone());
-        let duty = self.duty(id).unwrap_or(Duty::Serving);
+        // Only a run that is new ends a removal.
+        let earlier = self.record(id).filter(|record| record.replaced_boots.contains(&boot));
+        let duty = earlier.map(|record| record.duty).or(self.duty(id)).unwrap_or(Duty::Serving);
         let is_leaving = self.record(id).is_some_and(|record| record.is_leaving);
-        let record = ServerRecord { boot, replaced_boots, address, url, duty, is_leaving };
+        let record = ServerRecord {
+            boot,
+            replaced_boots,
+            address,
+            url,
+            duty,
+            is_leaving,
+            was_removed_unseen: false,
+        };
         let signs = match self.servers.get(&id) {
             Some(earlier) => earlier.signs.after_restart(&self.timing, now),
             None => Signs::new(&self.timing, now),
@@ -119,6 +129,18 @@ impl Roster {
                 }
                 server.status = heartbeat.status.clone();
                 server.registration == Some(heartbeat.attempt)
+            }
+            // A run sends heartbeats only once it has registered, and a registration after the removal
+            // would have ended that. So this run is older than the removal, and the records lack it.
+            Some(Server { record, .. }) if record.was_removed_unseen => {
+                if !record.replaced_boots.contains(&heartbeat.boot) {
+                    record.replaced_boots.push(heartbeat.boot);
+                    record
+                        .replaced_boots
+                        .drain(..record.replaced_boots.len().saturating_sub(REPLACED_BOOTS_KEPT));
+                    self.unsaved.insert(heartbeat.server);
+                }
+                false
             }
             _ => false,
         }
@@ -222,6 +244,8 @@ impl Roster {
         if let Some(server) = self.servers.get_mut(&id).filter(|it| it.record.duty != duty) {
             tracing::info!(server = %id, ?duty, "a server's duty changes");
             (server.record.duty, server.record.is_leaving) = (duty, false);
+            server.record.was_removed_unseen =
+                duty == Duty::Removed && server.registration.is_none();
             self.unsaved.insert(id);
         }
     }

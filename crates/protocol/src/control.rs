@@ -235,7 +235,7 @@ pub struct ForceDelete {
     pub tenant: TenantName,
     /// The latest incarnation that is meant, if the user named one.
     pub incarnation: Option<Incarnation>,
-    /// The tombstone's generation.
+    /// The least generation that the tombstone may have.
     pub generation: Generation,
     /// As in [`Attach`].
     pub boot: u64,

@@ -103,8 +103,8 @@ pub async fn delete_tenant(
     }
 }
 
-/// Replaces an index that is missing or unreadable with a tombstone of `generation`. It refuses an
-/// index that can be read, and one that belonged to a later incarnation than `meant`.
+/// Replaces an index that is missing or unreadable with a tombstone of at least `generation`. It
+/// refuses an index that can be read, and one that belonged to a later incarnation than `meant`.
 ///
 /// `permission` is awaited after the index has been read. The tombstone is then proposed over the
 /// version that was read, and over no other.
@@ -118,6 +118,12 @@ pub async fn delete_unreadable<E>(
     let key = IndexKey { store, tenant };
     let found = key.read().await;
     let condition = found.condition();
+    // Only the root knows the generations that wrote no object, and the caller may have forgotten
+    // them. No name goes through one in each millisecond, so the time is above them all.
+    let above_all = match found {
+        Found::Whole(..) => generation,
+        _ => generation.max(Generation(store.latest_wall_seconds().saturating_mul(1000))),
+    };
     let living = match found {
         Found::Whole(_, Decoded::Tombstone { generation, .. }) => {
             return Ok(Ok(Tombstone { tenant: tenant.clone(), generation }));
@@ -151,8 +157,8 @@ pub async fn delete_unreadable<E>(
         }
     }
     permission.await?;
-    Ok(match key.replace(&encode_tombstone(tenant, generation), &condition).await {
-        Some(_) => Ok(Tombstone { tenant: tenant.clone(), generation }),
+    Ok(match key.replace(&encode_tombstone(tenant, above_all), &condition).await {
+        Some(_) => Ok(Tombstone { tenant: tenant.clone(), generation: above_all }),
         // This very tombstone may be what changed the index. Another order will find that out.
         None => Err(DeleteError::Superseded { stored: generation }),
     })

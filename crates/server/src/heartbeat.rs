@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::health_report::{LoadMeter, StoreWatch};
+use crate::cluster::hedge::hedged;
 use crate::server::Server;
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
@@ -182,7 +183,10 @@ impl HeartbeatLoop {
             loads,
         };
         let number = self.server.leader_check.begin_heartbeat();
-        let reply: HeartbeatReply = self.post(HEARTBEAT_PATH, &heartbeat, HEARTBEAT_LIMIT).await?;
+        let deadline = Instant::now() + HEARTBEAT_LIMIT;
+        let send = |controller| self.post_to(controller, HEARTBEAT_PATH, &heartbeat, deadline);
+        let reply: HeartbeatReply =
+            hedged(&self.server.config.controller, HEARTBEAT_PERIOD, send).await?;
         if reply.registered {
             self.server.leader_check.record_accepted(number);
         }
@@ -196,9 +200,18 @@ impl HeartbeatLoop {
         body: &impl Serialize,
         limit: Duration,
     ) -> Result<Reply, HttpError> {
-        let controllers = &self.server.config.controller;
-        let controller = controllers.current();
-        let (url, deadline) = (format!("{controller}{path}"), Instant::now() + limit);
+        let controller = self.server.config.controller.current();
+        self.post_to(controller, path, body, Instant::now() + limit).await
+    }
+
+    async fn post_to<Reply: DeserializeOwned>(
+        &self,
+        controller: &str,
+        path: &str,
+        body: &impl Serialize,
+        deadline: Instant,
+    ) -> Result<Reply, HttpError> {
+        let (controllers, url) = (&self.server.config.controller, format!("{controller}{path}"));
         let request = |url: &str| {
             let request = self.http.post(url).json(body).timeout(deadline - Instant::now());
             self.server.admission.keys.credentials.authorize(request, None)

@@ -175,6 +175,17 @@ async fn a_creation_does_not_replace_a_tombstone_that_its_sender_never_saw() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_forced_tombstone_is_above_the_generations_that_wrote_no_object() {
+    let bucket = TestBucket::new(1);
+    let store = bucket.store();
+    Owner::attach(store.clone(), 1).await.flush(1).await;
+    Owner::attach(store.clone(), 9).await;
+    bucket.plant("indexes/t", "garbage");
+    // A controller without records learns of generation 1 from the objects, and takes the next.
+    assert!(force(&store, 1, 2).await.unwrap().generation() > Generation(9));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_fence_against_creations_spares_a_tenant_even_if_its_index_is_unreadable_or_gone() {
     let bucket = TestBucket::new(1);
     let (store, name) = (bucket.store(), tenant());

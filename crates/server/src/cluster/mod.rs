@@ -1,4 +1,5 @@
 //! The server's side of its conversation with the controller.
 
 pub mod health_report;
+pub mod hedge;
 pub mod leader_check;

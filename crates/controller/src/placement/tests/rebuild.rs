@@ -323,3 +323,26 @@ fn a_tenant_on_a_server_that_old_records_call_removed_is_failed_over() {
     world.pass(10, &[Dead, Well]);
     assert_eq!(world.owner("a"), 1);
 }
+
+#[test]
+fn a_run_that_old_records_never_knew_stays_removed_until_it_is_started_again() {
+    let (mut world, server) = (World::new(2), ServerId(0));
+    let backup = world.placement.take_changed();
+    world.register(0, 101).unwrap();
+    world.restore(backup);
+    world.now += SILENCE;
+    world.placement.dismiss(server).unwrap();
+    assert_eq!(world.placement.remove_if_drained(server, world.now), Ok(true));
+
+    // It thaws under a later leader, and meets yet another.
+    for _ in 0..2 {
+        let saved = world.placement.roster.record(server).cloned().unwrap();
+        world.restore(Records { tenants: Vec::new(), servers: vec![(server, saved)] });
+        world.now += SILENCE;
+        assert!(!world.heartbeat(0, 101, vec![]));
+        world.register(0, 101).unwrap();
+        assert_eq!(world.placement.roster.duty(server), None);
+    }
+    world.register(0, 102).unwrap();
+    assert!(world.placement.roster.duty(server).is_some());
+}

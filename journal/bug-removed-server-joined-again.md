@@ -1,0 +1,28 @@
+# A removed server joined again without being restarted
+
+## How it showed
+
+A server had restarted since a backup, and was frozen. The backup was restored and the server was removed. When it
+thawed it was a member again, and was given new tenants.
+
+## The cause
+
+Any run other than the one on record counted as started again, and the record was old.
+
+## The fix
+
+A run sends heartbeats only after it has registered with some leader. So a heartbeat from an unknown run of a removed
+server shows a run from before the removal. The leader notes it among the server's earlier runs, and no earlier run ends
+a removal. This needs no clock. It applies only if the server had not registered with the leader that removed it, since
+the record is otherwise known to be right.
+
+A run that was frozen in the moment between a refused heartbeat and its registration sends no further heartbeat first,
+and still looks like a new one.
+
+## The test
+
+`a_run_that_old_records_never_knew_stays_removed_until_it_is_started_again`, in `placement::tests::rebuild`.
+
+## What it cost
+
+A server's record has a new optional field, `was_removed_unseen`, which earlier versions ignore.
