@@ -82,6 +82,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A wrong `Date` spoiled `lsn-at` for all earlier history](bug-wrong-date-spoiled-lsn-at.md)
 - [`lsn-at` gave a position that was not durable by then](bug-lsn-at-too-new.md)
 - [A time's offset from UTC was dropped](bug-utc-offset-dropped.md)
+- [Log that was sent again waited a whole new period to be saved](bug-resent-log-was-saved-late.md)
 
 ### Hostile clients
 

@@ -222,6 +222,10 @@ impl ResendBuffer {
         }
         // Within one attachment the marks only rise. A new one starts again from what was saved.
         if is_new {
+            // The new attachment cannot know how long the log that was lost has waited to be saved.
+            if self.ingested_segments > 0 {
+                self.want_flush();
+            }
             (self.generation, self.ingested_segments) = (marks.generation, 0);
         }
         if marks.ingested.lsn >= self.ingested().lsn {

@@ -65,6 +65,23 @@ fn a_batch_with_one_invalid_entry_changes_nothing() {
 }
 
 #[test]
+fn log_that_a_server_lost_is_flushed_once_it_has_been_sent_again_and_no_other() {
+    for is_lost in [false, true] {
+        let mut buffer = empty();
+        let first = ingest(&mut buffer, 1);
+        buffer.push(&[entry(2, 0)]).unwrap();
+        let saved = if is_lost { Mark::default() } else { first };
+        buffer.observe(marks(2, saved, saved)).unwrap();
+        let (_, end, _) = next(&mut buffer).unwrap();
+        buffer.observe(marks(2, end, saved)).unwrap();
+        assert_eq!(
+            buffer.next_action(),
+            if is_lost { NextAction::Flush } else { NextAction::Watch }
+        );
+    }
+}
+
+#[test]
 fn the_same_position_with_another_digest_is_never_reported_durable() {
     let mut buffer = empty();
     let ours = ingest(&mut buffer, 1);
