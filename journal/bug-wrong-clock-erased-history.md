@@ -35,7 +35,8 @@ server has. The wait of up to a day only gives an operator time.
 
 `remote/tests/remote/retention.rs` has steps of either clock and of both, and starts with both ahead and both behind.
 `…only_a_success_tells_the_time` covers the `Date` of a refusal. The simulation now steps one server's clock, the store's, or
-all at once, and judges every horizon by the true time.
+all at once, and judges every horizon by the true time. The history check does the same to real processes, through a
+hidden flag that names a file with the skew.
 
 Tests that let days pass by stepping only the wall clocks now let the monotonic clock run too, since a step is no longer
 believed. The test that a stamp from the future always gives way asserted the faulty rule, and is gone.

@@ -1,7 +1,7 @@
 //! The writers, readers and operators of one tenant. They note everything and judge nothing.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use fastrand::Rng;
 use futures::future::join_all;
@@ -57,6 +57,10 @@ pub(crate) fn start(
     cast.add(Actor::read_bare_positions);
     cast.add(Actor::ask_controllers);
     cast.add(Actor::operate);
+    // Only a cluster on this machine shares its true time with this process.
+    if stage.store.is_some() {
+        cast.add(Actor::look_back);
+    }
     cast.clients
 }
 
@@ -289,6 +293,25 @@ impl Actor {
                 }
             };
             self.subject.note(asked, fact);
+        }
+    }
+
+    /// Asks which position was durable at some time in the tenant's life, mostly a recent one.
+    async fn look_back(mut self) {
+        while self.goes_on(4000).await {
+            // In this order, a delay between the readings makes the second seem to end later.
+            let (wall, asked) =
+                (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), self.subject.now());
+            let born = self.subject.born;
+            let age = asked.saturating_sub(born).mul_f64(self.rng.f64().powi(2));
+            let second = wall.saturating_sub(age).as_secs();
+            let moment = (asked + Duration::from_secs(second + 1)).saturating_sub(wall);
+            match self.tenant.lsn_at(second).await {
+                _ if self.subject.doom.is_cancelled() => {}
+                Ok(lsn) => self.subject.note(asked, Fact::Dated { moment, born, lsn }),
+                Err(error) if error.code == ErrorCode::BelowHorizon => {}
+                Err(error) => self.subject.note(asked, Fact::Refused(Asked::Other, error)),
+            }
         }
     }
 

@@ -54,8 +54,13 @@ const OF_ANSWERS: &[Quota] = &[
 ];
 const WITH_TOKENS: &[Quota] = &[("checked, intruders turned away", 1, 100.0)];
 /// Each is the sum of the counts that begin so. These rates are about half of what the lanes deal.
-const WITH_OUR_FAULTS: &[Quota] =
-    &[("done, server: ", 1, 20.0), ("done, controller: ", 1, 7.0), ("done, emulator: ", 1, 2.5)];
+const WITH_OUR_FAULTS: &[Quota] = &[
+    ("done, server: ", 1, 20.0),
+    ("done, controller: ", 1, 7.0),
+    ("done, emulator: ", 1, 2.5),
+    ("done, clocks: ", 1, 2.5),
+    ("checked, positions found by time", 1, 5.0),
+];
 
 /// What one run must reach.
 pub(crate) struct Coverage {

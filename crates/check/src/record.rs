@@ -30,6 +30,8 @@ pub struct Setting {
     pub drains: Vec<(ServerId, Range<Duration>)>,
     /// While the controllers' records were being erased, or replaced by old ones.
     pub amnesia: Vec<Range<Duration>>,
+    /// While some wall clock was wrong.
+    pub wrong_clocks: Vec<Range<Duration>>,
 }
 
 /// One tenant's part of a [`Record`].
@@ -74,6 +76,15 @@ pub enum Fact {
         pages: Vec<(PageNo, u64)>,
         /// What else the answer said.
         flags: Flags,
+    },
+    /// `lsn-at` was answered.
+    Dated {
+        /// When the second that was asked about truly ended.
+        moment: Duration,
+        /// When the tenant's creation was answered.
+        born: Duration,
+        /// The answer.
+        lsn: Lsn,
     },
     /// A controller vouched for a route: it did not call it unconfirmed.
     Route(Incarnation, Generation, ServerId),

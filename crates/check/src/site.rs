@@ -1,7 +1,7 @@
 //! A cluster that a run starts on this machine, with a network that can be cut.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +53,7 @@ pub(crate) struct Site {
     pub cluster: Arc<Cluster>,
     pub store: Control,
     pub network: Arc<Network>,
+    pub dir: PathBuf,
 }
 
 impl Site {
@@ -69,6 +70,11 @@ impl Site {
         options.emulator.args = words(&format!("--seed {seed} {EVERYDAY_FAULTS}"));
         options.controller.args = words(SECOND_PURGE);
         options.servers.iter_mut().zip(BUDGETS).for_each(|(it, flags)| it.args = words(flags));
+        let skew_flag = |node| format!("--clock-skew-file={}", skew_file(dir, node).display());
+        options.emulator.args.push(skew_flag(Node::Emulator));
+        for (id, server) in (0..).zip(&mut options.servers) {
+            server.args.push(skew_flag(Node::Server(id)));
+        }
         let mut etcd = None;
         if layout == Layout::Etcd {
             let members = etcd.insert(Etcd::launch(dir, ETCD_MEMBERS).await?).addresses();
@@ -80,7 +86,8 @@ impl Site {
         let cluster = Arc::new(Cluster::launch(options).await?);
         network.serve(&cluster);
         let store = Control::new(&cluster.url_of(Node::Emulator));
-        Ok((Site { cluster, store: store.expect("the launch made a client too"), network }, etcd))
+        let store = store.expect("the launch made a client too");
+        Ok((Site { cluster, store, network, dir: dir.to_owned() }, etcd))
     }
 
     pub fn door(&self) -> Door {
@@ -94,6 +101,11 @@ impl Drop for Site {
     fn drop(&mut self) {
         self.network.close();
     }
+}
+
+/// Says how many seconds ahead a process's clock is. It outlives the process and its disk.
+pub(crate) fn skew_file(dir: &Path, node: Node) -> PathBuf {
+    dir.join(format!("{node}.clock"))
 }
 
 /// Repeats a call to the emulator, which its own lane may have killed, until it is answered.

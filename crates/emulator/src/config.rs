@@ -36,6 +36,9 @@ pub struct Config {
     /// Fixes the delays and faults that each client's requests draw, in order of arrival.
     #[arg(long, default_value_t = DEFAULT_SEED)]
     pub seed: u64,
+    /// For tests: a file that says how many seconds ahead its `Date` and `Last-Modified` are.
+    #[arg(long, hide = true)]
+    pub clock_skew_file: Option<PathBuf>,
     /// The faults to start with.
     #[command(flatten, next_help_heading = "Faults")]
     pub faults: Faults,
@@ -51,6 +54,7 @@ impl Config {
             sync: false,
             bucket: DEFAULT_BUCKET.to_owned(),
             seed: DEFAULT_SEED,
+            clock_skew_file: None,
             faults: Faults::default(),
         }
     }

@@ -25,6 +25,7 @@
 
 mod api;
 mod client;
+mod clock;
 mod config;
 mod faults;
 mod routes;

@@ -8,7 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::IntoResponse;
@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tracing::instrument::WithSubscriber;
 
+use crate::clock::Clock;
 use crate::config::Config;
 use crate::faults::InvalidFault;
 use crate::routes;
@@ -68,6 +69,7 @@ pub struct Emulator {
     url: String,
     bucket: String,
     lock: File,
+    clock: Clock,
     store: Arc<Store>,
     traffic: Arc<Traffic>,
 }
@@ -76,7 +78,7 @@ impl Emulator {
     /// Takes the directory and the address. Also raises the process's limit on open files as far
     /// as it may, since every open request needs one or two.
     pub async fn bind(config: Config) -> Result<Self, StartError> {
-        let Config { dir, listen, insecure, sync, bucket, seed, faults } = config;
+        let Config { dir, listen, insecure, sync, bucket, seed, clock_skew_file, faults } = config;
         if !insecure && !listen.ip().to_canonical().is_loopback() {
             return Err(StartError::Exposed(listen));
         }
@@ -96,7 +98,16 @@ impl Emulator {
         let (listener, address) =
             bind(listen).map_err(|error| StartError::Listen(listen, error))?;
         let (url, traffic) = (format!("http://{address}"), Arc::new(Traffic::new(seed, faults)));
-        Ok(Self { listener, address, url, bucket, lock, store, traffic })
+        Ok(Self {
+            listener,
+            address,
+            url,
+            bucket,
+            lock,
+            clock: Clock(clock_skew_file),
+            store,
+            traffic,
+        })
     }
 
     /// The address that it listens on.
@@ -111,12 +122,14 @@ impl Emulator {
 
     /// Serves until `shutdown` fires. Requests that are open then, held ones too, are dropped.
     pub async fn serve(self, shutdown: CancellationToken) {
-        let Self { listener, address, bucket, lock, store, traffic, .. } = self;
+        let Self { listener, address, bucket, lock, clock, store, traffic, .. } = self;
         let tasks = TaskTracker::new();
         let front = Arc::new(Front {
             routes: TowerToHyperService::new(routes::router(store.clone(), traffic.clone())),
-            s3: Backend { bucket, store, traffic, tasks: tasks.clone() }.into_service(),
+            s3: Backend { clock: clock.clone(), bucket, store, traffic, tasks: tasks.clone() }
+                .into_service(),
             tasks: tasks.clone(),
+            clock,
             is_on_loopback: address.ip().to_canonical().is_loopback(),
         });
         while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
@@ -144,6 +157,7 @@ impl Emulator {
 struct Front {
     routes: TowerToHyperService<axum::Router>,
     s3: S3Service,
+    clock: Clock,
     tasks: TaskTracker,
     /// Elsewhere it may go by any name, and its operator has accepted that nothing protects it.
     is_on_loopback: bool,
@@ -182,7 +196,7 @@ impl Front {
             self.tasks.spawn(shutdown.run_until_cancelled_owned(run(self.s3.clone(), request)));
         let mut reply = task.await.ok().flatten().unwrap_or(Err(ConnectionCut))?;
         // The `Date` that `hyper` would add is cached, and does not follow a clock that is set back.
-        if let Ok(date) = httpdate::fmt_http_date(SystemTime::now()).try_into() {
+        if let Ok(date) = self.clock.date().try_into() {
             reply.headers_mut().insert(hyper::header::DATE, date);
         }
         Ok(reply)

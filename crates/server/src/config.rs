@@ -76,6 +76,9 @@ pub struct Config {
     /// behind, history then expires early
     #[arg(long)]
     pub drop_future_stamps: bool,
+    /// For tests: a file that says how many seconds ahead the clock is that retention goes by
+    #[arg(long, hide = true)]
+    pub clock_skew_file: Option<PathBuf>,
     /// Its keys.
     #[command(flatten)]
     pub access: AccessConfig,

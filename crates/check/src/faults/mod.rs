@@ -1,9 +1,10 @@
 //! The faults of a run.
 //!
 //! Each server has a lane that rests, does one fault to it and undoes that again. So have the
-//! controllers, etcd and the store, and faults of different lanes overlap at random.
+//! controllers, etcd, the store and the clocks, and faults of different lanes overlap at random.
 
 mod backups;
+mod clocks;
 mod deck;
 mod disk;
 mod etcd;
@@ -51,5 +52,6 @@ pub(crate) async fn inject(
     };
     let lanes: Vec<_> = decks.into_iter().map(lane).collect();
     let of_etcd = etcd.map(|etcd| etcd::inject(stage, etcd, rng.fork(), end));
-    tokio::join!(join_all(lanes), join_all(of_etcd));
+    let of_clocks = clocks::inject(stage, site, rng.fork(), end);
+    tokio::join!(join_all(lanes), join_all(of_etcd), of_clocks);
 }

@@ -46,6 +46,7 @@ pub(crate) fn judge_tenant(name: &str, tenant: &TenantRecord, setting: &Setting)
             Fact::RaisingHorizon(_) | Fact::Recovered | Fact::Deleting => {}
             Fact::Deleted => case.verdict.count("checked, deletions", 1),
             Fact::Intrusion(outcome) => case.intrusion(outcome),
+            Fact::Dated { moment, born, lsn } => case.dated(*moment, *born, *lsn),
             Fact::Succeeded(next) => case.succession(*next),
             Fact::Route(incarnation, generation, at) => case.route(*incarnation, *generation, *at),
             Fact::Marks(asked, marks) => case.marks(*asked, *marks),
@@ -219,6 +220,24 @@ impl Case<'_> {
                 self.demand(server != *drained, Promise::Drains, "its server is drained");
             }
         }
+    }
+
+    /// A tenant that was created with a wrong clock may have no true stamp to keep the next from being
+    /// too early. What it is sent until the last wrong clock is right again may then be misdated.
+    fn dated(&mut self, moment: Duration, born: Duration, lsn: Lsn) {
+        let (faults, answered) = (&self.setting.wrong_clocks, self.event.answered);
+        let has_true_stamp = faults.first().is_none_or(|first| born < first.start);
+        let last = faults.iter().rfind(|fault| fault.start <= answered).filter(|_| !has_true_stamp);
+        let latest = moment.max(last.map_or(moment, |fault| fault.end));
+        self.verdict.count("checked, positions found by time", 1);
+        if has_true_stamp && faults.iter().any(|it| it.end > moment && it.start <= answered) {
+            self.verdict.count("reached, times from before a wrong clock", 1);
+        }
+        self.demand(
+            lsn <= self.known.sent_by(latest),
+            Promise::Times,
+            "it was sent after that time",
+        );
     }
 
     fn intrusion(&mut self, outcome: &Result<(), Error>) {

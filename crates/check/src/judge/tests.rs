@@ -137,6 +137,19 @@ fn bytes_of_another_position_or_history_are_caught() {
 }
 
 #[test]
+fn a_position_from_after_the_time_asked_is_caught_even_with_wrong_clocks() {
+    let found =
+        |lsn| Fact::Dated { moment: Duration::from_secs(3), born: Duration::ZERO, lsn: Lsn(lsn) };
+    let mut story = Story::honest();
+    story.add(found(10));
+    assert!(judge(&story.record()).violations.is_empty());
+    assert_caught(Promise::Times, "sent after", |it| {
+        it.setting.wrong_clocks.push(Duration::from_secs(1)..it.now());
+        it.add(found(20));
+    });
+}
+
+#[test]
 fn lost_durable_log_is_caught() {
     let promise = Promise::Durability;
     assert_caught(promise, "is gone", |it| it.report(Asked::Other, 3, it.saved, it.saved, 10));

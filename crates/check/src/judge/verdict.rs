@@ -16,6 +16,8 @@ pub enum Promise {
     Fencing,
     /// Reads below the horizon are refused, and only those.
     Horizon,
+    /// A time gives no position from after that time.
+    Times,
     /// Marks are in order, are of log that was sent, and answer their request.
     HonestMarks,
     /// A deleted tenant stays deleted, and has nothing to do with the next of its name.

@@ -22,6 +22,7 @@ use tokio_util::task::TaskTracker;
 use self::checksums::Verifier;
 use self::rules::{ReadConditions, etag, put_rules};
 use crate::api::Method;
+use crate::clock::Clock;
 use crate::config::SECRET_ACCESS_KEY;
 use crate::store::{Completion, Draft, ListQuery, Listed, Meta, Part, Store};
 use crate::traffic::{Call, Traffic};
@@ -34,6 +35,7 @@ type Reply<T> = S3Result<S3Response<T>>;
 
 pub struct Backend {
     pub bucket: String,
+    pub clock: Clock,
     pub store: Arc<Store>,
     pub traffic: Arc<Traffic>,
     pub tasks: TaskTracker,
@@ -229,6 +231,7 @@ impl S3 for Backend {
         let body = (input.body, input.content_length);
         upload(&call, &request.headers, body, call.faults.ignore_checksums, &mut draft).await?;
         let rules = put_rules(&call, input.if_match, input.if_none_match)?;
+        draft.clock_skew_seconds = self.clock.skew_seconds();
         let meta = self.writing(move |store| store.objects.put(draft, &rules)).await?;
         Ok(S3Response::new(dto::PutObjectOutput {
             e_tag: etag(&meta),

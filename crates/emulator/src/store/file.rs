@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::durability::Durability;
+use crate::clock::unix_seconds;
 
 /// The extension of a file that is still being written.
 pub const DRAFT_EXTENSION: &str = "tmp";
@@ -120,6 +121,8 @@ pub struct Draft {
     size: u64,
     hasher: Box<Xxh3>,
     etag_suffix: String,
+    /// How far ahead the clock is that dates it.
+    pub clock_skew_seconds: i64,
     pub crc32c: Option<u32>,
 }
 
@@ -154,6 +157,7 @@ impl Draft {
             size: 0,
             hasher: Box::default(),
             etag_suffix: String::new(),
+            clock_skew_seconds: 0,
             crc32c: None,
         })
     }
@@ -174,7 +178,7 @@ impl Draft {
             key: self.key,
             size: self.size,
             etag: format!("{:032x}{}", self.hasher.digest128(), self.etag_suffix),
-            modified_unix_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs(),
+            modified_unix_s: unix_seconds(self.clock_skew_seconds),
             crc32c: self.crc32c,
         };
         let mut write_trailer = || {
