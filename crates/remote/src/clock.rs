@@ -202,7 +202,9 @@ impl Store {
         }
         let Some(steps) = &*steps else { return Reading { earliest: None, stamp: None } };
         let believed_seconds = seconds_at(steps.believed);
-        let seconds = seconds_at(steps.highest).max(local).max(remote.unwrap_or(0));
+        // An offset lacks the fraction of its second, which matters once the wall clock is behind it.
+        let counted = seconds_at(steps.highest);
+        let seconds = (counted + u64::from(counted > local)).max(local).max(remote.unwrap_or(0));
         Reading {
             earliest: remote.map(|remote| remote.min(local).min(believed_seconds)),
             stamp: agree.then_some(StampTime { seconds, believed_seconds }),

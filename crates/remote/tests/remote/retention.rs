@@ -181,6 +181,17 @@ async fn both_clocks_stepping_back_date_no_commit_too_early() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_do_they_by_a_fraction_of_a_second() {
+    let mut tenant = Clocked::new().await;
+    sleep(Duration::from_millis(500)).await;
+    tenant.restart().await;
+    tenant.wait_for_day(1).await;
+    tenant.skew_by_days(-1, -1);
+    tenant.owner.flush(1).await;
+    assert_eq!([DAY - 1, DAY + 1].map(|at| tenant.lsn_at(START + at)), [0, 10].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_step_that_lasts_as_long_as_it_is_large_is_believed() {
     let mut tenant = Clocked::written_for(20).await;
     tenant.skew_by_days(5, 5);

@@ -14,6 +14,8 @@ struct Faults {
     has_stepped: bool,
     was_suspended: bool,
     store_behind_seconds: u64,
+    /// Clocks tell whole seconds, so a step of just one may pass unseen.
+    was_a_second_behind: bool,
 }
 
 thread_local! {
@@ -24,7 +26,13 @@ thread_local! {
 pub fn stepped(store_skew: i64) {
     FAULTS.with(|faults| {
         let behind = store_skew.min(0).unsigned_abs().max(faults.get().store_behind_seconds);
-        faults.set(Faults { has_stepped: true, store_behind_seconds: behind, ..faults.get() });
+        let was_a_second_behind = faults.get().was_a_second_behind || store_skew == -1;
+        faults.set(Faults {
+            has_stepped: true,
+            store_behind_seconds: behind,
+            was_a_second_behind,
+            ..faults.get()
+        });
     });
 }
 
@@ -64,7 +72,11 @@ impl Tenant {
     pub fn found_at(&self, id: &Id, seconds: u64, found: Lsn) {
         let faults = FAULTS.get();
         let has_no_witness = self.landings.has_owner_since_a_step || faults.was_suspended;
-        let leeway = if has_no_witness { faults.store_behind_seconds } else { 0 };
+        let leeway = if has_no_witness {
+            faults.store_behind_seconds
+        } else {
+            faults.was_a_second_behind.into()
+        };
         let durable = self.landings.durable_by(seconds + leeway);
         count("done: answers of lsn-at checked");
         if faults.has_stepped && leeway == 0 {
