@@ -178,7 +178,7 @@ impl Bucket for S3Bucket {
         let reply = match amendment.during(self.s3.get_opts(&path, options)).await {
             // Its reply has no body, so only a GET shows whose 404 that was.
             Err(error) if status_of(&error) == Some(404) => {
-                self.get(key, Some(0..1)).await?;
+                self.get(key, None).await?;
                 return Err(unsettled(error));
             }
             reply => reply.map_err(classify)?,
