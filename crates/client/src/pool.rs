@@ -177,13 +177,13 @@ impl Pool {
             }
             shortest.1
         });
-        let chosen = self.slots[index].lock().connection(|| self.open());
+        let chosen = self.slots[index].lock().connection(|was_silent| self.open(was_silent));
         // While that one is being replaced, another may serve, which saves the request a retry.
         chosen.or_else(|error| self.open_connection().ok_or(error))
     }
 
-    fn open(&self) -> Connection {
-        let connection = Connection::open_on(&self.network, &self.address);
+    fn open(&self, was_silent: bool) -> Connection {
+        let connection = Connection::start(&self.network, &self.address, was_silent);
         if self.packed_pages {
             connection.accept_packed_pages();
         }
@@ -229,7 +229,7 @@ impl Slot {
 
     fn connection(
         &mut self,
-        open: impl FnOnce() -> Connection,
+        open: impl FnOnce(bool) -> Connection,
     ) -> Result<Connection, ConnectionError> {
         if let Some(connection) = &self.connection {
             match connection.health() {
@@ -245,7 +245,7 @@ impl Slot {
                 }
             }
         }
-        let connection = self.connection.insert(open());
+        let connection = self.connection.insert(open(self.suspicion.is_some()));
         self.suspicion.clone().map_or_else(|| Ok(connection.clone()), Err)
     }
 }

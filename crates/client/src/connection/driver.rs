@@ -48,6 +48,8 @@ pub(super) struct Driver {
     buffer_bytes: usize,
     greeted: bool,
     liveness: Liveness,
+    /// Whether a ping is given the time that the appends ahead of it may need.
+    is_patient: bool,
     timer: Pin<Box<Sleep>>,
 }
 
@@ -58,7 +60,7 @@ impl Drop for Driver {
 }
 
 impl Driver {
-    pub fn new(link: Arc<Link>) -> Self {
+    pub fn new(link: Arc<Link>, is_patient: bool) -> Self {
         Driver {
             link,
             sending: BytesMut::from(&GREETING[..]),
@@ -67,6 +69,7 @@ impl Driver {
             buffer_bytes: FIRST_BUFFER_BYTES,
             greeted: false,
             liveness: Liveness::Idle,
+            is_patient,
             timer: Box::pin(sleep_until(Instant::now())),
         }
     }
@@ -212,7 +215,12 @@ impl Driver {
         }
         match self.liveness.judge(now, !self.greeted || self.link.has_calls()) {
             Verdict::Wait => {}
-            Verdict::Ping => Request::Ping.encode(PING_ID, &mut self.sending),
+            Verdict::Ping => {
+                Request::Ping.encode(PING_ID, &mut self.sending);
+                if self.is_patient {
+                    self.liveness.allow(self.link.transfer_time());
+                }
+            }
             Verdict::GiveUp => return Err(Failure::Silent),
         }
         cx.waker().wake_by_ref();

@@ -21,6 +21,7 @@ use tidewell_types::ErrorCode;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::liveness::transfer_time;
 use super::send_window::{MOST_PAGES_COUNTED, Receipt, SendWindow};
 use crate::fair_queue::{Origin, QueueKey};
 
@@ -127,6 +128,7 @@ struct Call {
     id: u64,
     unsent: Option<Box<Unsent>>,
     receipt: Receipt,
+    transfer_time: Duration,
     deadline: Instant,
     /// When the caller wants to hear that the call is slow, until it has been told.
     reminder: Option<Instant>,
@@ -209,6 +211,10 @@ impl Link {
             id,
             unsent: None,
             receipt: Receipt::default(),
+            transfer_time: match request {
+                Request::Tenant { operation, .. } => transfer_time(operation),
+                _ => Duration::ZERO,
+            },
             deadline,
             reminder: read.map(|read| read.reminder),
             is_slow: false,
@@ -305,6 +311,11 @@ impl Link {
 
     pub fn has_calls(&self) -> bool {
         !self.state.lock().calls.is_empty()
+    }
+
+    /// How long the requests that are unanswered may take to reach the server.
+    pub fn transfer_time(&self) -> Duration {
+        self.state.lock().calls.iter().map(|(_, call)| call.transfer_time).sum()
     }
 
     /// Fails the calls whose deadline has passed, and tells the callers whose reminder has.

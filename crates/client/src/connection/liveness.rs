@@ -3,13 +3,25 @@
 //! A request may rightly wait for many seconds, so silence alone proves nothing; an unanswered
 //! ping does. The ping's time runs from when it was sent, so a client that was itself held up does
 //! not blame the server. A connection that is owed nothing has no alarm.
+//!
+//! A ping cannot pass an append, and a proxy may take megabytes at once and pass them on slowly. So
+//! a connection that replaces a silent one also gives its ping the time that its appends may need.
 
 use std::time::Duration;
 
+use tidewell_protocol::wire::Operation;
 use tokio::time::Instant;
 
 const PING_AFTER: Duration = Duration::from_millis(500);
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The slowest path that log must get through.
+const SLOWEST_BYTES_PER_MS: usize = 32;
+
+/// How long a request may take to reach the server, beyond what a ping takes.
+pub(crate) fn transfer_time(operation: &Operation) -> Duration {
+    let Operation::Append { entries, .. } = operation else { return Duration::ZERO };
+    Duration::from_millis((entries.len() / SLOWEST_BYTES_PER_MS) as u64)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Liveness {
@@ -44,6 +56,13 @@ impl Liveness {
     /// The server showed a sign of life.
     pub fn heard(&mut self, now: Instant) {
         *self = Liveness::Waiting { since: now, has_sent: false };
+    }
+
+    /// The ping that has just been sent may take this much longer.
+    pub fn allow(&mut self, extra: Duration) {
+        if let Liveness::Pinged { at } = self {
+            *at += extra;
+        }
     }
 
     /// When [`Liveness::judge`] is next needed.

@@ -22,6 +22,7 @@ use driver::Driver;
 pub use link::ConnectionError;
 pub(crate) use link::{Health, ReadOptions};
 use link::{Link, Ticket};
+pub(crate) use liveness::transfer_time;
 
 /// A connection that carries any [`Request`], with no routing, no retries and no flow control.
 ///
@@ -62,8 +63,13 @@ impl Connection {
 
     /// As [`Connection::open`], over any network.
     pub fn open_on(network: &Network, address: &str) -> Self {
+        Connection::start(network, address, false)
+    }
+
+    /// One that `is_patient` takes its server for silent only once its appends have had time to arrive.
+    pub(crate) fn start(network: &Network, address: &str, is_patient: bool) -> Self {
         let link = Arc::new(Link::new(address));
-        tokio::spawn(Driver::new(link.clone()).run(network.clone()));
+        tokio::spawn(Driver::new(link.clone(), is_patient).run(network.clone()));
         Connection(Arc::new(CloseOnDrop(link)))
     }
 

@@ -5,5 +5,6 @@ mod connection;
 mod operator;
 mod peers;
 mod reads;
+mod slow_path;
 mod stale;
 mod writer;
