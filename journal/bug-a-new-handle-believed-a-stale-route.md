@@ -26,4 +26,5 @@ does. After `conflict` or `invalid`, the client has the route confirmed, and ask
 
 Availability. A new handle's first call takes one more lookup, and needs the controller even if its client has the route. So
 does each `explain`. While no controller can confirm the route, a true `conflict` or `invalid` of a call is reported as `unavailable`
-at the deadline. Handles that are in use, and running writers, go on without a controller as before.
+at the deadline. A leader that began during an outage of the store confirms no route, so commands such as
+`tidewell tenant show` wait for the store then. Handles that are in use, and running writers, go on without a controller as before.

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tempfile::TempDir;
-use tidewell_client::{Client, ClientOptions};
+use tidewell_client::{Client, ClientOptions, Position};
 use tidewell_local::{Etcd, Node};
 use tidewell_protocol::http::Health;
-use tidewell_types::{ErrorCode, ServerId};
+use tidewell_types::{ErrorCode, Lsn, PageNo, ServerId};
 
 use crate::load::{Load, counts, flags, routes};
-use crate::rig::{PATIENCE, Rig, durable, eventually, ingested, outage, refusal, scratch};
+use crate::rig::{
+    A_MOMENT, PATIENCE, Rig, durable, eventually, ingested, outage, refusal, scratch,
+};
 
 struct Site {
     rig: Rig,
@@ -200,6 +202,7 @@ async fn a_name_that_a_new_controller_cannot_look_up_is_not_denied_and_holds_up_
     let rig = &Rig::start(1).await;
     let mut shop = rig.create("shop", 0).await;
     shop.save(10).await;
+    let start = Position { lsn: Lsn(0), generation: shop.state().await.generation };
     rig.store().set_faults(&outage()).await.unwrap();
     rig.restart(Node::Controller).await;
 
@@ -209,8 +212,11 @@ async fn a_name_that_a_new_controller_cannot_look_up_is_not_denied_and_holds_up_
     let use_the_other = async {
         // Nothing is cached yet, so this is the controller's answer.
         assert_eq!(client.route(shop.tenant.name()).await.unwrap().server, ServerId(0));
-        // That route is unconfirmed, so a new handle has it only once the owner has answered.
+        // That route is unconfirmed, so a new handle has it only once the owner has answered for
+        // a generation that the caller knows.
         shop.tenant = client.tenant(shop.tenant.name());
+        assert!(refusal(shop.tenant.with_deadline(A_MOMENT).state().await).is_retryable());
+        shop.tenant.read_page(start, PageNo(0)).await.unwrap();
         assert_eq!(durable(&shop.state().await), shop.tip);
         assert_eq!(shop.tenant.route().await.unwrap().server, ServerId(0));
         let tip = shop.append(10).await;
