@@ -76,6 +76,9 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### Which bucket, and which index
 
+- [A server with the wrong bucket was admitted](bug-wrong-bucket-admitted.md)
+- [Two clusters on one prefix adopted each other's tenants](bug-two-clusters-on-one-prefix.md)
+
 ### Clocks and power cuts
 
 - [A power cut under `tidewell up` lost durable commits](bug-power-cut-under-up.md)

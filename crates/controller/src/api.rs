@@ -14,9 +14,8 @@ use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use tidewell_access::Scope;
 use tidewell_access::serving::forbidden;
-use tidewell_protocol::control::{
-    Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, Register,
-};
+use tidewell_protocol::bucket::{Admission, Objection, Registration};
+use tidewell_protocol::control::{Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH};
 use tidewell_protocol::http::{
     DeleteQuery, Deleted, Leader, Located, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo,
     TenantState,
@@ -76,16 +75,25 @@ async fn leader(api: Shared) -> Answer<Leader> {
     Ok(Json(api.lifecycle.ledger.with(|_| Leader { url: api.url.clone() }).await?))
 }
 
-async fn register(api: Shared, body: Body) -> Answer<Assignments> {
-    let run: Register = parse(body).await?;
+async fn register(api: Shared, body: Body) -> Answer<Admission> {
+    let registration: Registration = parse(body).await?;
+    let run = &registration.run;
     if reqwest::Url::parse(&run.url).is_err() || !run.url.bytes().all(|c| c.is_ascii_graphic()) {
         return Err(Error::invalid(format!("{:?} is not a URL", run.url)).into());
     }
-    let assigned = api.lifecycle.ledger.with(|placement| placement.register(&run, Instant::now()));
-    let assigned = assigned.await??;
-    api.metrics.registrations.inc();
-    tracing::info!(server = %run.server, url = run.url, tenants = assigned.tenants.len(), "registered");
-    Ok(Json(assigned))
+    let admission = api.lifecycle.ledger.with(|it| it.admit(&registration, Instant::now()));
+    let admission = admission.await??;
+    match &admission {
+        Admission::Admitted(Assignments { tenants }) => {
+            api.metrics.registrations.inc();
+            tracing::info!(server = %run.server, url = run.url, tenants = tenants.len(), "registered");
+        }
+        Admission::Withheld(Objection::Wrong { why }) => {
+            tracing::info!(server = %run.server, url = run.url, "not registered: {why}");
+        }
+        Admission::Withheld(_) => {}
+    }
+    Ok(Json(admission))
 }
 
 async fn heartbeat(api: Shared, body: Body) -> Answer<HeartbeatReply> {

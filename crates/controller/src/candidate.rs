@@ -29,6 +29,7 @@ const CAMPAIGN_PAUSE: Duration = Duration::from_millis(200);
 pub(crate) struct Candidate {
     pub(crate) url: String,
     pub(crate) timing: Timing,
+    pub(crate) store: Option<String>,
     pub(crate) servers: Servers,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) role: watch::Sender<Role>,
@@ -78,7 +79,8 @@ impl Candidate {
         let (timing, servers, closed) = (self.timing, &self.servers, self.stopped.child_token());
         let records = storage.load().await?;
         tracing::info!(tenants = records.tenants.len(), servers = records.servers.len(), "leading");
-        let placement = Placement::new(records, timing, Instant::now());
+        let mut placement = Placement::new(records, timing, Instant::now());
+        placement.name_bucket(self.store.as_deref());
         let ledger = Arc::new(Ledger::new(placement, lease.clone(), closed.clone()));
 
         let mover = Mover {

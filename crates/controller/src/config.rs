@@ -29,12 +29,24 @@ pub struct Config {
     /// The base URL at which others reach it [default: from --listen]
     #[arg(long)]
     pub advertise_url: Option<String>,
+    /// Admit only servers with this bucket [default: the bucket of the first server]
+    #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
+    pub store: Option<String>,
     /// How long it waits for things.
     #[command(flatten)]
     pub timing: Timing,
     /// Its keys.
     #[command(flatten)]
     pub access: AccessConfig,
+}
+
+/// What a leader goes by.
+#[derive(Clone, Debug)]
+pub struct Policy {
+    /// How long it waits for things.
+    pub timing: Timing,
+    /// As [`Config::store`].
+    pub store: Option<String>,
 }
 
 /// How long the controller waits for things. Safety depends on none of them.

@@ -41,10 +41,10 @@ mod servers;
 mod storage;
 mod weight;
 
-pub use config::{Config, Timing};
+pub use config::{Config, Policy, Timing};
 pub use embedded::Embedded;
 pub use etcd::Etcd;
 pub use lease::Lease;
-pub use records::{Life, Records, ServerRecord, TenantRecord};
+pub use records::{BucketRecord, Life, Records, ServerRecord, TenantRecord};
 pub use run::{RunError, run, serve};
 pub use storage::{Standing, Storage, StorageError};

@@ -9,6 +9,7 @@
 //! - Only a request to this leader creates or deletes a tenant. `records` says how that is ensured.
 
 mod balance;
+mod bucket;
 mod calls;
 mod deletion;
 mod duty;
@@ -28,6 +29,7 @@ use tidewell_types::{Error, Generation, ServerId, TenantName};
 use tokio::time::Instant;
 
 pub(crate) use self::balance::{Balancer, Move};
+use self::bucket::BucketRule;
 pub(crate) use self::calls::{Action, Call};
 pub(crate) use self::deletion::Deletion;
 use crate::config::Timing;
@@ -39,6 +41,7 @@ use crate::weight::{IDLE, Weight, weigh};
 pub(crate) struct Placement {
     timing: Timing,
     roster: Roster,
+    bucket_rule: BucketRule,
     tenants: BTreeMap<TenantName, TenantRecord>,
     /// The tenants that each server is to own, with their weights.
     owned: HashMap<ServerId, BTreeMap<TenantName, Weight>>,
@@ -66,6 +69,7 @@ impl Placement {
         let mut placement = Placement {
             timing,
             roster: Roster::new(saved.servers, timing, now),
+            bucket_rule: BucketRule::new(now),
             tenants: BTreeMap::new(),
             owned: HashMap::new(),
             loads: HashMap::new(),

@@ -130,4 +130,16 @@ pub struct ServerRecord {
     /// Whether it was removed by a leader that it had not registered with, so that `boot` may be old.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_removed_unseen: bool,
+    /// The cluster's bucket. Every server's record has it, so that any one of them tells.
+    #[serde(default)]
+    pub bucket: Option<BucketRecord>,
+}
+
+/// Tells a bucket from every other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketRecord {
+    /// Its URL, which a copy of it does not share.
+    pub url: String,
+    /// The id in its label, which a bucket of the same name in another store does not share.
+    pub id: String,
 }

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use crate::config::Timing;
 use crate::health::{Probed, Signs};
-use crate::records::ServerRecord;
+use crate::records::{BucketRecord, ServerRecord};
 use crate::weight::{IDLE, Weight};
 
 const REPLACED_BOOTS_KEPT: usize = 8;
@@ -106,6 +106,7 @@ impl Roster {
             duty,
             is_leaving,
             was_removed_unseen: false,
+            bucket: self.bucket().cloned(),
         };
         let signs = match self.servers.get(&id) {
             Some(earlier) => earlier.signs.after_restart(&self.timing, now),
@@ -117,6 +118,19 @@ impl Roster {
         self.enter(id, record, Some(attempt), signs);
         self.unsaved.insert(id);
         Ok(true)
+    }
+
+    /// The cluster's bucket, if any server has been admitted that said which it has.
+    pub(crate) fn bucket(&self) -> Option<&BucketRecord> {
+        self.servers.values().find_map(|server| server.record.bucket.as_ref())
+    }
+
+    pub(crate) fn set_bucket(&mut self, bucket: BucketRecord) {
+        for (&id, Server { record, .. }) in &mut self.servers {
+            if record.bucket.replace(bucket.clone()).as_ref() != Some(&bucket) {
+                self.unsaved.insert(id);
+            }
+        }
     }
 
     /// Notes a heartbeat if it comes from a current run, and says whether that has registered here.

@@ -17,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::candidate::Candidate;
-use crate::config::{Config, Timing};
+use crate::config::{Config, Policy};
 use crate::embedded::Embedded;
 use crate::etcd::Etcd;
 use crate::front::{Front, Role, router};
@@ -77,7 +77,8 @@ pub async fn run(
     let listener = listener.map_err(|why| RunError::Listen(config.listen, why))?;
     let url = config.advertise_url.unwrap_or_else(|| keys.url_of(listener.address()));
     on_ready(&url);
-    serve(storage, network, keys, listener, url, config.timing, shutdown).await
+    let policy = Policy { timing: config.timing, store: config.store };
+    serve(storage, network, keys, listener, url, policy, shutdown).await
 }
 
 /// Runs a controller, which others reach at `url`, until `shutdown` or until the storage fails.
@@ -87,7 +88,7 @@ pub async fn serve(
     keys: ServerKeys,
     listener: Listener,
     url: String,
-    timing: Timing,
+    Policy { timing, store }: Policy,
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
     let role = watch::Sender::new(Role::Undecided("it is starting".into()));
@@ -96,7 +97,8 @@ pub async fn serve(
     let servers = Servers::new(&network, keys.credentials.clone()).map_err(RunError::Http)?;
     let stopped = shutdown.child_token();
     let url = url.trim_end_matches('/').to_owned();
-    let candidate = Candidate { url, timing, servers, metrics, role, stopped: stopped.clone() };
+    let candidate =
+        Candidate { url, timing, store, servers, metrics, role, stopped: stopped.clone() };
 
     // The other half is for its calls to servers, and for its records.
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);

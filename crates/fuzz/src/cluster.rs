@@ -10,7 +10,7 @@ use clap::{Args, Command, FromArgMatches};
 use http::header::AUTHORIZATION;
 use tidewell_access::serving::{AccessConfig, ServerKeys};
 use tidewell_access::{Scope, Token};
-use tidewell_controller::{Lease, Records, Standing, Storage, StorageError, Timing};
+use tidewell_controller::{Lease, Policy, Records, Standing, Storage, StorageError, Timing};
 use tidewell_net::Network;
 use tidewell_remote::testing::TestBucket;
 use tidewell_server::{Config, Environment, Threads};
@@ -77,7 +77,7 @@ impl Cluster {
             keys.clone(),
             listener,
             url,
-            *TIMING,
+            Policy { timing: *TIMING, store: Some(CONFIG.store.clone()) },
             never.clone(),
         );
         tokio::spawn(async { panic!("the controller stopped: {:?}", controller.await) });

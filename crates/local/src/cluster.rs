@@ -108,13 +108,18 @@ impl Cluster {
 
     /// Starts a node that is not running, and returns once it listens. It may not be ready yet.
     pub async fn start(&self, node: Node) -> Result<(), LaunchError> {
+        self.start_on(node, &self.store_url()).await
+    }
+
+    /// The same, but a server is given `store` in place of the cluster's bucket, for this run.
+    pub async fn start_on(&self, node: Node, store: &str) -> Result<(), LaunchError> {
         let process = {
             let slot = self.slot(node);
             let mut current = slot.process.lock();
             if current.as_ref().is_some_and(|process| process.is_running()) {
                 return Err(LaunchError::Running(node));
             }
-            let process = Process::spawn(self.command(node)?, slot.launch.cpus.clone())
+            let process = Process::spawn(self.command(node, store)?, slot.launch.cpus.clone())
                 .map_err(|why| LaunchError::Spawn { node, why })?;
             current.insert(Arc::new(process)).clone()
         };
@@ -271,16 +276,17 @@ impl Cluster {
         variables.into_iter().map(|(name, value)| (name.into(), value)).collect()
     }
 
-    fn command(&self, node: Node) -> Result<Command, LaunchError> {
+    fn command(&self, node: Node, store: &str) -> Result<Command, LaunchError> {
         let slot = self.slot(node);
         let listen = slot.http.address.to_string();
         let mut command = Command::new(&self.options.executable);
         match node {
             Node::Emulator => _ = command.args(["emulator", "--listen", &listen]),
             Node::Controller | Node::OtherController(_) => {
-                _ = command.args(["controller", "--listen", &listen])
+                command.args(["controller", "--listen", &listen]);
+                command.env("TIDEWELL_STORE", self.store_url());
             }
-            Node::Server(id) => self.add_server_arguments(id, &mut command),
+            Node::Server(id) => self.add_server_arguments(id, store, &mut command),
         }
         match &self.options.etcd {
             Some(etcd) if node.is_controller() => command.args(["--etcd", etcd]),
@@ -309,14 +315,14 @@ impl Cluster {
         Ok(command)
     }
 
-    fn add_server_arguments(&self, id: u32, command: &mut Command) {
+    fn add_server_arguments(&self, id: u32, store: &str, command: &mut Command) {
         let node = Node::Server(id);
         let flags = [
             ("--id", Some(id.to_string())),
             ("--listen", self.slot(node).wire.as_ref().map(|port| port.address.to_string())),
             ("--http-listen", Some(self.slot(node).http.address.to_string())),
             ("--controller", Some(self.url())),
-            ("--store", Some(self.store_url())),
+            ("--store", Some(store.into())),
             ("--memory-mb", self.options.memory_mb.map(|mb| mb.to_string())),
             ("--disk-mb", self.options.disk_mb.map(|mb| mb.to_string())),
         ];

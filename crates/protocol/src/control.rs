@@ -10,7 +10,7 @@ use tidewell_types::{Generation, Incarnation, ServerId, TenantName, TenantSettin
 
 use crate::http::ServerStatus;
 
-/// On the controller: takes [`Register`], answers [`Assignments`].
+/// On the controller: takes a [`Register`] and answers [`Assignments`], as [`crate::bucket`] wraps them.
 pub const REGISTER_PATH: &str = "/v1/internal/register";
 /// On the controller: takes [`Heartbeat`], answers [`HeartbeatReply`].
 pub const HEARTBEAT_PATH: &str = "/v1/internal/heartbeat";

@@ -1,5 +1,6 @@
 //! What clients, servers and the controller say to each other. `docs/protocol.md` is the reference.
 
+pub mod bucket;
 mod compact_lists;
 pub mod control;
 pub mod http;

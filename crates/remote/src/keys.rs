@@ -5,6 +5,8 @@ use std::sync::Arc;
 use tidewell_layer::{Namespace, ObjectName};
 use tidewell_types::{Incarnation, TenantName};
 
+/// The key of the bucket's label.
+pub const LABEL: &str = "cluster";
 /// What the key of every index starts with.
 pub const INDEXES: &str = "indexes/";
 /// What the key of every layer and chunk starts with.

@@ -18,6 +18,7 @@ mod deleter;
 mod heat;
 mod index;
 pub mod keys;
+mod label;
 mod ledger;
 mod scrub;
 mod store;
@@ -37,6 +38,7 @@ pub use heat::{HeatMap, HeatNotWritten, HeatVersion, MOST_ZONES, Zone, read_heat
 pub use index::{
     Index, LayerMap, NamedObject, Rejection, RootSummary, summarize_chunk, summarize_root,
 };
+pub use label::{Label, read_label, revise_label};
 pub use ledger::{Names, NewObject};
 pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub};
 pub use store::{

@@ -32,6 +32,9 @@ pub struct Config {
     /// The bucket, as s3://BUCKET[/PREFIX]; the AWS_* variables say how to reach it
     #[arg(long)]
     pub store: String,
+    /// A name for the cluster, the same on all its servers, which keeps other clusters off its bucket
+    #[arg(long, value_name = "NAME", value_parser = cluster_name)]
+    pub cluster: Option<String>,
     /// The address to listen on for the binary protocol
     #[arg(long, default_value = "127.0.0.1:0")]
     pub listen: SocketAddr,
@@ -82,6 +85,13 @@ pub struct Config {
     /// Its keys.
     #[command(flatten)]
     pub access: AccessConfig,
+}
+
+fn cluster_name(text: &str) -> Result<String, &'static str> {
+    let is_fit = (1..=200).contains(&text.len()) && text.bytes().all(|it| it.is_ascii_graphic());
+    is_fit
+        .then(|| text.to_owned())
+        .ok_or("it must be 1 to 200 printable characters, without spaces")
 }
 
 impl Config {

@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewell_net::{Http, HttpError};
+use tidewell_protocol::bucket::{Admission, Objection, Registration};
 use tidewell_protocol::control::{
     Assignments, Attach, HEARTBEAT_PATH, Heartbeat, HeartbeatReply, Held, Intent, Lost,
     REGISTER_PATH, Register,
@@ -22,6 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::health_report::{LoadMeter, StoreWatch};
 use crate::cluster::hedge::hedged;
+use crate::cluster::membership::{Membership, WrongBucket};
 use crate::server::Server;
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
@@ -66,12 +69,18 @@ pub fn attach(
 }
 
 impl HeartbeatLoop {
-    pub async fn keep_in_touch(self) {
+    /// Ends only if the server is refused before it has ever been admitted.
+    pub async fn keep_in_touch(&self, membership: Membership) -> Result<(), WrongBucket> {
         let store = StoreWatch::default();
-        tokio::join!(self.keep_beating(&store), store.keep_watching(&self.server.store));
+        let watching = store.keep_watching(&self.server.store).map(Ok);
+        tokio::try_join!(self.keep_beating(&store, membership), watching).map(drop)
     }
 
-    async fn keep_beating(&self, store: &StoreWatch) {
+    async fn keep_beating(
+        &self,
+        store: &StoreWatch,
+        mut membership: Membership,
+    ) -> Result<(), WrongBucket> {
         let mut meter = LoadMeter::start();
         // While the controller knows this run: the check of what it was told then.
         let mut known: Option<AbortOnDropHandle<()>> = None;
@@ -102,7 +111,12 @@ impl HeartbeatLoop {
                     attempt += 1;
                     *self.server.attempt.lock() = attempt;
                     self.server.host.call_off_attaches();
-                    self.register(attempt).await.map(|()| true)
+                    match self.register(attempt, &mut membership).await {
+                        Ok(Some(objection)) => {
+                            Ok(membership.meet(objection).await.map(|()| false)?)
+                        }
+                        answer => answer.map(|_| true),
+                    }
                 }
             };
             match contact {
@@ -144,19 +158,28 @@ impl HeartbeatLoop {
         }
     }
 
-    async fn register(&self, attempt: u64) -> Result<(), HttpError> {
+    async fn register(
+        &self,
+        attempt: u64,
+        membership: &mut Membership,
+    ) -> Result<Option<Objection>, HttpError> {
         let held = |tenant: Tenant| Held {
             tenant: tenant.namespace().tenant.clone(),
             incarnation: tenant.namespace().incarnation,
             generation: tenant.generation(),
         };
         let holding = self.server.host.tenants().into_iter().map(held).collect();
-        let register = Register { holding, attempt, ..self.identity.clone() };
-        let Assignments { tenants } = self.post(REGISTER_PATH, &register, REGISTER_LIMIT).await?;
+        let run = Register { holding, attempt, ..self.identity.clone() };
+        let registration = Registration { run, bucket: Some(membership.report()) };
+        let tenants = match self.post(REGISTER_PATH, &registration, REGISTER_LIMIT).await? {
+            Admission::Admitted(Assignments { tenants }) => tenants,
+            Admission::Withheld(objection) => return Ok(Some(objection)),
+        };
+        membership.admitted();
         tracing::info!(tenants = tenants.len(), "registered with the controller");
         tenants.into_iter().for_each(|assignment| drop(attach(&self.server, assignment)));
         let _ = self.server.registered.set(());
-        Ok(())
+        Ok(None)
     }
 
     /// Returns whether the controller knows this run of the server.

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use prometheus_client::registry::Registry;
 use rustix::io::fcntl_dupfd_cloexec;
@@ -25,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::admission::caller::Admission;
 use crate::cluster::health_report::Visits;
+use crate::cluster::membership::{Membership, WrongBucket};
 use crate::config::Config;
 use crate::heartbeat::HeartbeatLoop;
 use crate::http::router;
@@ -68,6 +70,9 @@ pub enum StartError {
     /// The store cannot be trusted with an index.
     #[error(transparent)]
     Unfit(#[from] ProbeError),
+    /// The bucket is not the cluster's.
+    #[error(transparent)]
+    WrongBucket(#[from] WrongBucket),
 }
 
 /// All that a server takes from the world around it. A simulation supplies its own.
@@ -223,11 +228,12 @@ pub async fn serve(
     let http = network.http(&HttpOptions::default()).map_err(StartError::Http)?;
     let heartbeat = HeartbeatLoop { server: server.clone(), http, identity };
     let serving = async {
-        proof.await.map_err(|why| StartError::Threads(why.into()))??;
+        let proof = async { Ok(proof.await.map_err(|why| StartError::Threads(why.into()))??) };
+        let membership = Membership::new(server.clone(), network.clone());
+        let (_, membership) = tokio::try_join!(proof, membership.map(Ok::<_, StartError>))?;
         let store = store.clone();
         background.spawn(async move { store.abort_abandoned_probes().await });
-        heartbeat.keep_in_touch().await;
-        Ok(())
+        Ok(heartbeat.keep_in_touch(membership).await?)
     };
     let served = shutdown.run_until_cancelled(serving).await.unwrap_or(Ok(()));
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use clap::{Args, Command, FromArgMatches};
 use tidewell_access::serving::ServerKeys;
-use tidewell_controller::{Etcd, Timing};
+use tidewell_controller::{Etcd, Policy, Timing};
 use tidewell_remote::{Store, StoreOptions};
 use tidewell_server::{Environment, StartError, StartReclaimer, Threads};
 use tokio::runtime::Handle;
@@ -20,10 +20,12 @@ use crate::machines::Machines;
 use crate::network::{self, network_of};
 use crate::overload::Limits;
 use crate::plan::{Build, Plan};
+use crate::store::WrongBucket;
 use crate::tally::{count, fail, trace};
 use crate::world::{self, Host, Life};
 use crate::{etcd, store};
 
+pub const STORE: &str = "s3://simulated";
 const CONTROLLER_PORT: u16 = 7400;
 /// How often ended processes are looked for.
 const TICK: u64 = 100;
@@ -41,6 +43,8 @@ pub struct Node {
     /// How many seconds its wall clock is ahead.
     pub clock_skew: Arc<AtomicI64>,
     pub down_until: u64,
+    /// The bucket that its next run is given in place of the cluster's.
+    pub wrong_bucket: Option<WrongBucket>,
     /// Asks its process to stop.
     pub shutdown: CancellationToken,
 }
@@ -98,13 +102,16 @@ impl Cluster {
                 self.machines.spawn(host, limited_server(life, config, limits, disk, shutdown));
             }
             Host::Server(id) => {
-                let Node { disk, clock_skew, .. } = &self.nodes[&host];
                 let config = server_config(id, &self.plan);
+                let wrong = self.node(host).wrong_bucket.take();
+                let Node { disk, clock_skew, .. } = &self.nodes[&host];
                 let (disk, skew, is_busy) = (disk.clone(), clock_skew.clone(), self.plan.is_herd());
-                let server = server(life, config, disk, is_busy, skew, shutdown);
+                let server = server(life, config, wrong, disk, is_busy, skew, shutdown);
                 self.machines.spawn(host, server);
             }
-            Host::Controller(_) => self.machines.spawn(host, controller(life, shutdown)),
+            Host::Controller(_) => {
+                self.machines.spawn(host, controller(life, self.plan.names_bucket(), shutdown))
+            }
             _ => self.machines.spawn(host, etcd::serve(life)),
         }
     }
@@ -129,7 +136,7 @@ fn default_config(id: u8, plan: &Plan) -> tidewell_server::Config {
     let address = SocketAddr::from((Host::Server(id).ip(), 0));
     let controllers = controller_urls(plan).join(",");
     settings(&format!(
-        "--id {id} --dir /cache --store s3://simulated --controller {controllers} --listen {address} --http-listen {address}"
+        "--id {id} --dir /cache --store {STORE} --controller {controllers} --listen {address} --http-listen {address}"
     ))
 }
 
@@ -162,12 +169,17 @@ fn random_reclaimer(budget_bytes: u64) -> StartReclaimer {
 
 async fn server(
     life: Life,
-    config: tidewell_server::Config,
+    mut config: tidewell_server::Config,
+    wrong_bucket: Option<WrongBucket>,
     disk: Disk,
     disk_is_busy: bool,
     clock_skew: Arc<AtomicI64>,
     shutdown: CancellationToken,
 ) {
+    let bucket = match wrong_bucket {
+        Some(wrong) => wrong.make(&mut config.store).await,
+        None => store::bucket_of(&life),
+    };
     let boot = dice::number(..);
     let options = StoreOptions {
         wall_clock: Arc::new(move || world::wall_seconds(clock_skew.load(Relaxed))),
@@ -200,7 +212,7 @@ async fn server(
         threads: Threads::only(Handle::current()),
         network: network_of(&life),
         files: disk.mount(&life, u64::from(config.disk_mb) * 1_000_000),
-        store: Store::new(store::bucket_of(&life), options),
+        store: Store::new(bucket, options),
         tenants,
         waiting_bytes: config.waiting_bytes(),
         open_files: one_of(&[128, 1024]),
@@ -212,6 +224,9 @@ async fn server(
         Ok(()) if shutdown.is_cancelled() => {}
         Err(StartError::Unfit(_)) if store::with(|store| store.ever_ignored_conditions) => {
             count("reached: a server refused a store that ignores conditions");
+        }
+        Err(StartError::WrongBucket(_)) if wrong_bucket.is_some() => {
+            count("reached: a server with a wrong bucket was refused");
         }
         Err(StartError::Directory(..)) if disk.is_failing() => {}
         ended => fail("Recovery", format!("a server ended by itself: {ended:?}")),
@@ -256,7 +271,7 @@ async fn limited_server(
     fail("Recovery", format!("a server ended by itself: {ended:?}"));
 }
 
-async fn controller(life: Life, shutdown: CancellationToken) {
+async fn controller(life: Life, names_bucket: bool, shutdown: CancellationToken) {
     let timing: Timing =
         settings(&format!("--rebalance-ms {} --second-purge-ms 5000", one_of(&[0, 2000])));
     let (network, members) = (network_of(&life), url(Host::Etcd, etcd::PORT));
@@ -271,7 +286,7 @@ async fn controller(life: Life, shutdown: CancellationToken) {
         ServerKeys::default(),
         listener,
         url,
-        timing,
+        Policy { timing, store: names_bucket.then(|| STORE.into()) },
         shutdown.clone(),
     )
     .await

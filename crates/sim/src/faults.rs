@@ -14,7 +14,7 @@ use crate::cluster::Cluster;
 use crate::dice::{self, chance, number, one_of, scale};
 use crate::disk::{self, Health};
 use crate::plan::Build;
-use crate::store::{self, Kind, Spring, Trap, Weather};
+use crate::store::{self, Kind, Spring, Trap, Weather, WrongBucket};
 use crate::tally::{count, trace};
 use crate::world::{self, Host};
 use crate::{etcd, model, network};
@@ -34,6 +34,11 @@ const FAULTS: &[(&str, Fault)] = &[
         it.pause(cluster.plan.any_server(), cluster, false)
     }),
     ("server: killed as it sends a request", |it, cluster| it.trap(cluster, Spring::Kill)),
+    ("server: restarted on a wrong bucket", |_, cluster| {
+        let host = cluster.plan.any_server();
+        cluster.crash(host, scale(2000), false);
+        cluster.node(host).wrong_bucket = Some(WrongBucket::any(&cluster.plan));
+    }),
     ("controller: killed", |_, cluster| {
         cluster.crash(cluster.plan.any_controller(), a_while(), chance(0.5))
     }),

@@ -114,6 +114,11 @@ impl Plan {
         self.tenants.len() == HERD as usize
     }
 
+    /// Whether the controllers are told which bucket is the cluster's.
+    pub fn names_bucket(&self) -> bool {
+        self.limits.is_some() || self.duration.is_multiple_of(2)
+    }
+
     pub fn any_server(&self) -> Host {
         Host::Server(number(0..self.servers.into()) as u8)
     }

@@ -29,6 +29,8 @@ pub(super) enum Fault {
     OldDisk,
     /// A restart on an old copy of another server's directory.
     ForeignDisk,
+    /// A restart with a mistyped prefix, and then with the right one.
+    WrongBucket,
     DamageWhileUp,
     DamageWhileDown,
     /// The store refuses one server, or everyone.
@@ -64,6 +66,7 @@ pub(super) const OF_SERVERS: &[Fault] = &[
     Wipe,
     OldDisk,
     ForeignDisk,
+    WrongBucket,
     DamageWhileUp,
     DamageWhileDown,
     CutOff,
@@ -167,6 +170,16 @@ impl Lane<'_> {
                 let other = Node::from(stage.any_server(&mut self.rng));
                 let copy = cluster.dir_of(other).with_extension("old");
                 self.must(disk::copy(copy, cluster.dir_of(node)).await);
+            }
+            WrongBucket => {
+                cluster.kill(node).await;
+                self.must(cluster.start_on(node, &format!("{}/typo", cluster.store_url())).await);
+                self.linger().await;
+                if cluster.get(node, "/readyz").await.is_ok() {
+                    stage.broke(format!("{node} was admitted with a wrong bucket"));
+                }
+                cluster.kill(node).await;
+                return self.start().await;
             }
             Partition | Deaf | Mute | AloneWithClients | OneLink => return self.sever(fault).await,
             DamageWhileUp | DamageWhileDown => {

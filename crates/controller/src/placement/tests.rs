@@ -1,4 +1,5 @@
 mod balance;
+mod bucket;
 mod deletion;
 mod failover;
 mod late_calls;

@@ -114,7 +114,7 @@ impl Rig {
             ServerKeys::default(),
             listener,
             url,
-            self.timing,
+            tidewell_controller::Policy { timing: self.timing, store: None },
             shutdown.clone(),
         ));
         self.running = Some((shutdown, task));

@@ -3,3 +3,4 @@
 pub mod health_report;
 pub mod hedge;
 pub mod leader_check;
+pub mod membership;

@@ -22,7 +22,8 @@ use tidewell_types::{Error, ErrorCode, Generation, TenantName};
 use crate::heartbeat;
 use crate::server::Server;
 
-/// The store must have proved that it honours conditions before any index is written.
+/// Before any index is used, the store must have proved that it honours conditions, and the leader
+/// must have accepted the bucket. The last run at this address may have had another.
 const START_LIMIT: Duration = Duration::from_secs(5);
 
 type Shared = State<Arc<Server>>;
@@ -80,6 +81,7 @@ pub async fn publish_heat(State(server): Shared, body: Body) -> Result<Json<()>,
 
 pub async fn warm(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
     let Warm { tenant, incarnation } = parse_body(body, SMALL_BODY_BYTES).await?;
+    server.wait_until_registered(START_LIMIT).await?;
     Ok(Json(server.host.warm(tenant, incarnation, WARM_LIMIT).await?))
 }
 
@@ -134,14 +136,15 @@ fn outcome_of_deletion(deleted: Result<Tombstone, DeleteError>, ordered: Generat
 
 pub async fn purge(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
     let Subject { tenant } = parse_body(body, SMALL_BODY_BYTES).await?;
+    server.wait_until_registered(START_LIMIT).await?;
     purge_dead(&server.store, &tenant).await;
     Ok(Json(()))
 }
 
 pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
     let Inspect { tenant, fence } = parse_body(body, SMALL_BODY_BYTES).await?;
+    server.wait_until_registered(START_LIMIT).await?;
     if let Some(generation) = fence {
-        server.wait_until_registered(START_LIMIT).await?;
         fence_creations(&server.store, &tenant, generation).await;
     }
     let Identity { incarnation, generation: stored } =
@@ -153,6 +156,7 @@ pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>,
 }
 
 pub async fn census(State(server): Shared) -> Result<Json<Census>, Refusal> {
+    server.wait_until_registered(START_LIMIT).await?;
     let names = tidewell_remote::census(&server.store).await.map_err(Error::unavailable)?;
     let mut census = Census::default();
     for (name, is_deleted) in names {

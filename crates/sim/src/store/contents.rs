@@ -70,6 +70,12 @@ impl Contents {
         Ok(version)
     }
 
+    /// The objects under `prefix`, as a backup would hold them.
+    pub fn copy(&self, prefix: &str) -> Vec<(String, Bytes)> {
+        let objects = self.objects.iter().filter(|(key, _)| key.starts_with(prefix));
+        objects.map(|(key, (_, body))| (key.clone(), body.clone())).collect()
+    }
+
     pub fn delete(&mut self, by: &Life, doomed: &[String]) {
         for key in doomed {
             trace!("{:?} deletes {key}", by.host);

@@ -5,6 +5,7 @@
 mod client;
 mod contents;
 mod link;
+mod wrong;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ pub use self::client::bucket_of;
 use self::contents::Contents;
 use self::link::Direction;
 pub use self::link::limit_link;
+pub use self::wrong::WrongBucket;
 use crate::tally::{count, trace};
 use crate::world::{self, Host, Life};
 use crate::{dice, network};

@@ -23,6 +23,13 @@ async fn store_alone() -> (Site, Control, String) {
 }
 
 #[tokio::test]
+async fn a_scrub_of_a_mistyped_prefix_fails() {
+    let Site { shell, .. } = &Site::new(1).await;
+    shell.text(&format!("scrub {STORE}")).await;
+    shell.fails(&format!("scrub {STORE}/typo"), "no cluster has used").await;
+}
+
+#[tokio::test]
 async fn a_scrub_passes_orphans_and_fails_on_damage() {
     let (Site { shell, .. }, store, layer) = &store_alone().await;
     store.put("objects/a/1/0-77", "stray").await.unwrap();

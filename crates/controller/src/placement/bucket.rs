@@ -1,0 +1,102 @@
+//! Admits only servers that have the cluster's bucket.
+//!
+//! The first server that is admitted decides which bucket that is, and the records keep it. A leader
+//! with none on record may be a new cluster's, or may have lost its records. It therefore takes the
+//! word of a server that is already serving at once, and makes the others wait: longest those whose
+//! bucket is empty, as a mistyped prefix is. An operator who names the bucket settles all doubt.
+
+use std::time::Duration;
+
+use tidewell_protocol::bucket::{
+    Admission, BucketReport, Evidence, Objection, Registration, normal_url,
+};
+use tidewell_types::Error;
+use tokio::time::Instant;
+
+use super::Placement;
+use crate::records::{BucketRecord, Life};
+
+/// A server that is serving finds a new leader within a heartbeat, which is a second.
+const WAIT_FOR_SERVING: Duration = Duration::from_secs(2);
+const WAIT_FOR_USED: Duration = Duration::from_secs(3);
+
+/// What a leader goes by, apart from its records.
+pub(super) struct BucketRule {
+    /// The bucket that the operator has named.
+    named: Option<String>,
+    leading_since: Instant,
+}
+
+impl BucketRule {
+    pub(super) fn new(now: Instant) -> BucketRule {
+        BucketRule { named: None, leading_since: now }
+    }
+}
+
+impl Placement {
+    pub(crate) fn name_bucket(&mut self, url: Option<&str>) {
+        self.bucket_rule.named = url.filter(|url| !url.is_empty()).map(normal_url);
+    }
+
+    /// Registers a server, unless there is an objection to its bucket.
+    pub(crate) fn admit(
+        &mut self,
+        Registration { run, bucket }: &Registration,
+        now: Instant,
+    ) -> Result<Admission, Error> {
+        let bucket = match bucket.as_ref().map(|report| self.judge_bucket(report, now)) {
+            Some(Err(objection)) => return Ok(Admission::Withheld(objection)),
+            Some(Ok(bucket)) => Some(bucket),
+            None => self.roster.bucket().cloned(),
+        };
+        let assignments = self.register(run, now)?;
+        bucket.into_iter().for_each(|bucket| self.roster.set_bucket(bucket));
+        Ok(Admission::Admitted(assignments))
+    }
+
+    fn judge_bucket(&self, report: &BucketReport, now: Instant) -> Result<BucketRecord, Objection> {
+        let BucketReport { url, id, evidence } = report;
+        let wrong = |why: &str| Err(Objection::Wrong { why: format!("{url} {why}") });
+        let (named, known) = (self.bucket_rule.named.as_ref(), self.roster.bucket());
+        if let Some(right) = named.or(known.map(|known| &known.url)).filter(|&right| right != url) {
+            return wrong(&format!("is not the cluster's bucket, which is {right}"));
+        }
+        let wait = match (known, evidence) {
+            (Some(known), _) if id.as_ref() == Some(&known.id) => Duration::ZERO,
+            (Some(known), Evidence::InUse | Evidence::Admitted)
+                if id.is_none() && known.url == *url =>
+            {
+                return Err(Objection::Unlabelled { id: Some(known.id.clone()) });
+            }
+            (Some(BucketRecord { url: right, id }), _) => {
+                return wrong(&format!(
+                    "lacks the label {id} of the cluster's bucket {right}; check the AWS_* variables"
+                ));
+            }
+            (None, Evidence::Foreign(owner)) => return wrong(&format!("belongs to {owner}")),
+            (None, Evidence::CopyOf(original)) if named.is_none() => {
+                return wrong(&format!(
+                    "is a copy of {original}; to use it, give it to the controllers as --store"
+                ));
+            }
+            (None, Evidence::Empty) if self.has_had_tenants() => {
+                return wrong("has none of the cluster's tenants");
+            }
+            (None, _) if named.is_some() => Duration::ZERO,
+            (None, Evidence::Admitted) => Duration::ZERO,
+            (None, Evidence::Empty) => WAIT_FOR_USED,
+            (None, _) => WAIT_FOR_SERVING,
+        };
+        if now < self.bucket_rule.leading_since + wait {
+            return Err(Objection::Early);
+        }
+        let id = id.clone().ok_or(Objection::Unlabelled { id: None })?;
+        Ok(BucketRecord { url: url.clone(), id })
+    }
+
+    /// Whether the bucket must have an index.
+    fn has_had_tenants(&self) -> bool {
+        let mut records = self.tenants.values();
+        records.any(|it| it.seen.0 > 0 || matches!(it.life, Life::Attaching(_) | Life::Attached(_)))
+    }
+}

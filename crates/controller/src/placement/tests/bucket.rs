@@ -1,0 +1,70 @@
+//! Which bucket a leader takes for the cluster's.
+
+use tidewell_protocol::bucket::{Admission, BucketReport, Evidence, Objection, Registration};
+
+use super::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+impl World {
+    fn offer(&mut self, url: &str, id: Option<&str>, evidence: Evidence) -> Option<Objection> {
+        let (address, holding) = <_>::default();
+        let (server, boot) = (ServerId(url.len() as u32), 100);
+        let run = Register { server, boot, attempt: 1, address, url: "http://a".into(), holding };
+        let bucket = Some(BucketReport { url: url.into(), id: id.map(String::from), evidence });
+        match self.placement.admit(&Registration { run, bucket }, self.now).unwrap() {
+            Admission::Admitted(_) => None,
+            Admission::Withheld(objection) => Some(objection),
+        }
+    }
+
+    fn is_refused(&mut self, url: &str, id: Option<&str>, evidence: Evidence) -> bool {
+        matches!(self.offer(url, id, evidence), Some(Objection::Wrong { .. }))
+    }
+}
+
+#[test]
+fn after_lost_records_a_mistyped_server_that_comes_first_does_not_decide() {
+    for (evidence, wait) in [(Evidence::Admitted, Duration::ZERO), (Evidence::InUse, 2 * SECOND)] {
+        let mut world = World::new(0);
+        world.now += wait;
+        assert_eq!(world.offer("s3://b/prd", None, Evidence::Empty), Some(Objection::Early));
+        assert_eq!(world.offer("s3://b/prod", Some("1"), evidence), None);
+        world.now += HOUR;
+        assert!(world.is_refused("s3://b/prd", None, Evidence::Empty));
+    }
+}
+
+#[test]
+fn a_bucket_of_the_same_name_in_another_store_is_refused_by_the_next_leader_too() {
+    let mut world = World::new(0);
+    assert_eq!(world.offer("s3://b", Some("1"), Evidence::Admitted), None);
+    world.placement = Placement::new(world.placement.take_changed(), TIMING, world.now);
+    assert!(world.is_refused("s3://b", Some("2"), Evidence::InUse));
+    assert!(world.is_refused("s3://b", None, Evidence::Empty));
+    assert_eq!(world.offer("s3://b", Some("1"), Evidence::InUse), None);
+}
+
+#[test]
+fn records_from_before_there_were_labels_admit_no_empty_bucket() {
+    let mut world = World::new(1);
+    world.create(&name("a"), None);
+    world.attach(&name("a"));
+    world.now += HOUR;
+    assert!(world.is_refused("s3://b/prd", None, Evidence::Empty));
+    let objection = world.offer("s3://b/prod", None, Evidence::InUse);
+    assert_eq!(objection, Some(Objection::Unlabelled { id: None }));
+}
+
+#[test]
+fn an_operator_who_names_a_copy_moves_the_cluster_there_and_nowhere_else() {
+    let mut world = World::new(0);
+    let copy = || Evidence::CopyOf("s3://old".into());
+    assert_eq!(world.offer("s3://old", Some("1"), Evidence::Admitted), None);
+    assert!(world.is_refused("s3://newer", Some("1"), copy()));
+    world.placement.name_bucket(Some("s3://newer/"));
+    assert!(world.is_refused("s3://newer", None, Evidence::Empty));
+    assert_eq!(world.offer("s3://newer", Some("1"), copy()), None);
+    world.placement.name_bucket(None);
+    assert!(world.is_refused("s3://old", Some("1"), Evidence::InUse));
+}

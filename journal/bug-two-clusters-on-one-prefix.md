@@ -1,0 +1,37 @@
+# Two clusters on one prefix adopted each other's tenants
+
+## How it showed
+
+A second cluster that was started on the bucket of a first listed the indexes, took them for tenants that its records had lost, and
+attached them. That fenced the first cluster's owners, and the second cluster could serve and delete the tenants.
+The documents warned against it, and nothing checked.
+
+## The cause
+
+A cluster must rebuild lost records from the bucket with no operator. A new cluster on a used bucket looks the same as an old cluster
+that has lost its records and its servers' disks.
+
+## The fix
+
+The two differ only in their configuration, so the bucket's label records some of that: the URLs by which admitted servers reach their
+controllers, and the cluster's name if the servers have `--cluster`. A leader that has no bucket on record refuses a server that shares
+neither. Lost records do not change a server's configuration, so they are still rebuilt with no operator.
+
+A cluster on one machine may have other ports in each run. So a loopback URL counts only while something listens on it.
+
+| Also considered | Why not |
+|---|---|
+| A server's directory remembers its cluster. | It may be erased, and a second cluster's directories are as empty as erased ones. |
+| The leader keeps writing a beacon to the bucket. | It costs requests for ever, and a second cluster would take over as soon as the first was down for a moment. |
+
+Two clusters with no names still cannot be told apart if their controllers have the same URLs, or if the first is on loopback and is
+stopped. The second is then in every visible way the first one after a total loss. A name settles both cases.
+
+## The test
+
+`a_second_cluster_is_refused_the_bucket_of_a_first` and `a_cluster_that_has_lost_all_but_its_bucket_is_known_by_its_name…`, in `promises/bucket.rs`.
+
+## What it cost
+
+One conditional PUT when a server is admitted with a controller's URL that the label lacks. An unnamed cluster that loses its records,
+restarts every server and changes all its controllers' URLs at once needs an operator to delete the label.
