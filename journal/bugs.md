@@ -78,6 +78,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [A server with the wrong bucket was admitted](bug-wrong-bucket-admitted.md)
 - [Two clusters on one prefix adopted each other's tenants](bug-two-clusters-on-one-prefix.md)
+- [An index that had been rolled back was adopted](bug-rolled-back-index-adopted.md)
+- [A tenant was created over the layers of one whose index was lost](bug-created-over-a-lost-index.md)
 
 ### Clocks and power cuts
 

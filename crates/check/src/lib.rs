@@ -22,6 +22,7 @@ mod part;
 mod proof;
 mod record;
 mod recovery;
+mod rollback;
 mod run;
 mod site;
 mod stage;

@@ -14,12 +14,14 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::bucket::{Inventory, audit_owners};
 use crate::clients::{bind, read_patiently};
 use crate::record::{Asked, Fact};
+use crate::rollback;
 use crate::site::Site;
 use crate::stage::{PATIENCE, Stage};
 use crate::subject::Subject;
 
 /// Has every tenant save its log and read it back. Then has it sweep, wipes every server, and has
-/// it read back from what is left in the store; and once more with one server dead for good.
+/// it read back from what is left in the store; and once more, after its index has been
+/// rolled back and put right, with one server dead for good.
 pub(crate) async fn recover(stage: &Stage, site: &Site, seed: u64) {
     for_each_tenant(stage, "recover", async |subject, tenant| {
         save_and_read_back(subject, tenant, seed).await?;
@@ -34,6 +36,7 @@ pub(crate) async fn recover(stage: &Stage, site: &Site, seed: u64) {
     if let Err(why) = in_time(async || audit_owners(&site.store, &living).await).await {
         stage.broke(format!("what is no living tenant's was not purged: {why}"));
     }
+    let earlier = rollback::copy_indexes(stage, site).await;
     for node in stage.servers.iter().map(|&id| Node::from(id)) {
         if let Err(why) = site.cluster.wipe(node).await.and(site.cluster.start(node).await) {
             stage.broke(format!("the last wipe failed: {why}"));
@@ -41,6 +44,9 @@ pub(crate) async fn recover(stage: &Stage, site: &Site, seed: u64) {
     }
     let again = async |subject: &Subject, tenant: &Tenant| read_back(subject, tenant, !seed).await;
     for_each_tenant(stage, "come back from the store", again).await;
+    if let Err(why) = async { rollback::demand_refusal(stage, site, &earlier?).await }.await {
+        stage.broke(format!("with the indexes rolled back, {why}"));
+    }
     site.cluster.kill(stage.any_server(&mut Rng::with_seed(seed)).into()).await;
     for_each_tenant(stage, "fail over", again).await;
 }

@@ -142,6 +142,13 @@ impl Client {
         self.route(name).await
     }
 
+    /// Has a tenant served from the index that it has now, even if that is an earlier version than
+    /// the cluster has known. What was durable after that version is given up for good.
+    pub async fn accept_rollback(&self, name: &TenantName) -> Result<(), Error> {
+        let call = Call::new(Method::POST, format!("/v1/tenants/{name}/accept-rollback"));
+        self.ask_controller::<IgnoredAny>(call).await.map(drop)
+    }
+
     /// Where the controller has the tenant of that name, even if it has yet to check its records.
     pub async fn route(&self, name: &TenantName) -> Result<Route, Error> {
         let deadline = Instant::now() + self.context.deadline;

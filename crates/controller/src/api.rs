@@ -15,7 +15,9 @@ use serde::de::DeserializeOwned;
 use tidewell_access::Scope;
 use tidewell_access::serving::forbidden;
 use tidewell_protocol::bucket::{Admission, Objection, Registration};
-use tidewell_protocol::control::{Assignments, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH};
+use tidewell_protocol::control::{
+    Assignments, FLOORS_PATH, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH,
+};
 use tidewell_protocol::http::{
     DeleteQuery, Deleted, Leader, Located, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo,
     TenantState,
@@ -51,6 +53,7 @@ pub(crate) fn router(api: Api) -> Router {
         .route("/v1/leader", get(leader))
         .route(REGISTER_PATH, post(register))
         .route(HEARTBEAT_PATH, post(heartbeat))
+        .route(FLOORS_PATH, post(floors))
         .route("/v1/servers", get(servers))
         .route("/v1/servers/{server}", axum::routing::delete(remove))
         .route("/v1/servers/{server}/drain", post(drain))
@@ -60,6 +63,7 @@ pub(crate) fn router(api: Api) -> Router {
         .route("/v1/tenants/{tenant}", put(create).delete(delete).get(redirect))
         .route("/v1/tenants/{tenant}/route", get(route))
         .route("/v1/tenants/{tenant}/migrate", post(migrate))
+        .route("/v1/tenants/{tenant}/accept-rollback", post(accept_rollback))
         .route("/v1/tenants/{tenant}/{*rest}", any(redirect))
         .merge(console::router(api.lifecycle.clone()))
         .method_not_allowed_fallback(unknown)
@@ -108,6 +112,11 @@ async fn heartbeat(api: Shared, body: Body) -> Answer<HeartbeatReply> {
         reply
     });
     Ok(Json(reply.await?))
+}
+
+async fn floors(api: Shared, body: Body) -> Answer<bool> {
+    let report = parse(body).await?;
+    Ok(Json(api.lifecycle.ledger.with(|it| it.note_floors(&report, Instant::now())).await?))
 }
 
 async fn servers(api: Shared) -> Answer<Vec<ServerInfo>> {
@@ -207,6 +216,10 @@ async fn delete(
 
 async fn migrate(api: Shared, Named(name): Named, body: Body) -> Answer<TenantState> {
     Ok(Json(api.lifecycle.migrate(&name, &parse(body).await?).await?))
+}
+
+async fn accept_rollback(api: Shared, Named(name): Named) -> Answer<TenantState> {
+    Ok(Json(api.lifecycle.accept_rollback(&name).await?))
 }
 
 async fn redirect(

@@ -60,6 +60,7 @@ impl Converger {
                     None => {
                         self.metrics.failed_over.inc_by(placement.fail_over(now) as u64);
                         placement.end_rests(now);
+                        placement.save_floors(now);
                         placement.unfinished().cloned().collect()
                     }
                 };
@@ -88,8 +89,9 @@ impl Converger {
     async fn insist(self, call: Call, lane: Arc<Semaphore>) -> Result<(), Error> {
         let mut pause = FIRST_RETRY;
         loop {
+            let floor = self.ledger.with(|placement| placement.floor(&call.tenant)).await?;
             let permit = lane.acquire().await;
-            let answer = self.servers.call(&call).await;
+            let answer = self.servers.call(&call, floor).await;
             drop(permit);
             self.metrics.calls.inc();
             let why = match answer {

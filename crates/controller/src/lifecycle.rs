@@ -52,6 +52,7 @@ impl Lifecycle {
             let state = self.state_once_served(name, deadline, |placement| {
                 let is_confirmed = placement.is_confirmed(name);
                 was_doubted |= !is_confirmed;
+                placement.index_damage(name).cloned().map_or(Ok(()), Err)?;
                 if placement.record(name).is_some_and(|it| matches!(it.life, Life::Deleting(_))) {
                     return Err(Error::conflict(format!("another request is deleting {name}")));
                 }
@@ -143,6 +144,13 @@ impl Lifecycle {
         };
         let _ = self.ledger.wait_for(name, Instant::now() + DETACH_WAIT, is_told).await;
         Ok(state)
+    }
+
+    /// Answers once the tenant is served from the index that it has, even if that has gone back.
+    pub(crate) async fn accept_rollback(&self, name: &TenantName) -> Result<TenantState, Error> {
+        self.know(name).await?;
+        self.ledger.with(|placement| placement.accept_rollback(name)).await??;
+        self.state_once_served(name, Instant::now() + self.timing.operation, |_| Ok(true)).await
     }
 
     /// Asks only an owner whose record `is_trusted`, and asks again if the record changes meanwhile.

@@ -14,6 +14,7 @@ mod calls;
 mod deletion;
 mod duty;
 mod failover;
+mod floors;
 mod rebuild;
 mod survey;
 
@@ -32,6 +33,7 @@ pub(crate) use self::balance::{Balancer, Move};
 use self::bucket::BucketRule;
 pub(crate) use self::calls::{Action, Call};
 pub(crate) use self::deletion::Deletion;
+use self::floors::FloorKeeping;
 use crate::config::Timing;
 use crate::health::Probed;
 use crate::records::{Life, Records, TenantRecord};
@@ -42,6 +44,7 @@ pub(crate) struct Placement {
     timing: Timing,
     roster: Roster,
     bucket_rule: BucketRule,
+    floors: FloorKeeping,
     tenants: BTreeMap<TenantName, TenantRecord>,
     /// The tenants that each server is to own, with their weights.
     owned: HashMap<ServerId, BTreeMap<TenantName, Weight>>,
@@ -70,6 +73,7 @@ impl Placement {
             timing,
             roster: Roster::new(saved.servers, timing, now),
             bucket_rule: BucketRule::new(now),
+            floors: FloorKeeping::default(),
             tenants: BTreeMap::new(),
             owned: HashMap::new(),
             loads: HashMap::new(),
@@ -172,8 +176,9 @@ impl Placement {
                 self.unsaved.insert(name.clone());
             }
             let (tenant, generation, boot) = (name.clone(), record.generation, run.boot);
-            let attach = |intent| Attach { tenant, generation, boot, attempt: None, intent };
-            tenants.extend(intent(record).map(attach));
+            let (intent, floor) = (intent(record), self.floor(name));
+            let attach = |intent| Attach { tenant, generation, boot, attempt: None, intent, floor };
+            tenants.extend(intent.map(attach));
         }
         Ok(Assignments { tenants })
     }

@@ -14,7 +14,7 @@ use tidewell_protocol::control::{
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
 use tidewell_protocol::wire::GREETING;
-use tidewell_types::{Error, ServerId};
+use tidewell_types::{Error, Floor, ServerId};
 use tokio::io::AsyncReadExt;
 use tokio::time::{Instant, timeout};
 
@@ -47,14 +47,18 @@ impl Servers {
         })
     }
 
-    /// Makes a call. A detach and a purge have no outcome.
-    pub(crate) async fn call(&self, call: &Call) -> Result<Option<Outcome>, Error> {
+    /// Makes a call. A detach and a purge have no outcome. Only an attach needs `floor`.
+    pub(crate) async fn call(
+        &self,
+        call: &Call,
+        floor: Option<Floor>,
+    ) -> Result<Option<Outcome>, Error> {
         let Call { tenant, generation, action, run: Run { server, boot, url }, attempt } =
             call.clone();
         let post = |path| self.post(format!("{url}{path}"));
         let request = match action {
             Action::Attach(intent) => {
-                post(ATTACH_PATH).json(&Attach { tenant, generation, boot, attempt, intent })
+                post(ATTACH_PATH).json(&Attach { tenant, generation, boot, attempt, intent, floor })
             }
             Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
             Action::Delete(incarnation) => {

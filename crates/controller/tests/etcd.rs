@@ -58,6 +58,7 @@ fn records(count: u32, generation: u64) -> Records {
         server,
         generation,
         seen: generation,
+        floor: (generation, 7).into(),
         pin: None,
         former: vec![],
         purges: 0,

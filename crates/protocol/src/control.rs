@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewell_types::{Generation, Incarnation, ServerId, TenantName, TenantSettings};
+use tidewell_types::{Floor, Generation, Incarnation, ServerId, TenantName, TenantSettings};
 
 use crate::http::ServerStatus;
 
@@ -14,6 +14,8 @@ use crate::http::ServerStatus;
 pub const REGISTER_PATH: &str = "/v1/internal/register";
 /// On the controller: takes [`Heartbeat`], answers [`HeartbeatReply`].
 pub const HEARTBEAT_PATH: &str = "/v1/internal/heartbeat";
+/// On the controller: takes [`FloorReport`], answers whether it has taken all of it in.
+pub const FLOORS_PATH: &str = "/v1/internal/floors";
 /// On a server: takes [`Attach`], answers [`Outcome`] or a retryable error.
 pub const ATTACH_PATH: &str = "/v1/internal/attach";
 /// On a server: takes [`Detach`], answers `null`.
@@ -107,6 +109,17 @@ pub struct Heartbeat {
     pub loads: Option<Vec<(TenantName, Load)>>,
 }
 
+/// Sent soon after commits, so that the next owner can tell if an index has been rolled back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FloorReport {
+    /// The server.
+    pub server: ServerId,
+    /// As in [`Register`].
+    pub boot: u64,
+    /// How far these indexes have got.
+    pub floors: Vec<(TenantName, Floor)>,
+}
+
 /// What a server knows of its way to the store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -182,6 +195,17 @@ pub struct Attach {
     pub attempt: Option<u64>,
     /// What the index is expected to hold.
     pub intent: Intent,
+    /// The index must not be below this. `None` if an operator has accepted that it is.
+    #[serde(default = "no_floor_known", skip_serializing_if = "is_no_floor_known")]
+    pub floor: Option<Floor>,
+}
+
+fn no_floor_known() -> Option<Floor> {
+    Some(Floor::default())
+}
+
+fn is_no_floor_known(floor: &Option<Floor>) -> bool {
+    *floor == no_floor_known()
 }
 
 /// Whether an attach may make a new tenant.

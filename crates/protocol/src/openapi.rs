@@ -57,6 +57,9 @@ fn tenants(api: &mut Api) {
         .takes::<TenantSettings>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/migrate", "migrate", "Moves it, and pins it there")
         .takes::<Migrate>().answers::<TenantState>();
+    let path = "/v1/tenants/{tenant}/accept-rollback";
+    api.add(Post, path, "accept_rollback", "Attaches it even if its index has gone back")
+        .answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}/route", "route", "Where a tenant is")
         .answers::<RouteAnswer>();
     let name = api.refer::<TenantName>();

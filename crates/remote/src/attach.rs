@@ -6,7 +6,7 @@
 
 use parking_lot::Mutex;
 use tidewell_layer::Namespace;
-use tidewell_types::{Generation, Incarnation, TenantName, TenantSettings};
+use tidewell_types::{Floor, Generation, Incarnation, Malformed, TenantName, TenantSettings};
 
 use crate::clock::Tenure;
 use crate::commit::Committer;
@@ -14,6 +14,7 @@ use crate::index::{Decoded, Head, Root, encode_root};
 use crate::keys;
 use crate::store::{Store, Tries, Version};
 use crate::stored::{Corruption, Found, IndexError, IndexKey};
+use crate::tombstone::newest_object;
 
 /// What an attach expects the index to hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +57,19 @@ pub enum AttachError {
     /// The index or one of its chunks is missing or unreadable.
     #[error(transparent)]
     Corrupt(#[from] Corruption),
+    /// An earlier version of the index has been put in its place.
+    #[error(
+        "{key} has gone back to {stored}, from {floor} or later; put its newest version back, or \
+         give up what came after with `tidewell tenant accept-rollback`"
+    )]
+    RolledBack {
+        /// The index.
+        key: String,
+        /// Where it is.
+        stored: Floor,
+        /// Where it has been.
+        floor: Floor,
+    },
 }
 
 /// Becomes the tenant's owner in `generation`, however long that takes.
@@ -68,8 +82,12 @@ pub async fn attach(
     expect: Expect,
 ) -> Result<Committer, AttachError> {
     let key = IndexKey { store, tenant };
-    let attach = Attach { key, generation, nonce: store.nonce(), expect, tenure: Mutex::default() };
+    // This comes before any read, which could be answered with a version from before a later floor.
+    let floor = store.floors().of(tenant, generation);
+    let attach =
+        Attach { key, generation, nonce: store.nonce(), expect, floor, tenure: Mutex::default() };
     let (version, root) = attach.fence().await?;
+    store.floors().raise(tenant, root.head.floor());
     let tenure = attach
         .tenure
         .lock()
@@ -94,6 +112,8 @@ struct Attach<'a> {
     expect: Expect,
     /// By the stamps in the root that the last proposal replaces.
     tenure: Mutex<Option<Tenure>>,
+    /// `None` if a rollback has been accepted.
+    floor: Option<Floor>,
 }
 
 enum Step {
@@ -113,10 +133,23 @@ impl Attach<'_> {
                 // We lost to nobody, so the store is at fault: do not spin.
                 self.key.store.pause(u32::MAX).await;
             }
+            let replaced = match &found {
+                Found::Whole(_, decoded) => Some(decoded.floor()),
+                _ => None,
+            };
             let root = match self.decide(found)? {
                 Step::Won(version, root) => return Ok((version, root)),
                 Step::Propose(root) => root,
             };
+            if root.head.namespace.incarnation.0 == self.generation.0
+                && let Err(refusal) = self.check_name_is_free(replaced).await
+            {
+                // The objects may be those of a rival's tenant, which has only just been created.
+                if self.key.read().await.condition() == condition {
+                    return Err(refusal);
+                }
+                continue;
+            }
             let body = encode_root(&root.head, root.chunks.iter(), &root.top);
             match self.key.replace(&body, &condition).await {
                 Some(version) => return Ok((version, root)),
@@ -125,8 +158,27 @@ impl Attach<'_> {
         }
     }
 
+    /// Fails if the name has objects that its tombstone, or its lack of an index, does not explain.
+    /// They are a tenant's whose index is lost, and a new tenant would overwrite them or sweep them.
+    async fn check_name_is_free(&self, tombstone: Option<Floor>) -> Result<(), AttachError> {
+        let key = keys::index(self.key.tenant);
+        let Some((incarnation, generation)) = newest_object(self.key).await else { return Ok(()) };
+        match tombstone {
+            None => {
+                let why = Malformed("it is missing from the store, though its tenant has objects");
+                Err(Corruption { key, why }.into())
+            }
+            Some(stored) if incarnation.0 < stored.generation.0 => Ok(()),
+            Some(stored) if self.floor.is_some() => {
+                Err(AttachError::RolledBack { key, stored, floor: (generation, 0).into() })
+            }
+            Some(_) if generation < self.generation => Ok(()),
+            Some(_) => Err(AttachError::Superseded { stored: generation }),
+        }
+    }
+
     fn decide(&self, found: Found<Decoded>) -> Result<Step, AttachError> {
-        let Attach { key, generation, nonce, expect, .. } = *self;
+        let Attach { key, generation, nonce, expect, floor, .. } = *self;
         let create = |settings| {
             let (tenant, incarnation) = (key.tenant.clone(), Incarnation(generation.0));
             let seconds = key.store.creation_seconds();
@@ -142,6 +194,10 @@ impl Attach<'_> {
             return create(settings);
         }
         let (version, decoded) = found.required(|| keys::index(key.tenant))?;
+        if let Some(floor) = floor.filter(|&floor| decoded.floor() < floor) {
+            let (key, stored) = (keys::index(key.tenant), decoded.floor());
+            return Err(AttachError::RolledBack { key, stored, floor });
+        }
         let stored = decoded.generation();
         match (decoded, expect) {
             (Decoded::Live(root), _) if (stored, root.head.nonce) == (generation, nonce) => {

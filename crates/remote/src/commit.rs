@@ -220,6 +220,7 @@ impl Committer {
         self.version = outcome.inspect_err(|error| self.ended = Some(error.clone()))?;
         let Proposal { plan, claims, .. } = *proposal;
         self.index = Arc::new(self.dated(plan.index));
+        self.store.floors().raise(&self.index.namespace().tenant, self.index.head().floor());
         self.image_uses.update(plan.image_uses);
         self.store.pins().watch(&plan.dropped_layers);
         self.ledger.confirm(self.index.clone(), &claims);

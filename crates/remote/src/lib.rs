@@ -15,6 +15,7 @@ mod census;
 mod clock;
 mod commit;
 mod deleter;
+mod floors;
 mod heat;
 mod index;
 pub mod keys;
@@ -34,6 +35,7 @@ pub use census::{Identity, census, identify};
 pub use clock::Dating;
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
 pub use deleter::{Deleter, Deletion};
+pub use floors::Floors;
 pub use heat::{HeatMap, HeatNotWritten, HeatVersion, MOST_ZONES, Zone, read_heat, write_heat};
 pub use index::{
     Index, LayerMap, NamedObject, Rejection, RootSummary, summarize_chunk, summarize_root,

@@ -137,16 +137,7 @@ pub async fn delete_unreadable<E>(
             Some((incarnation, stored))
         }
         // The objects still show whose index it was, and which generations must not come again.
-        Found::Missing | Found::Unreadable(..) => {
-            let prefix = keys::objects_of(tenant);
-            let writer_of = |key: &str| {
-                let name = keys::parse_object(key)?;
-                let common = key[..=key.rfind('-')?].to_owned();
-                Some(((name.namespace.incarnation, name.generation), common))
-            };
-            let list = || store.list_groups(Some(tenant), &prefix, Tries::ForEver, writer_of);
-            insist(store, list).await.pop_last()
-        }
+        Found::Missing | Found::Unreadable(..) => newest_object(key).await,
     };
     if let Some((incarnation, stored)) = living {
         if meant.is_some_and(|meant| incarnation > meant) {
@@ -175,7 +166,11 @@ pub async fn fence_creations(store: &Store, tenant: &TenantName, generation: Gen
     loop {
         let found = key.read().await;
         let is_open = match &found {
-            Found::Whole(_, Decoded::Tombstone { generation: stored, .. }) => *stored < generation,
+            Found::Whole(_, Decoded::Tombstone { generation: stored, .. }) => {
+                // Objects of a later incarnation show that an old tombstone has been put back.
+                *stored < generation
+                    && newest_object(key).await.is_none_or(|(newest, _)| newest.0 < stored.0)
+            }
             // Objects without an index are a damaged tenant's, and a tombstone would have them purged.
             Found::Missing => {
                 let prefix = keys::objects_of(tenant);
@@ -239,6 +234,18 @@ pub async fn purge_dead(store: &Store, tenant: &TenantName) {
         Found::Missing | Found::Unreadable(..) => return,
     };
     purge(store, &Tombstone { tenant: tenant.clone(), generation }).await;
+}
+
+/// The latest incarnation that has an object under this name, and its latest generation that has.
+pub(crate) async fn newest_object(key: IndexKey<'_>) -> Option<(Incarnation, Generation)> {
+    let (IndexKey { store, tenant }, prefix) = (key, keys::objects_of(key.tenant));
+    let writer_of = |key: &str| {
+        let name = keys::parse_object(key)?;
+        let common = key[..=key.rfind('-')?].to_owned();
+        Some(((name.namespace.incarnation, name.generation), common))
+    };
+    let list = || store.list_groups(Some(tenant), &prefix, Tries::ForEver, writer_of);
+    insist(store, list).await.pop_last()
 }
 
 /// Repeats a listing until it is whole.

@@ -46,12 +46,13 @@ pub struct HeartbeatLoop {
 /// Begins an attach that the controller has asked for.
 pub fn attach(
     server: &Server,
-    Attach { tenant, generation, intent, .. }: Attach,
+    Attach { tenant, generation, intent, floor, .. }: Attach,
 ) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<> {
     let expect = match intent {
         Intent::Create { settings, seen } => Expect::Create { settings, seen },
         Intent::Existing(incarnation) => Expect::Existing(incarnation),
     };
+    server.store.floors().expect(&tenant, generation, floor);
     let begin = || {
         let leader_check = server.leader_check.clone();
         let leave = async move { leader_check.goes_on().await };
@@ -73,7 +74,8 @@ impl HeartbeatLoop {
     pub async fn keep_in_touch(&self, membership: Membership) -> Result<(), WrongBucket> {
         let store = StoreWatch::default();
         let watching = store.keep_watching(&self.server.store).map(Ok);
-        tokio::try_join!(self.keep_beating(&store, membership), watching).map(drop)
+        let reporting = self.keep_reporting_floors().map(Ok);
+        tokio::try_join!(self.keep_beating(&store, membership), watching, reporting).map(drop)
     }
 
     async fn keep_beating(
@@ -176,6 +178,7 @@ impl HeartbeatLoop {
             Admission::Withheld(objection) => return Ok(Some(objection)),
         };
         membership.admitted();
+        self.server.store.floors().report_again();
         tracing::info!(tenants = tenants.len(), "registered with the controller");
         tenants.into_iter().for_each(|assignment| drop(attach(&self.server, assignment)));
         let _ = self.server.registered.set(());
@@ -217,7 +220,7 @@ impl HeartbeatLoop {
         Ok(reply.registered)
     }
 
-    async fn post<Reply: DeserializeOwned>(
+    pub async fn post<Reply: DeserializeOwned>(
         &self,
         path: &str,
         body: &impl Serialize,

@@ -38,6 +38,7 @@ use crate::wire::connection::accept_connections;
 
 /// A stopping server tries for this long to save its log, which spares the writers a resend.
 const LAST_FLUSH_LIMIT: Duration = Duration::from_secs(3);
+const LAST_REPORT_LIMIT: Duration = Duration::from_millis(500);
 /// Each carries one request at a time, so this also bounds the HTTP requests that wait.
 const MOST_HTTP_CONNECTIONS: u64 = 4096;
 /// A table for this many takes half a megabyte.
@@ -240,6 +241,7 @@ pub async fn serve(
     let tenants = server.host.tenants();
     join_all(tenants.iter().map(|tenant| tenant.flush(None, LAST_FLUSH_LIMIT))).await;
     server.host.stop();
+    heartbeat.report_floors(LAST_REPORT_LIMIT).await;
     served
 }
 

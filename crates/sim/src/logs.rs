@@ -10,7 +10,7 @@ use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::tally::{count, demand, trace};
-use crate::{etcd, model, world};
+use crate::{etcd, model, store, world};
 
 /// Part of a message, and what it shows.
 const BRANCHES: [(&str, &str); 13] = [
@@ -54,6 +54,9 @@ impl<S: Subscriber> Layer<S> for Listener {
             .filter(|(part, _)| line.contains(part))
             .for_each(|(_, branch)| count(branch));
         note_request(&line);
+        if line.contains("has gone back") && store::with(|store| store.is_rolled_back) {
+            return count("reached: an index that had gone back was refused");
+        }
         // A disk may damage a layer before its upload. Nothing else here is beyond repair.
         demand!(level != Level::ERROR || line.contains("only copy"), "Logs", "an error:{line}");
     }

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use tidewell_protocol::http::Health;
+use tidewell_remote::keys;
 use tidewell_types::{ErrorCode, Generation, Lsn};
 use tokio::time::sleep;
 
@@ -15,7 +17,7 @@ use crate::model::{self, Question};
 use crate::network::{self, Quality};
 use crate::plan::{Plan, TenantPlan};
 use crate::store::{self, Weather};
-use crate::tally::{demand, trace};
+use crate::tally::{count, demand, trace};
 use crate::world::{self, Host};
 
 /// For each stage. The longest of the system's own timeouts is half a minute.
@@ -46,13 +48,46 @@ pub fn demand_recovery(cluster: &mut Cluster) {
     stage(cluster, "every page to be read", |user, plan| Box::pin(read_everything(user, plan)));
     stage(cluster, "each tenant to have one well owner", |user, plan| Box::pin(settle(user, plan)));
     stage(cluster, "sweeps to leave no orphan", |user, plan| Box::pin(sweep(user, plan)));
-    for host in (0..plan.servers).map(Host::Server) {
-        cluster.crash(host, 0, false);
-        cluster.node(host).disk.wipe();
-    }
+    let earlier = store::with(|store| store.contents.copy(keys::INDEXES));
+    wipe_servers(cluster);
     stage(cluster, "every page to be read from the store alone", |user, plan| {
         Box::pin(read_everything(user, plan))
     });
+    if dice::chance(0.2) {
+        roll_indexes_back(cluster, earlier);
+        stage(cluster, "every page to be read once the indexes are back", |user, plan| {
+            Box::pin(read_everything(user, plan))
+        });
+    }
+}
+
+fn wipe_servers(cluster: &mut Cluster) {
+    for host in (0..cluster.plan.servers).map(Host::Server) {
+        cluster.crash(host, 0, false);
+        cluster.node(host).disk.wipe();
+    }
+}
+
+/// Restarts everything on indexes from before the last attaches, and then puts the newest back.
+/// Only a calm cluster is sure to have recorded its floors, so this is not among the other faults.
+fn roll_indexes_back(cluster: &mut Cluster, earlier: Vec<(String, Bytes)>) {
+    trace!("FAULT the indexes are rolled back");
+    count("fault: store: the indexes rolled back");
+    let restart_on = |cluster: &mut Cluster, indexes| {
+        cluster.plan.nodes().into_iter().for_each(|host| cluster.crash(host, 1000, false));
+        cluster.run_for(500);
+        store::with(|store| {
+            let replaced = store.contents.copy(keys::INDEXES);
+            store.contents.restore(indexes);
+            replaced
+        })
+    };
+    cluster.run_for(3000);
+    store::with(|store| store.is_rolled_back = true);
+    let newest = restart_on(cluster, earlier.clone());
+    cluster.run_for(10_000);
+    demand!(restart_on(cluster, newest) == earlier, "Durability", "an old index was attached");
+    store::with(|store| store.is_rolled_back = false);
 }
 
 pub fn run_until(cluster: &mut Cluster, what: &str, is_done: impl Fn() -> bool) {

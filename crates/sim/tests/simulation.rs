@@ -15,6 +15,7 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
     let counts = simulate("seeds 0..160");
     for rare in [
         "a failover",
+        "an index that had gone back was refused",
         "a server with a wrong bucket was refused",
         "a replaced owner answered a read",
         "an attach left acknowledged log behind",

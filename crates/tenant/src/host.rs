@@ -472,7 +472,7 @@ impl Host {
             }
             Err(AttachError::Superseded { stored }) => Err(AttachFailure::Superseded(stored)),
             Err(AttachError::Deleted { stored }) => Err(AttachFailure::Deleted(stored)),
-            Err(error @ AttachError::Corrupt(_)) => {
+            Err(error @ (AttachError::Corrupt(_) | AttachError::RolledBack { .. })) => {
                 tracing::error!(tenant = %name, %error, "could not attach");
                 Err(AttachFailure::Failed(Error::corrupt(error)))
             }

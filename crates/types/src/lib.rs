@@ -3,6 +3,7 @@
 mod change;
 mod cursor;
 mod error;
+mod floor;
 mod ids;
 mod log;
 mod packed_page;
@@ -15,6 +16,7 @@ mod time;
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
 pub use cursor::{Cursor, Malformed, put_varint};
 pub use error::{Error, ErrorCode};
+pub use floor::Floor;
 pub use ids::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, ServerId, TenantName};
 pub use log::{Entry, LogRecord, LogScanner, scan_log};
 pub use packed_page::{PackedPageWriter, TooLong, packed_page_bytes, unpack_page};

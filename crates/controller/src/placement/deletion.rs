@@ -96,6 +96,8 @@ impl Placement {
                 }
                 request.ordered_in.get_or_insert(record.generation);
                 tracing::warn!(tenant = %name, "deleting an unreadable index by force");
+                // One that has only gone back can be read, and is attached and then deleted.
+                self.waive_floor(name);
                 let mut record = record;
                 release(&mut record);
                 let (life, generation) = (Life::ForceDeleting(meant), after(record.generation));

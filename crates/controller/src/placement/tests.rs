@@ -2,6 +2,7 @@ mod balance;
 mod bucket;
 mod deletion;
 mod failover;
+mod floors;
 mod late_calls;
 mod rebuild;
 mod survey;

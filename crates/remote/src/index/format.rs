@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewell_layer::{Layer, LayerId, Namespace, ObjectName, PageMask, Stratum, Tile};
 use tidewell_types::{
-    Cursor, Digest, Generation, Incarnation, Lsn, Malformed, Mark, PageNo, Retention, TenantName,
-    TenantSettings, put_varint,
+    Cursor, Digest, Floor, Generation, Incarnation, Lsn, Malformed, Mark, PageNo, Retention,
+    TenantName, TenantSettings, put_varint,
 };
 
 use super::map::ChunkRef;
@@ -45,6 +45,13 @@ impl Decoded {
         match self {
             Decoded::Live(root) => &root.head.namespace.tenant,
             Decoded::Tombstone { tenant, .. } => tenant,
+        }
+    }
+
+    pub(crate) fn floor(&self) -> Floor {
+        match self {
+            Decoded::Live(root) => root.head.floor(),
+            Decoded::Tombstone { generation, .. } => Floor { generation: *generation, sequence: 0 },
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_layer::Namespace;
-use tidewell_types::{Generation, Lsn, Malformed, Mark, Retention, TenantSettings};
+use tidewell_types::{Floor, Generation, Lsn, Malformed, Mark, Retention, TenantSettings};
 
 use super::map::LayerMap;
 use super::timeline::{StampTime, Timeline};
@@ -51,6 +51,10 @@ impl Head {
 
     pub(crate) fn durable(&self) -> Mark {
         self.marks.last().copied().unwrap_or_default()
+    }
+
+    pub(crate) fn floor(&self) -> Floor {
+        Floor { generation: self.generation, sequence: self.sequence }
     }
 
     /// Whether both were written by one attachment.

@@ -21,6 +21,7 @@ use super::pins::Pins;
 use super::s3::{OpenError, S3Bucket};
 use super::turns::Turns;
 use crate::clock::Clock;
+use crate::floors::Floors;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 /// How long a request that may fail waits for its turn during an outage.
@@ -46,6 +47,7 @@ pub(super) struct Shared {
     pub(super) metrics: Metrics,
     pins: Pins,
     clock: Clock,
+    floors: Floors,
     random: Mutex<fastrand::Rng>,
 }
 
@@ -104,6 +106,7 @@ impl Store {
             metrics: Metrics::new(),
             pins: Pins::default(),
             clock: Clock::new(),
+            floors: Floors::default(),
             random: Mutex::new(fastrand::Rng::with_seed(options.seed)),
             options,
         }))
@@ -112,6 +115,8 @@ impl Store {
     /// Adds the `store_*` metrics.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.0.metrics.register(registry);
+        let help = "Tenants whose latest commit the controller has yet to hear of";
+        registry.register("store_unreported_floors", help, self.0.floors.unreported_count.clone());
     }
 
     /// Whether reads or writes have been failing without exception.
@@ -131,6 +136,11 @@ impl Store {
 
     pub(crate) fn bucket(&self) -> &dyn Bucket {
         &*self.0.bucket
+    }
+
+    /// How far this process knows indexes to have got.
+    pub fn floors(&self) -> &Floors {
+        &self.0.floors
     }
 
     pub(crate) fn pins(&self) -> &Pins {

@@ -24,8 +24,9 @@ async fn create(store: &Store, tenant: usize) -> Owner {
 #[tokio::test(start_paused = true)]
 async fn commits_and_readers_pass_any_number_of_hung_uploads_and_background_reads() {
     let bucket = TestBucket::new(1);
-    let (store, object) = (bucket.store(), plant(&bucket, "t0", &noise(100)));
+    let store = bucket.store();
     let mut owners = join_all((0..500).map(|tenant| create(&store, tenant))).await;
+    let object = plant(&bucket, "t0", &noise(100));
     let hung = bucket.hold(|r| r.key.starts_with("objects/") && r.range != Some(0..100));
     let mut bulk = JoinSet::new();
     for owner in &owners {

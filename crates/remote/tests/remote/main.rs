@@ -11,6 +11,7 @@ mod link;
 mod map;
 mod owner;
 mod retention;
+mod rollback;
 mod s3;
 mod scrub;
 mod sweep;

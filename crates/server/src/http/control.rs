@@ -49,6 +49,7 @@ async fn admit(
 /// unless it wants the tenant here in a generation that this ends.
 async fn let_go(server: &Server, tenant: TenantName, generation: Generation) {
     server.host.record_loss(Loss { tenant: tenant.clone(), generation, stored: generation });
+    server.store.floors().forget(&tenant, generation);
     server.host.detach(&tenant, generation).await;
 }
 

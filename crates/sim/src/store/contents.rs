@@ -76,6 +76,13 @@ impl Contents {
         objects.map(|(key, (_, body))| (key.clone(), body.clone())).collect()
     }
 
+    /// Puts objects back behind the servers' backs, and the model's.
+    pub fn restore(&mut self, objects: Vec<(String, Bytes)>) {
+        for (key, body) in objects {
+            self.objects.insert(key, (Version(format!("{:016x}", xxh3_64(&body))), body));
+        }
+    }
+
     pub fn delete(&mut self, by: &Life, doomed: &[String]) {
         for key in doomed {
             trace!("{:?} deletes {key}", by.host);

@@ -34,6 +34,7 @@ pub struct Store {
     pub climate: Weather,
     pub weather: BTreeMap<Host, Weather>,
     pub traps: BTreeMap<Host, Trap>,
+    pub is_rolled_back: bool,
     pub ignores_conditions: bool,
     pub ever_ignored_conditions: bool,
 }

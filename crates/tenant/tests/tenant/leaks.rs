@@ -59,6 +59,8 @@ fn dropped_layers_leave_the_bucket_and_the_disk_without_a_sweep() {
     simulate(async {
         let server = Server::new(Setup::roomy().layers_of(32 << 10));
         let mut checked = Checked::create(&server, "a").await;
+        // A creation lists the name's objects.
+        server.bucket.take_log();
         for _ in 0..20 {
             checked.fill(0..6).await;
             checked.touch([0; 120]).await;

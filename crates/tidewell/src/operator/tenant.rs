@@ -78,6 +78,13 @@ enum Action {
         #[command(flatten)]
         confirm: Confirm,
     },
+    /// Serves a tenant whose index has been restored to an earlier version
+    AcceptRollback {
+        /// The tenant
+        tenant: TenantName,
+        #[command(flatten)]
+        confirm: Confirm,
+    },
     /// Gives up the history below a position, for good
     Horizon {
         /// The tenant
@@ -127,6 +134,13 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         Action::Horizon { tenant, lsn, confirm } => {
             confirm.ask(&format!("{tenant} will never again be readable below {lsn}."), "yes")?;
             doing("raising the horizon", client.tenant(&tenant).raise_horizon(lsn)).await?
+        }
+        Action::AcceptRollback { tenant, confirm } => {
+            let consequence =
+                format!("What {tenant} saved after its present index is lost for good.");
+            confirm.ask(&consequence, tenant.as_str())?;
+            doing("attaching", client.accept_rollback(&tenant)).await?;
+            client.tenant(&tenant).state().await?
         }
         Action::Retention(args) => retention::run(&client, args).await?,
         Action::Migrate { tenant, server, force, confirm } => {

@@ -15,7 +15,7 @@ const LOG: &str = r#"{"prev_lsn": 0, "entries": [{"lsn": 10, "changes": [
     {"page": 8, "kind": "add", "offset": 0, "value": 1}]}]}"#;
 
 /// Every operation, in an order in which each has the status shown.
-const TOUR: [(&str, &str, u16); 36] = [
+const TOUR: [(&str, &str, u16); 37] = [
     ("put /v1/tenants/{tenant}", r#"{"server": 0}"#, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 200),
     ("post /v1/tenants/{tenant}/log", LOG, 409),
@@ -38,6 +38,7 @@ const TOUR: [(&str, &str, u16); 36] = [
     ("get /v1/survey?text=s&server=0&by_load=true&skip=0&limit=9", "", 200),
     ("get /v1/survey/{tenant}", "", 200),
     ("post /v1/tenants/{tenant}/migrate", r#"{"server": 1}"#, 200),
+    ("post /v1/tenants/{tenant}/accept-rollback", "", 200),
     ("get /v1/leader", "", 200),
     ("get /v1/servers", "", 200),
     ("post /v1/servers/{server}/drain", "", 200),

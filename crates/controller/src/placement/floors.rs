@@ -1,0 +1,94 @@
+//! Keeps the floor under each name's index, which every order to attach carries.
+//!
+//! A floor that is old or lost refuses too little and never too much. So it takes effect at once, and
+//! is saved at a pace that the storage can bear. A new leader is told the floors again.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::time::Duration;
+
+use tidewell_protocol::control::FloorReport;
+use tidewell_types::{Error, Floor, Generation, TenantName};
+use tokio::time::Instant;
+
+use super::{Placement, reissue};
+
+/// At 50 records a second, an hour of etcd's history takes about 50 MB.
+const SAVE_COST: Duration = Duration::from_millis(20);
+/// How far saving may run ahead of that pace.
+const SAVE_BURST: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(super) struct FloorKeeping {
+    /// The names whose saved floor is behind, oldest first and each once.
+    queue: VecDeque<TenantName>,
+    queued: HashSet<TenantName>,
+    /// When the saves so far would have ended at the steady pace.
+    paid_until: Option<Instant>,
+    /// For each rollback that has been accepted, the first generation that may attach the old index.
+    accepted: HashMap<TenantName, Generation>,
+}
+
+impl Placement {
+    /// False if the report must be repeated, because its sender or one of its names is not known yet.
+    pub(crate) fn note_floors(&mut self, report: &FloorReport, now: Instant) -> bool {
+        // Only a run that has been admitted is known to speak of the cluster's bucket.
+        if self.roster.record(report.server).is_none_or(|run| run.boot != report.boot) {
+            return false;
+        }
+        let mut is_whole = true;
+        for (name, floor) in &report.floors {
+            let Some(record) = self.tenants.get_mut(name) else {
+                is_whole &= self.has_census;
+                continue;
+            };
+            if *floor > record.floor {
+                record.floor = *floor;
+                if self.floors.queued.insert(name.clone()) {
+                    self.floors.queue.push_back(name.clone());
+                }
+            }
+        }
+        self.save_floors(now);
+        is_whole
+    }
+
+    pub(crate) fn save_floors(&mut self, now: Instant) {
+        let FloorKeeping { queue, queued, paid_until, .. } = &mut self.floors;
+        let paid_until = paid_until.insert(paid_until.unwrap_or(now).max(now));
+        while *paid_until < now + SAVE_BURST
+            && let Some(name) = queue.pop_front()
+        {
+            *paid_until += SAVE_COST;
+            queued.remove(&name);
+            self.unsaved.insert(name);
+        }
+    }
+
+    /// What an order to attach carries. An acceptance lasts until an attach has made use of it.
+    pub(crate) fn floor(&self, name: &TenantName) -> Option<Floor> {
+        let Some(record) = self.record(name) else { return Some(Floor::default()) };
+        let floor = record.floor.max(Floor { generation: record.seen, sequence: 0 });
+        let is_waived = self.floors.accepted.get(name).is_some_and(|&it| floor.generation < it);
+        Some(floor).filter(|_| !is_waived)
+    }
+
+    /// Has the tenant attached with whatever index it has. The new generation is above the floor, so
+    /// that no floor from before, in a backup or on a server, refuses the index afterwards.
+    pub(crate) fn accept_rollback(&mut self, name: &TenantName) -> Result<(), Error> {
+        let mut record = self.wanted(name)?.clone();
+        tracing::warn!(tenant = %name, floor = %record.floor, "accepting a rollback on request");
+        self.waive_floor(name);
+        let floor = record.floor.generation;
+        reissue(&mut record, floor);
+        self.put(name, record);
+        Ok(())
+    }
+
+    /// Lets the name's next generations attach an index that has gone back, until one has.
+    pub(super) fn waive_floor(&mut self, name: &TenantName) {
+        if let Some(record) = self.tenants.get(name) {
+            let last = record.generation.max(record.floor.generation);
+            self.floors.accepted.insert(name.clone(), super::after(last));
+        }
+    }
+}

@@ -1,0 +1,41 @@
+//! The floors that orders to attach carry.
+
+use tidewell_protocol::control::FloorReport;
+use tidewell_types::Floor;
+
+use super::*;
+
+fn report(names: &[TenantName], floor: Floor) -> FloorReport {
+    let floors = names.iter().map(|name| (name.clone(), floor)).collect();
+    FloorReport { server: ServerId(0), boot: 100, floors }
+}
+
+#[test]
+fn floors_hold_at_once_and_are_all_saved_at_a_bounded_pace() {
+    let (mut world, floor) = (World::new(1), (Generation(1), 5).into());
+    let names = Vec::from_iter((0..1100).map(|number| name(&format!("t{number}"))));
+    names.iter().for_each(|name| _ = world.create(name, None));
+    world.placement.take_changed();
+    assert!(world.placement.note_floors(&report(&names, floor), world.now));
+    assert!(names.iter().all(|name| world.placement.floor(name) == Some(floor)));
+    let saved = [0, 1, 2, 3].map(|seconds| {
+        world.placement.save_floors(world.now + Duration::from_secs(seconds));
+        world.placement.take_changed().tenants.len()
+    });
+    assert_eq!(saved, [1000, 50, 50, 0]);
+}
+
+#[test]
+fn an_accepted_rollback_waives_the_floor_for_one_attach_above_it() {
+    let (mut world, names) = (World::new(1), [name("a")]);
+    world.create(&names[0], None);
+    world.attach(&names[0]);
+    let (old, new) = ((Generation(9), 5).into(), (Generation(10), 2).into());
+    assert!(world.placement.note_floors(&report(&names, old), world.now));
+    world.placement.accept_rollback(&names[0]).unwrap();
+    assert_eq!(world.attach(&names[0]).generation, Generation(10));
+    for (reported, ordered) in [(old, None), (new, Some(new)), (old, Some(new))] {
+        assert!(world.placement.note_floors(&report(&names, reported), world.now));
+        assert_eq!(world.placement.floor(&names[0]), ordered);
+    }
+}

@@ -1,0 +1,111 @@
+//! The floor under each index that this process has written, or has been ordered to attach.
+//!
+//! A bucket cannot show that it has been set back, so the proof is kept outside it: here, and by the
+//! controller, to which the server reports it. A floor rises only with a write that the store has
+//! confirmed. It therefore stays true however late it is told, and losing it only weakens the check.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use tidewell_types::{Floor, Generation, TenantName};
+use tokio::sync::Notify;
+
+/// See the module's description.
+#[derive(Default)]
+pub struct Floors {
+    state: Mutex<State>,
+    has_news: Notify,
+    pub(crate) unreported_count: Gauge,
+}
+
+#[derive(Default)]
+struct State {
+    known: BTreeMap<TenantName, Known>,
+    unreported: BTreeMap<TenantName, Floor>,
+}
+
+#[derive(Default)]
+struct Known {
+    floor: Floor,
+    /// The latest attachment that needs it.
+    generation: Generation,
+    /// The generation that may attach whatever it finds.
+    waived_in: Option<Generation>,
+}
+
+impl Floors {
+    /// Takes in what the controller knows, before an attach in `generation`. `None` means that an
+    /// operator has accepted a rollback.
+    pub fn expect(&self, tenant: &TenantName, generation: Generation, floor: Option<Floor>) {
+        let mut state = self.state.lock();
+        let known = state.known.entry(tenant.clone()).or_default();
+        known.generation = known.generation.max(generation);
+        match floor {
+            Some(floor) => known.floor = known.floor.max(floor),
+            None => known.waived_in = known.waived_in.max(Some(generation)),
+        }
+    }
+
+    /// Drops the floor of a tenant that has left, unless a later generation has brought it back.
+    pub fn forget(&self, tenant: &TenantName, generation: Generation) {
+        let known = &mut self.state.lock().known;
+        if known.get(tenant).is_some_and(|known| known.generation <= generation) {
+            known.remove(tenant);
+        }
+    }
+
+    /// Up to `most` of the floors that the controller has yet to hear of.
+    pub fn unreported(&self, most: usize) -> Vec<(TenantName, Floor)> {
+        let unreported = &self.state.lock().unreported;
+        unreported.iter().take(most).map(|(tenant, &floor)| (tenant.clone(), floor)).collect()
+    }
+
+    /// Resolves once there are any. For one caller only.
+    pub async fn has_unreported(&self) {
+        while self.state.lock().unreported.is_empty() {
+            self.has_news.notified().await;
+        }
+    }
+
+    /// Notes that the controller has these.
+    pub fn reported(&self, floors: &[(TenantName, Floor)]) {
+        let unreported = &mut self.state.lock().unreported;
+        for (tenant, floor) in floors {
+            if unreported.get(tenant) == Some(floor) {
+                unreported.remove(tenant);
+            }
+        }
+        self.unreported_count.set(unreported.len() as i64);
+    }
+
+    /// Has them all reported again, to a leader whose records may be old.
+    pub fn report_again(&self) {
+        let State { known, unreported } = &mut *self.state.lock();
+        unreported.extend(known.iter().map(|(tenant, known)| (tenant.clone(), known.floor)));
+        self.announce(unreported.len());
+    }
+
+    /// What an attach in `generation` must find, unless that has been waived.
+    pub(crate) fn of(&self, tenant: &TenantName, generation: Generation) -> Option<Floor> {
+        match self.state.lock().known.get(tenant) {
+            Some(known) => Some(known.floor).filter(|_| known.waived_in != Some(generation)),
+            None => Some(Floor::default()),
+        }
+    }
+
+    /// Notes a write of the index that the store has confirmed.
+    pub(crate) fn raise(&self, tenant: &TenantName, floor: Floor) {
+        let State { known, unreported } = &mut *self.state.lock();
+        let known = known.entry(tenant.clone()).or_default();
+        known.floor = known.floor.max(floor);
+        known.generation = known.generation.max(floor.generation);
+        unreported.insert(tenant.clone(), known.floor);
+        self.announce(unreported.len());
+    }
+
+    fn announce(&self, unreported: usize) {
+        self.unreported_count.set(unreported as i64);
+        self.has_news.notify_one();
+    }
+}

@@ -1,0 +1,122 @@
+//! An index that has gone back, or has gone, is an error, and what it no longer names is kept.
+
+use bytes::Bytes;
+use tidewell_local::Node;
+use tidewell_protocol::http::CreateTenant;
+use tidewell_types::{Error, ErrorCode, Lsn};
+
+use crate::rig::{Rig, Subject, durable, eventually};
+
+const INDEX: &str = "indexes/shop";
+
+async fn index(rig: &Rig) -> Bytes {
+    rig.store().get(INDEX).await.unwrap().unwrap()
+}
+
+async fn layers(rig: &Rig) -> Vec<(String, Option<Bytes>)> {
+    let mut layers = Vec::new();
+    for object in rig.store().list("objects/").await.unwrap() {
+        layers.push((object.key.clone(), rig.store().get(&object.key).await.unwrap()));
+    }
+    layers
+}
+
+async fn await_floors(rig: &Rig, node: Node) {
+    let are_reported = async || {
+        let metrics = rig.cluster.get(node, "/metrics").await.unwrap();
+        let mut counts = metrics.lines().filter(|it| it.starts_with("tidewell_store_unreported"));
+        counts.all(|line| line.ends_with(" 0"))
+    };
+    eventually("the controller heard of every commit", are_reported).await;
+}
+
+#[track_caller]
+fn assert_refused<T>(outcome: Result<T, Error>, words: &str) {
+    let error = outcome.map(drop).expect_err("it was served");
+    assert!(error.code == ErrorCode::Corrupt && error.message.contains(words), "{error}");
+}
+
+/// A tenant on server 0, and a version of its index that lacks its latest durable log.
+async fn scene(servers: u32) -> (Rig, Subject, Bytes) {
+    let rig = Rig::start(servers).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save(20).await;
+    let earlier = index(&rig).await;
+    shop.save(20).await;
+    (rig, shop, earlier)
+}
+
+#[tokio::test]
+async fn an_index_that_is_rolled_back_under_its_owner_is_refused_until_it_is_put_back() {
+    let (rig, shop, earlier) = scene(1).await;
+    let (newest, before, owner) = (index(&rig).await, layers(&rig).await, shop.owner().await);
+    rig.store().put(INDEX, earlier.clone()).await.unwrap();
+    // The commit finds that the index has changed.
+    _ = shop.tenant.raise_horizon(Lsn(1)).await;
+    assert_refused(shop.tenant.sweep().await, "has gone back");
+    assert!(owner.read(shop.tip.lsn, &shop.author.pages()).await.is_err());
+    assert_eq!((index(&rig).await, layers(&rig).await), (earlier, before));
+
+    rig.store().put(INDEX, newest).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn an_index_that_is_rolled_back_while_everything_is_down_is_refused_until_that_is_accepted() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    let (first, earlier) = (shop.save(20).await, index(&rig).await);
+    shop.save(20).await;
+    await_floors(&rig, Node::Server(0)).await;
+    // The floor outlives the records too, as long as a server has it.
+    rig.wipe(Node::Controller).await;
+    let fresh = rig.new_client().tenant(shop.tenant.name());
+    fresh.read(shop.tip.lsn, &shop.author.pages()).await.unwrap();
+    await_floors(&rig, Node::Server(0)).await;
+
+    rig.cluster.wipe(Node::Server(0)).await.unwrap();
+    rig.store().put(INDEX, earlier).await.unwrap();
+    rig.restart(Node::Controller).await;
+    rig.restart(Node::Server(0)).await;
+    assert_refused(shop.tenant.state().await, "has gone back");
+
+    rig.client.accept_rollback(shop.tenant.name()).await.unwrap();
+    assert_eq!(durable(&shop.state().await), first);
+    shop.tip = first;
+    shop.save(20).await;
+    rig.restart(Node::Server(0)).await;
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn a_tenant_whose_index_has_gone_back_is_deleted_only_by_force() {
+    let (rig, shop, earlier) = scene(1).await;
+    await_floors(&rig, Node::Server(0)).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().put(INDEX, earlier).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    assert_refused(rig.client.delete_tenant(shop.tenant.name()).await, "has gone back");
+    rig.client.force_delete_tenant(shop.tenant.name()).await.unwrap();
+    let mut next = rig.create("shop", 0).await;
+    next.save(10).await;
+    next.assert_exact().await;
+}
+
+#[tokio::test]
+async fn a_name_whose_index_and_records_are_lost_is_not_created_over_its_layers() {
+    let (rig, shop, _) = scene(1).await;
+    let before = layers(&rig).await;
+    rig.cluster.wipe(Node::Server(0)).await.unwrap();
+    rig.wipe(Node::Controller).await;
+    assert!(rig.store().delete(INDEX).await.unwrap());
+    rig.restart(Node::Server(0)).await;
+    let (client, name) = (rig.new_client(), shop.tenant.name());
+    assert_refused(client.create_tenant(name, &CreateTenant::default()).await, "is missing");
+    assert_eq!(layers(&rig).await, before);
+
+    client.force_delete_tenant(name).await.unwrap();
+    let mut next = rig.create("shop", 0).await;
+    next.save(10).await;
+    next.assert_exact().await;
+}
