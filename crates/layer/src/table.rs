@@ -52,7 +52,8 @@ impl Footer {
         let (tail_bytes, version) = (fields.u32()?, fields.u32()?);
         match (fields.rest() == MAGIC, version) {
             (true, 1..=VERSION) => Ok(Footer { id, tail_bytes }),
-            (true, _) => Err(Malformed("its version of the layer format is unknown")),
+            (true, 0) => Err(Malformed("its version of the layer format is unknown")),
+            (true, _) => Err(Malformed::LATER_FORMAT),
             (false, _) => Err(Malformed("it does not end as a layer does")),
         }
     }

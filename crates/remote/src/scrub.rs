@@ -44,7 +44,7 @@ pub struct ScrubReport {
     pub layer_bytes: u64,
     /// Objects that are needed and are missing or damaged. Data has been lost.
     pub damaged: Vec<Finding>,
-    /// What could not be checked, because the store gave no answer.
+    /// What could not be checked, because the store gave no answer or its format is a later one.
     pub unchecked: Vec<Finding>,
     /// Objects that no index names. They do no harm.
     pub orphans: Vec<Orphan>,
@@ -172,6 +172,9 @@ impl Audit<'_> {
             Err(IndexError::Missing(_)) => {
                 report.note(ReadError::Missing { key: keys::index(self.tenant) });
             }
+            Err(IndexError::Corrupt(later)) if !later.is_damage() => {
+                report.unchecked.push(finding(later.key, later.why));
+            }
             Err(IndexError::Corrupt(corruption)) => {
                 report.damaged.push(finding(corruption.key, corruption.why));
             }
@@ -251,6 +254,9 @@ impl Audit<'_> {
             }
             Err(IndexError::Deleted { .. }) => report.damaged.clear(),
             Err(IndexError::Unavailable(_)) => report.unchecked.append(&mut report.damaged),
+            Err(IndexError::Corrupt(later)) if !later.is_damage() => {
+                report.unchecked.append(&mut report.damaged);
+            }
             Err(IndexError::Missing(_) | IndexError::Corrupt(_)) => {}
         }
     }

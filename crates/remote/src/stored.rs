@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use tidewell_types::{Generation, Malformed, TenantName};
+use tidewell_types::{Error, Generation, Malformed, TenantName};
 
 use crate::index::{Chunk, ChunkRef, Decoded, Index, LayerMap, Root, decode_chunk, decode_root};
 use crate::keys;
@@ -21,12 +21,24 @@ const CHUNKS_IN_FLIGHT: usize = 64;
 
 /// Part of an index is missing from the store, or cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{key} is corrupt: {why}")]
+#[error("{key} {}: {why}", if self.is_damage() { "is corrupt" } else { "cannot be read here" })]
 pub struct Corruption {
     /// The root or the chunk.
     pub key: String,
     /// What is wrong with it.
     pub why: Malformed,
+}
+
+impl Corruption {
+    /// False if the index is only of a later format, which a later version can read.
+    pub fn is_damage(&self) -> bool {
+        self.why != Malformed::LATER_FORMAT
+    }
+
+    /// What a client or the controller is told.
+    pub fn refusal(&self) -> Error {
+        if self.is_damage() { Error::corrupt(self) } else { Error::unavailable(self) }
+    }
 }
 
 const MISSING: Malformed = Malformed("it is missing from the store");
@@ -107,6 +119,10 @@ pub async fn check_owner(store: &Store, index: &Index) -> Result<Ownership, Read
     let found = IndexKey { store, tenant }.try_read(Tries::Few).await?;
     Ok(match found.required(|| keys::index(tenant)) {
         Ok((_, stored)) => Ownership::judge(index, &stored),
+        // Only a later attachment can have written that.
+        Err(later) if !later.is_damage() => {
+            Ownership::Fenced { stored: index.generation(), deleted: false }
+        }
         Err(corruption) => Ownership::Corrupt(corruption),
     })
 }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tidewell_types::{Generation, Incarnation, TenantName};
+use tidewell_types::{Generation, Incarnation, Malformed, TenantName};
 
 use crate::index::{Decoded, encode_tombstone};
 use crate::keys;
@@ -104,7 +104,8 @@ pub async fn delete_tenant(
 }
 
 /// Replaces an index that is missing or unreadable with a tombstone of at least `generation`. It
-/// refuses an index that can be read, and one that belonged to a later incarnation than `meant`.
+/// refuses an index that can be read or is of a later format, and one that belonged to a later
+/// incarnation than `meant`.
 ///
 /// `permission` is awaited after the index has been read. The tombstone is then proposed over the
 /// version that was read, and over no other.
@@ -131,10 +132,14 @@ pub async fn delete_unreadable<E>(
         Found::Whole(_, Decoded::Live(root)) => {
             let (incarnation, stored) = (root.head.namespace.incarnation, root.head.generation);
             // If a chunk is missing because a commit dropped it, the condition no longer holds.
-            if !matches!(key.load(root, Tries::ForEver).await, Err(IndexError::Corrupt(_))) {
+            let loaded = key.load(root, Tries::ForEver).await;
+            if !matches!(loaded, Err(IndexError::Corrupt(why)) if why.is_damage()) {
                 return Ok(Err(DeleteError::Spared { incarnation, stored }));
             }
             Some((incarnation, stored))
+        }
+        Found::Unreadable(_, why) if why == Malformed::LATER_FORMAT => {
+            return Ok(Err(Corruption { key: keys::index(tenant), why }.into()));
         }
         // The objects still show whose index it was, and which generations must not come again.
         Found::Missing | Found::Unreadable(..) => newest_object(key).await,

@@ -472,6 +472,10 @@ impl Host {
             }
             Err(AttachError::Superseded { stored }) => Err(AttachFailure::Superseded(stored)),
             Err(AttachError::Deleted { stored }) => Err(AttachFailure::Deleted(stored)),
+            Err(AttachError::Corrupt(later)) if !later.is_damage() => {
+                tracing::error!(tenant = %name, error = %later, "could not attach");
+                Err(AttachFailure::Failed(later.refusal()))
+            }
             Err(error @ (AttachError::Corrupt(_) | AttachError::RolledBack { .. })) => {
                 tracing::error!(tenant = %name, %error, "could not attach");
                 Err(AttachFailure::Failed(Error::corrupt(error)))

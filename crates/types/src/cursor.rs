@@ -5,6 +5,12 @@
 #[error("{0}")]
 pub struct Malformed(pub &'static str);
 
+impl Malformed {
+    /// The bytes may be sound, in a format that this program does not know. That is not damage.
+    pub const LATER_FORMAT: Malformed =
+        Malformed("it was written by a later version of Tidewell, and needs an upgrade to be read");
+}
+
 const TRUNCATED: Malformed = Malformed("it ends in the middle of a field");
 
 /// The part of a byte string that has not been read yet.

@@ -83,10 +83,11 @@ fn unseal(body: &[u8]) -> Result<(u8, Cursor<'_>, u32), Malformed> {
     if fields.take(MAGIC.len())? != MAGIC {
         return Err(Malformed("it is not part of an index"));
     }
-    if fields.u8()? != VERSION {
-        return Err(Malformed("its format is of another version"));
+    match (fields.u8()?, fields.u8()?) {
+        (0, _) => Err(Malformed("its format is of another version")),
+        (VERSION, kind @ ..=CHUNK) => Ok((kind, fields, checksum)),
+        _ => Err(Malformed::LATER_FORMAT),
     }
-    Ok((fields.u8()?, fields, checksum))
 }
 
 fn put_numbers<const N: usize>(out: &mut Vec<u8>, numbers: [u64; N]) {
@@ -228,7 +229,8 @@ fn put_head(out: &mut Vec<u8>, head: &Head) {
 }
 
 fn head(fields: &mut Cursor<'_>) -> Result<Head, Malformed> {
-    let unknown = Malformed("a setting is of an unknown kind");
+    // Kinds of setting have been added with no new version, and the checksum has been verified.
+    let unknown = Malformed::LATER_FORMAT;
     let namespace = namespace(fields)?;
     let (generation, sequence) = (Generation(fields.varint()?), fields.varint()?);
     let (nonce, horizon) = (fields.u128()?, Lsn(fields.varint()?));

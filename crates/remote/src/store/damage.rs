@@ -78,6 +78,12 @@ impl Store {
             if bad.note(&reply) {
                 let stored = self.head(request).await;
                 let stored = stored.map_err(|why| store_error(ReadError::new(&key, why)))?;
+                if why == Malformed::LATER_FORMAT {
+                    return match stored.checksum.is_none_or(|it| it == layer.checksum) {
+                        true => Err(store_error(ReadError::unavailable(&key, why))),
+                        false => Ok(Err(Malformed("its footer is damaged"))),
+                    };
+                }
                 if stored.checksum != Some(layer.checksum) {
                     return Ok(Err(why));
                 }

@@ -6,6 +6,7 @@ mod commit;
 mod deletion;
 mod integrity;
 mod large;
+mod later_format;
 mod life;
 mod link;
 mod map;

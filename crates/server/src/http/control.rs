@@ -149,7 +149,7 @@ pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>,
         fence_creations(&server.store, &tenant, generation).await;
     }
     let Identity { incarnation, generation: stored } =
-        identify(&server.store, &tenant).await.map_err(Error::corrupt)?;
+        identify(&server.store, &tenant).await.map_err(|why| why.refusal())?;
     Ok(Json(match incarnation {
         Some(incarnation) => Outcome::Found { incarnation, stored },
         None => Outcome::Deleted { stored },

@@ -1,0 +1,25 @@
+# A later format was called corrupt
+
+## How it showed
+
+A server that met an index of a later format, as it would in a rolling upgrade, answered with a final `corrupt`. `scrub` said to restore the index
+from a backup, and `tenant delete --force`, which the documents advise for such a tenant, deleted the sound tenant. A layer of a later format was
+`corrupt` on a store that reports no checksums, and otherwise was said to keep arriving damaged.
+
+## The cause
+
+The decoders had one kind of error for bytes that are wrong and for bytes that are newer.
+
+## The fix
+
+An index whose checksum is right and whose version, kind or kind of setting is unknown fails with `Malformed::LATER_FORMAT`. So does a layer whose footer has a
+higher version, unless the store's checksum shows that the layer is damaged. That error is `unavailable` to clients and to the controller, so no forced deletion is ordered,
+and a server refuses one that was ordered earlier. `scrub` counts the object as unchecked. An owner that finds such an index knows that it has been replaced.
+
+## The test
+
+`later_format.rs`, in both `tidewell/tests/promises` and `remote/tests/remote`.
+
+## What it cost
+
+On a store that reports no checksums, damage to just the version in a layer's footer is `unavailable` to a reader and no longer `corrupt`. `scrub --deep` still finds it.
