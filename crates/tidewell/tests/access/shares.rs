@@ -142,6 +142,8 @@ async fn bodies_that_the_controller_discards_take_no_room_from_its_own_callers()
     let rig = Rig::start().await;
     let address = rig.cluster.url_of(Node::Controller).replace("https://", "");
     let (mebibyte, mut unfinished) = (vec![b' '; 1 << 20], Vec::new());
+    let names = format!("[]{}", " ".repeat(7 << 20));
+    let (lookup, admin) = ((&Method::POST, "/v1/routes", &*names), rig.token(Scope::Admin));
     // If they were charged, each would take nearly half of what the others have left.
     for (tenant, mebibytes) in [124, 64, 33, 17, 8, 4].into_iter().enumerate() {
         let token = rig.token(Scope::Write(name(&format!("t{tenant}"))));
@@ -156,10 +158,9 @@ async fn bodies_that_the_controller_discards_take_no_room_from_its_own_callers()
             stream.write_all(&mebibyte).await.and(stream.flush().await).unwrap();
         }
         unfinished.push(stream);
+        // This also lets the controller take in what the socket still holds.
+        assert_eq!(rig.ask(Node::Controller, lookup, Some(&admin)).await.status(), 200);
     }
-    let names = format!("[]{}", " ".repeat(7 << 20));
-    let (lookup, token) = ((&Method::POST, "/v1/routes", &*names), rig.token(Scope::Admin));
-    assert_eq!(rig.ask(Node::Controller, lookup, Some(&token)).await.status(), 200);
 }
 
 #[tokio::test]

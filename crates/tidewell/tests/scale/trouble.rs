@@ -55,7 +55,9 @@ async fn a_hung_store_request_blocks_neither_shutdown_nor_attach() {
 #[tokio::test]
 async fn a_wait_for_the_attach_is_taken_out_of_a_requests_wait() {
     let rig = Rig::launch().await;
-    let route = rig.create("shop", None).await.route().await.unwrap();
+    let mut route = rig.create("shop", None).await.route().await.unwrap();
+    // A watch that names an earlier attachment than the coming one would not wait at all.
+    route.generation.0 += 1;
     rig.cluster.kill(SERVER).await;
     let attach = rig.store.hold(Hold::before(Method::Put, "indexes/shop")).await.unwrap();
     rig.start().await;
