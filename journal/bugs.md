@@ -10,6 +10,10 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### Replaced owners
 
+- [A replaced owner went on answering for ever](bug-a-replaced-owner-served-for-ever.md)
+- [An unreadable index confirmed an owner](bug-an-unreadable-index-confirmed-an-owner.md)
+- [One index that the store did not answer for kept all of a server's routes unconfirmed](bug-one-index-kept-all-routes-unconfirmed.md)
+
 ### Clients
 
 - [A new handle took a deleted tenant or a replaced owner for the present one](bug-a-new-handle-believed-a-stale-route.md)

@@ -61,6 +61,7 @@ pub(crate) fn start(
     if stage.store.is_some() {
         cast.add(Actor::look_back);
     }
+    cast.add(Actor::read_after_replacement);
     cast.clients
 }
 
@@ -374,6 +375,20 @@ impl Actor {
         }
     }
 
+    /// Waits for an owner's successor to answer somebody, and then reads from the former owner. The
+    /// other readers have mostly been sent on by then.
+    async fn read_after_replacement(mut self) {
+        while let Some(line) = self.connect().await {
+            while self.subject.newest().generation <= line.route.generation {
+                if !self.goes_on(20).await {
+                    return;
+                }
+            }
+            let (at, pages) = self.choose_read();
+            _ = read_directly(&self.subject, &line, at.lsn, &pages).await;
+        }
+    }
+
     fn choose_read(&mut self) -> (Position, Vec<PageNo>) {
         let Marks { generation, ingested, durable, horizon } = self.subject.newest();
         let (tip, horizon) = (ingested.lsn.0.max(horizon.0), horizon.0);
@@ -470,7 +485,7 @@ pub(crate) async fn read_patiently(
     let prints = batch.pages.iter().map(|page| fingerprint(&page.bytes));
     let pages = pages.iter().copied().zip(prints).collect();
     let waited_on_store = batch.pages.iter().any(|page| page.waited_on_store);
-    let flags = Flags { durable: false, waited_on_store };
+    let flags = Flags { names_generation: false, durable: false, waited_on_store };
     subject.note(asked, Fact::Pages { generation, lsn, pages, flags });
     Ok(())
 }
@@ -488,7 +503,7 @@ async fn read_directly(
     let prints = answer.iter().map(|(bytes, _)| fingerprint(&bytes));
     let pages = pages.iter().copied().zip(prints).collect();
     let waited_on_store = answer.iter().any(|(_, waited)| waited);
-    let flags = Flags { durable: answer.is_durable(), waited_on_store };
+    let flags = Flags { names_generation: true, durable: answer.is_durable(), waited_on_store };
     subject.note(asked, Fact::Pages { generation: answer.generation, lsn, pages, flags });
     Ok(())
 }

@@ -33,7 +33,6 @@ const OF_DEEDS: &[Quota] = &[
     (ELDERS, 24, 0.0),
 ];
 const OF_ANSWERS: &[Quota] = &[
-    ("checked, appends that a replaced owner took", 1, 1.0),
     ("checked, confirmed routes", 1, 100.0),
     ("checked, pages above durable", 1, 5000.0),
     ("checked, pages at bare durable positions", 1, 1000.0),
@@ -52,6 +51,8 @@ const OF_ANSWERS: &[Quota] = &[
     ("reached, reads that waited for the store", 1, 500.0),
     ("sent, entries", 1, 5000.0),
 ];
+const WITHOUT_LEASES: &[Quota] = &[("checked, appends that a replaced owner took", 1, 1.0)];
+const WITH_LEASES: &[Quota] = &[("checked, reads that a replaced owner refused", 1, 1.0)];
 const WITH_TOKENS: &[Quota] = &[("checked, intruders turned away", 1, 100.0)];
 /// Each is the sum of the counts that begin so. These rates are about half of what the lanes deal.
 const WITH_OUR_FAULTS: &[Quota] = &[
@@ -70,7 +71,9 @@ pub(crate) struct Coverage {
 
 impl Coverage {
     pub fn new(stage: &Stage, length: Duration) -> Coverage {
-        let mut quotas = [OF_DEEDS, OF_ANSWERS].concat();
+        let ignores_leases = stage.record.lock().setting.ignores_leases;
+        let of_replaced_owners = if ignores_leases { WITHOUT_LEASES } else { WITH_LEASES };
+        let mut quotas = [OF_DEEDS, OF_ANSWERS, of_replaced_owners].concat();
         quotas.extend(WITH_TOKENS.iter().filter(|_| stage.door.keyring.is_some()));
         quotas.extend(WITH_OUR_FAULTS.iter().filter(|_| stage.store.is_some()));
         Coverage { length, quotas }
@@ -138,7 +141,9 @@ mod tests {
     use super::*;
 
     fn shortfalls(seconds: u64, counts: &[(&str, u64)]) -> Vec<String> {
-        let quotas = [OF_DEEDS, OF_ANSWERS, WITH_TOKENS, WITH_OUR_FAULTS].concat();
+        let quotas =
+            [OF_DEEDS, OF_ANSWERS, WITHOUT_LEASES, WITH_LEASES, WITH_TOKENS, WITH_OUR_FAULTS]
+                .concat();
         let ample = quotas.iter().map(|(what, ..)| (*what, 1 << 40));
         let counts = ample.chain(counts.iter().copied()).map(|(what, it)| (what.into(), it));
         let verdict = Verdict { counts: counts.collect(), violations: vec![] };
@@ -149,7 +154,10 @@ mod tests {
     #[test]
     fn even_the_shortest_run_fails_for_anything_that_it_never_tried() {
         assert_eq!(shortfalls(0, &[]), [""; 0]);
-        for (what, least, _) in [OF_DEEDS, OF_ANSWERS, WITH_TOKENS, WITH_OUR_FAULTS].concat() {
+        for (what, least, _) in
+            [OF_DEEDS, OF_ANSWERS, WITHOUT_LEASES, WITH_LEASES, WITH_TOKENS, WITH_OUR_FAULTS]
+                .concat()
+        {
             assert_eq!(shortfalls(0, &[(what, 0)]), [format!("only 0 of {least}: {what}")]);
         }
     }

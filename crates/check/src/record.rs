@@ -32,6 +32,8 @@ pub struct Setting {
     pub amnesia: Vec<Range<Duration>>,
     /// While some wall clock was wrong.
     pub wrong_clocks: Vec<Range<Duration>>,
+    /// Whether the servers answer without a lease, so that a replaced owner may go on answering.
+    pub ignores_leases: bool,
 }
 
 /// One tenant's part of a [`Record`].
@@ -105,6 +107,8 @@ pub enum Fact {
 /// What an answer says of its pages. Each is false if the way that it came by does not tell.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Flags {
+    /// The generation is the one that answered.
+    pub names_generation: bool,
     /// The position is durable.
     pub durable: bool,
     /// Some page had to wait for the store.

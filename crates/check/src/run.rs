@@ -60,6 +60,7 @@ pub async fn run(
     let id = |node| if let Node::Server(id) = node { Some(ServerId(id)) } else { None };
     let servers = site.cluster.nodes().filter_map(id).collect();
     let stage = Stage::new(site.door(), servers, Some(site.store.clone()));
+    stage.record.lock().setting.ignores_leases = layout.ignores_leases();
     let coverage = Coverage::new(&stage, length);
     let end = End { due: Instant::now() + with_lulls(length), reached: Default::default() };
     let until_enough = async {

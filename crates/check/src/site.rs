@@ -32,10 +32,17 @@ const SECOND_PURGE: &str = "--second-purge-ms 30000";
 /// Who keeps the records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Layout {
-    /// One controller, on its own disk.
+    /// One controller, on its own disk. Its servers ignore their leases, so that replaced owners go
+    /// on answering, and fencing and the clients' rules are put to work.
     Lone,
     /// Three controllers and three members of etcd, with tokens and TLS.
     Etcd,
+}
+
+impl Layout {
+    pub(crate) fn ignores_leases(self) -> bool {
+        self == Layout::Lone
+    }
 }
 
 /// Why a run could not begin.
@@ -74,6 +81,9 @@ impl Site {
         options.emulator.args.push(skew_flag(Node::Emulator));
         for (id, server) in (0..).zip(&mut options.servers) {
             server.args.push(skew_flag(Node::Server(id)));
+        }
+        if layout.ignores_leases() {
+            options.servers.iter_mut().for_each(|it| it.args.push("--unsafe-ignore-lease".into()));
         }
         let mut etcd = None;
         if layout == Layout::Etcd {

@@ -16,7 +16,8 @@ use tidewell_access::Scope;
 use tidewell_access::serving::forbidden;
 use tidewell_protocol::bucket::{Admission, Objection, Registration};
 use tidewell_protocol::control::{
-    Assignments, FLOORS_PATH, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH,
+    Assignments, FLOORS_PATH, HEARTBEAT_PATH, HeartbeatReply, REGISTER_PATH, RENEW_LEASES_PATH,
+    Renewal,
 };
 use tidewell_protocol::http::{
     DeleteQuery, Deleted, Leader, Located, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo,
@@ -54,6 +55,7 @@ pub(crate) fn router(api: Api) -> Router {
         .route(REGISTER_PATH, post(register))
         .route(HEARTBEAT_PATH, post(heartbeat))
         .route(FLOORS_PATH, post(floors))
+        .route(RENEW_LEASES_PATH, post(renew_leases))
         .route("/v1/servers", get(servers))
         .route("/v1/servers/{server}", axum::routing::delete(remove))
         .route("/v1/servers/{server}/drain", post(drain))
@@ -117,6 +119,11 @@ async fn heartbeat(api: Shared, body: Body) -> Answer<HeartbeatReply> {
 async fn floors(api: Shared, body: Body) -> Answer<bool> {
     let report = parse(body).await?;
     Ok(Json(api.lifecycle.ledger.with(|it| it.note_floors(&report, Instant::now())).await?))
+}
+
+async fn renew_leases(api: Shared, body: Body) -> Answer<Renewal> {
+    let request = parse(body).await?;
+    Ok(Json(api.lifecycle.ledger.with(|placement| placement.renew_leases(&request)).await?))
 }
 
 async fn servers(api: Shared) -> Answer<Vec<ServerInfo>> {

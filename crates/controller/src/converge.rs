@@ -9,6 +9,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewell_protocol::control::{Ended, Outcome};
 use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -86,6 +87,21 @@ impl Converger {
         }
     }
 
+    /// Lets a new owner open if its predecessor has ended, and has a tombstone outlast every lease.
+    async fn settle_leases(&self, call: &Call, outcome: Option<Outcome>) -> Result<(), Error> {
+        if let Some(Outcome::Ended { incarnation, generation }) = outcome
+            && let Some(owner) =
+                self.ledger.with(|it| it.successor(&call.tenant, generation)).await?
+        {
+            let ended = Ended { tenant: call.tenant.clone(), incarnation, generation };
+            _ = self.servers.tell_ended(&owner, &ended).await;
+        }
+        if let Some(wait) = call.wait_for_leases(outcome) {
+            sleep(wait).await;
+        }
+        Ok(())
+    }
+
     async fn insist(self, call: Call, lane: Arc<Semaphore>) -> Result<(), Error> {
         let mut pause = FIRST_RETRY;
         loop {
@@ -96,6 +112,7 @@ impl Converger {
             self.metrics.calls.inc();
             let why = match answer {
                 Ok(outcome) => {
+                    self.settle_leases(&call, outcome).await?;
                     return self
                         .ledger
                         .with(|placement| placement.answered(&call, outcome, Instant::now()))

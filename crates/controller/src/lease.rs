@@ -1,7 +1,8 @@
 //! For how long a controller can be sure that no other leads.
 //!
 //! No record depends on this, since the storage itself refuses a former leader's saves. It keeps one
-//! that was frozen from answering with routes that have changed, or denying tenants that are new.
+//! that was frozen from answering with routes that have changed, denying tenants that are new, or
+//! renewing the serving lease of an owner that has been replaced.
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};

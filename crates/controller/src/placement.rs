@@ -15,6 +15,7 @@ mod deletion;
 mod duty;
 mod failover;
 mod floors;
+mod leases;
 mod rebuild;
 mod survey;
 
@@ -197,8 +198,9 @@ impl Placement {
                 self.put(&lost.tenant, record);
             }
         }
-        if registered && heartbeat.is_sure {
-            self.confirm_tenants_of(heartbeat.server);
+        let unchecked = heartbeat.unchecked.as_deref().or(heartbeat.is_sure.then_some(&[]));
+        if let Some(unchecked) = unchecked.filter(|_| registered) {
+            self.confirm_tenants_of(heartbeat.server, unchecked);
         }
         if let Some(loads) = heartbeat.loads.as_deref().filter(|_| registered) {
             self.reweigh(heartbeat.server, loads);

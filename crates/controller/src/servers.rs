@@ -7,9 +7,9 @@ use serde::de::DeserializeOwned;
 use tidewell_access::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
-    ATTACH_PATH, Attach, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete, Detach,
-    FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH, Inspect, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH,
-    PURGE_PATH, PublishHeat, Subject, WARM_PATH, Warm,
+    ATTACH_PATH, Attach, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete, Detach, ENDED_PATH,
+    Ended, FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH, Inspect, Outcome, PROBE_PATH,
+    PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Subject, WARM_PATH, Warm,
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
@@ -25,6 +25,8 @@ use crate::roster::Run;
 /// TCP takes longer than this to make up for two lost packets, and less for one.
 const PROMPT_ANSWER: Duration = Duration::from_millis(400);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
+/// A new owner that is not told of its predecessor's end opens by itself about two seconds later.
+const ENDED_LIMIT: Duration = Duration::from_millis(500);
 const LISTING_LIMIT: Duration = Duration::from_secs(600);
 
 #[derive(Clone)]
@@ -47,7 +49,7 @@ impl Servers {
         })
     }
 
-    /// Makes a call. A detach and a purge have no outcome. Only an attach needs `floor`.
+    /// Makes a call. A purge has no outcome, and a detach may have none. Only an attach needs `floor`.
     pub(crate) async fn call(
         &self,
         call: &Call,
@@ -78,12 +80,18 @@ impl Servers {
         let fits = match outcome {
             None => matches!(action, Action::Detach | Action::Purge { .. }),
             Some(Outcome::Attached { .. }) => matches!(action, Action::Attach(_)),
+            Some(Outcome::Ended { .. }) => action == Action::Detach,
             Some(Outcome::Superseded { .. }) => !matches!(action, Action::Inspect { .. }),
             Some(Outcome::Deleted { .. } | Outcome::Found { .. }) => true,
         };
         let misfit =
             || Error::unavailable(format!("server {server} answered {outcome:?} to {action:?}"));
         fits.then_some(outcome).ok_or_else(misfit)
+    }
+
+    pub(crate) async fn tell_ended(&self, owner: &Run, ended: &Ended) -> Result<(), Error> {
+        let request = self.post(format!("{}{ENDED_PATH}", owner.url)).timeout(ENDED_LIMIT);
+        self.send(owner.server, request.json(ended)).await
     }
 
     pub(crate) async fn census(&self, run: &Run) -> Result<Census, Error> {

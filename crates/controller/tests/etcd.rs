@@ -25,7 +25,8 @@ impl Backend {
 
     fn open(&self) -> Box<dyn Storage> {
         let members = self.etcd.urls().parse().unwrap();
-        Box::new(Etcd::new(&Default::default(), members, "/test", LEASE_SECONDS).unwrap())
+        let etcd = Etcd::new(&Default::default(), members, "/test", LEASE_SECONDS).unwrap();
+        Box::new(etcd.without_earlier_leader())
     }
 
     /// Does to the leader what the end of its lease would, without its knowing.
@@ -100,4 +101,28 @@ async fn a_leader_that_was_replaced_redirects_to_its_successor_and_can_lead_agai
     rival.resign().await;
     while rig.get(path).await.status != 200 {}
     assert_eq!(rig.get("/v1/leader").await.body["url"], format!("http://{}", rig.address));
+}
+
+#[tokio::test]
+async fn nobody_leads_beside_a_leader_that_a_wiped_etcd_has_forgotten() {
+    let mut backend = Backend::new().await;
+    let members = backend.etcd.urls().parse().unwrap();
+    let mut follower = Etcd::new(&Default::default(), members, "/test", LEASE_SECONDS).unwrap();
+    let mut leader = backend.open();
+    assert!(matches!(campaign(&mut *leader, "first").await, Standing::Leader(_)));
+    assert!(matches!(campaign(&mut follower, "second").await, Standing::FollowerOf(_)));
+    leader.resign().await;
+    assert!(matches!(campaign(&mut follower, "second").await, Standing::Leader(_)));
+
+    assert!(matches!(campaign(&mut *leader, "first").await, Standing::FollowerOf(_)));
+    backend.etcd.kill(0);
+    std::fs::remove_dir_all(backend.etcd.dir_of(0)).unwrap();
+    backend.etcd.start().await.unwrap();
+    let why = loop {
+        let why = leader.campaign("first").await.expect_err("two controllers lead").to_string();
+        if !why.starts_with("etcd at") {
+            break why;
+        }
+    };
+    assert!(why.contains("could still be running"), "{why}");
 }

@@ -26,8 +26,9 @@ pub const CONTROLLER: &str = "127.0.0.1:1";
 pub const SERVER: &str = "127.0.0.1:2";
 pub const BINARY: &str = "127.0.0.1:3";
 pub const BOOT: u64 = 7;
-/// A request may ask to wait for weeks, so no answer is waited for longer than this.
-pub const PATIENCE: Duration = Duration::from_secs(2);
+/// A request may ask to wait for weeks, so no answer is waited for longer than this. It allows
+/// for a new owner's wait for earlier leases.
+pub const PATIENCE: Duration = Duration::from_secs(3);
 
 static CONFIG: LazyLock<Config> = LazyLock::new(|| {
     parse(&format!(

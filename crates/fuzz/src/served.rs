@@ -180,6 +180,7 @@ fn http_seeds() -> Vec<Vec<u8>> {
         &[
             ("server POST /v1/internal/publish-heat", subject),
             ("server POST /v1/internal/attach", &attach),
+            ("server POST /v1/internal/ended", r#"{"tenant":"t","incarnation":1,"generation":1}"#),
             ("server POST /v1/internal/detach", r#"{"tenant":"t","generation":2}"#),
             ("server POST /v1/internal/warm", r#"{"tenant":"t","incarnation":1}"#),
         ],
@@ -206,6 +207,7 @@ fn http_seeds() -> Vec<Vec<u8>> {
         ],
         &[
             ("controller POST /v1/internal/heartbeat", &heartbeat),
+            ("controller POST /v1/internal/renew-leases", r#"{"server":0,"boot":7,"attempt":1}"#),
             ("controller GET /v1/tenants", ""),
         ],
     ];

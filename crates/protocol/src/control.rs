@@ -1,7 +1,7 @@
 //! What servers and the controller say to each other, as JSON over HTTP.
 //!
-//! None of it is needed for safety, which rests on the remote index alone. Any of these messages
-//! may be lost, repeated or late: each names a generation, and a stale one changes nothing.
+//! Durability needs none of it, and rests on the remote index alone. Any of these messages may be
+//! lost, repeated or late: each names a generation, and a stale one changes nothing.
 
 use std::time::Duration;
 
@@ -16,10 +16,14 @@ pub const REGISTER_PATH: &str = "/v1/internal/register";
 pub const HEARTBEAT_PATH: &str = "/v1/internal/heartbeat";
 /// On the controller: takes [`FloorReport`], answers whether it has taken all of it in.
 pub const FLOORS_PATH: &str = "/v1/internal/floors";
+/// On the controller: takes [`RenewLeases`], answers [`Renewal`].
+pub const RENEW_LEASES_PATH: &str = "/v1/internal/renew-leases";
 /// On a server: takes [`Attach`], answers [`Outcome`] or a retryable error.
 pub const ATTACH_PATH: &str = "/v1/internal/attach";
-/// On a server: takes [`Detach`], answers `null`.
+/// On a server: takes [`Detach`], answers [`Outcome::Ended`] or `null`.
 pub const DETACH_PATH: &str = "/v1/internal/detach";
+/// On a tenant's owner: takes [`Ended`], answers `null`.
+pub const ENDED_PATH: &str = "/v1/internal/ended";
 /// On a tenant's owner: takes [`Delete`], answers [`Outcome`] or a retryable error.
 pub const DELETE_PATH: &str = "/v1/internal/delete";
 /// On any server: takes [`ForceDelete`], answers [`Outcome`] or a retryable error.
@@ -98,6 +102,9 @@ pub struct Heartbeat {
     /// other than those that it has reported as lost.
     #[serde(default)]
     pub is_sure: bool,
+    /// Now and then while it is not sure: the tenants that it is not sure of. It is sure of the rest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unchecked: Option<Vec<TenantName>>,
     /// What it knows of its way to the store.
     #[serde(default)]
     pub store: StoreReach,
@@ -178,6 +185,48 @@ pub struct HeartbeatReply {
     pub registered: bool,
     /// Whether to try the store before the next heartbeat, because another server has lost it.
     pub try_store: bool,
+}
+
+/// Asks the leader which attachments a server is to have. That renews their serving leases.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewLeases {
+    /// The server.
+    pub server: ServerId,
+    /// As in [`Register`].
+    pub boot: u64,
+    /// As in [`Heartbeat`].
+    pub attempt: u64,
+    /// The hash of the last list that it was sent.
+    pub known_hash: Option<u64>,
+}
+
+/// Answers [`RenewLeases`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "renewal", rename_all = "snake_case")]
+pub enum Renewal {
+    /// That is not the server's registration with this leader, so nothing is renewed.
+    Refused,
+    /// The list is the one that the server has.
+    Unchanged,
+    /// The leader has given none of these tenants a higher generation.
+    Listed {
+        /// Stands for this list in later requests.
+        hash: u64,
+        /// Each tenant that the server is to own, and in which generation.
+        tenants: Vec<(TenantName, Generation)>,
+    },
+}
+
+/// Tells a new owner that an attachment has opened and ended. If that was of the generation before
+/// its own, it need not wait for any serving lease to run out. This stays true for ever.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ended {
+    /// The tenant.
+    pub tenant: TenantName,
+    /// The attachment's incarnation.
+    pub incarnation: Incarnation,
+    /// The attachment's generation.
+    pub generation: Generation,
 }
 
 /// Tells a server to own a tenant. Repeating it is harmless.
@@ -334,6 +383,13 @@ pub enum Outcome {
         incarnation: Incarnation,
         /// The generation in the index.
         stored: Generation,
+    },
+    /// To a detach: this attachment had opened, and passes no more requests.
+    Ended {
+        /// Which tenant of that name.
+        incarnation: Incarnation,
+        /// The attachment's generation.
+        generation: Generation,
     },
     /// The index or the server has moved past the order, which needs a generation above `stored`.
     Superseded {

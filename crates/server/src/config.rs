@@ -82,6 +82,9 @@ pub struct Config {
     /// For tests: a file that says how many seconds ahead the clock is that retention goes by
     #[arg(long, hide = true)]
     pub clock_skew_file: Option<PathBuf>,
+    /// Answer without a serving lease, and so perhaps as a replaced owner. For tests of fencing only
+    #[arg(long, hide = true)]
+    pub unsafe_ignore_lease: bool,
     /// Its keys.
     #[command(flatten)]
     pub access: AccessConfig,

@@ -1,7 +1,7 @@
 //! Registers with the controller, and keeps in touch with it.
 //!
 //! Nothing that a client asks depends on this once its tenant is attached. While the controller is out
-//! of reach, the server asks the indexes whether it still owns the tenants that are in use.
+//! of reach, the tenants that are in use renew their serving leases from the store.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,12 +18,13 @@ use tidewell_protocol::control::{
 };
 use tidewell_remote::Expect;
 use tidewell_tenant::{AttachFailure, Loss, Tenant};
-use tokio::task::JoinHandle;
+use tidewell_types::TenantName;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::cluster::health_report::{LoadMeter, StoreWatch};
 use crate::cluster::hedge::hedged;
+use crate::cluster::lease_renewal::keep_renewing_leases;
 use crate::cluster::membership::{Membership, WrongBucket};
 use crate::server::Server;
 
@@ -34,8 +35,6 @@ const HEARTBEAT_LIMIT: Duration = Duration::from_secs(2);
 const REGISTER_RETRY: Duration = Duration::from_millis(200);
 /// A frozen controller must be given up on before its successor gives up on this server.
 const REGISTER_LIMIT: Duration = Duration::from_secs(3);
-/// This bounds how long a replaced owner goes on taking log that will never be saved.
-const OWNER_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct HeartbeatLoop {
     pub server: Arc<Server>,
@@ -75,7 +74,9 @@ impl HeartbeatLoop {
         let store = StoreWatch::default();
         let watching = store.keep_watching(&self.server.store).map(Ok);
         let reporting = self.keep_reporting_floors().map(Ok);
-        tokio::try_join!(self.keep_beating(&store, membership), watching, reporting).map(drop)
+        let renewing = keep_renewing_leases(&self.server, &self.http).map(Ok);
+        tokio::try_join!(self.keep_beating(&store, membership), watching, reporting, renewing)
+            .map(drop)
     }
 
     async fn keep_beating(
@@ -87,14 +88,18 @@ impl HeartbeatLoop {
         // While the controller knows this run: the check of what it was told then.
         let mut known: Option<AbortOnDropHandle<()>> = None;
         let mut lost = BTreeMap::new();
-        let mut last_sure = Instant::now();
-        let mut owner_check: Option<JoinHandle<()>> = None;
+        let mut unchecked_due = Instant::now();
         let mut complained = false;
         let mut attempt = 0;
         loop {
             let began = Instant::now();
             // This comes first, so that the losses include all that the check has found.
             let is_sure = known.as_ref().is_some_and(AbortOnDropHandle::is_finished);
+            // The list can be long, and heartbeats follow each other closely while attaches end.
+            let unchecked = (known.is_some() && !is_sure && began >= unchecked_due).then(|| {
+                unchecked_due = began + HEARTBEAT_PERIOD / 2;
+                self.server.host.unchecked()
+            });
             for Loss { tenant, generation, stored } in self.server.host.take_losses() {
                 // A late detach of an old generation must not hide the loss of a newer one.
                 let kept =
@@ -104,8 +109,15 @@ impl HeartbeatLoop {
             }
             let contact = match known {
                 Some(_) => {
-                    self.beat(attempt, lost.values().cloned().collect(), is_sure, store, &mut meter)
-                        .await
+                    self.beat(
+                        attempt,
+                        lost.values().cloned().collect(),
+                        is_sure,
+                        unchecked,
+                        store,
+                        &mut meter,
+                    )
+                    .await
                 }
                 None => {
                     // An attach of an earlier leader_check has begun by now, or will be refused. If this
@@ -124,7 +136,7 @@ impl HeartbeatLoop {
             match contact {
                 Ok(true) if known.is_some() => {
                     lost.clear();
-                    (last_sure, complained) = (Instant::now(), false);
+                    complained = false;
                 }
                 Ok(true) => {
                     // The controller may have old records, or have taken this server's word.
@@ -138,14 +150,6 @@ impl HeartbeatLoop {
                     complained = true;
                 }
                 Err(_) => {}
-            }
-            if last_sure.elapsed() >= OWNER_CHECK_PERIOD
-                && owner_check.as_ref().is_none_or(JoinHandle::is_finished)
-            {
-                let host = self.server.host.clone();
-                let check = async move { host.check_owners().await };
-                owner_check = Some(self.server.threads.background.spawn(check));
-                last_sure = Instant::now();
             }
             if known.is_some() {
                 sleep_until(began + LEAST_HEARTBEAT_PERIOD).await;
@@ -180,6 +184,7 @@ impl HeartbeatLoop {
         membership.admitted();
         self.server.store.floors().report_again();
         tracing::info!(tenants = tenants.len(), "registered with the controller");
+        self.server.host.record_registration(attempt);
         tenants.into_iter().for_each(|assignment| drop(attach(&self.server, assignment)));
         let _ = self.server.registered.set(());
         Ok(None)
@@ -191,6 +196,7 @@ impl HeartbeatLoop {
         attempt: u64,
         lost: Vec<Lost>,
         is_sure: bool,
+        unchecked: Option<Vec<TenantName>>,
         store: &StoreWatch,
         meter: &mut LoadMeter,
     ) -> Result<bool, HttpError> {
@@ -204,6 +210,7 @@ impl HeartbeatLoop {
             status,
             lost,
             is_sure,
+            unchecked,
             store: reach,
             has_clients,
             loads,

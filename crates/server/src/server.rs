@@ -61,18 +61,32 @@ pub struct Server {
 }
 
 impl Server {
-    /// The tenant that a request names. A server that is starting cannot tell yet, so it waits.
+    /// The tenant that a request names, once its serving lease lets it answer that request. A server
+    /// that is starting cannot tell yet, so it waits.
+    ///
+    /// `arrived` must be no earlier than the moment at which the request was received.
     pub async fn find(
         &self,
         name: &TenantName,
         incarnation: Option<Incarnation>,
         generation: Option<Generation>,
+        arrived: Instant,
         wait: Duration,
     ) -> Result<Tenant, Error> {
-        if !self.registered.initialized() {
-            Box::pin(self.wait_until_registered(wait)).await?;
+        if let Some(tenant) = self.find_attached(name, incarnation, generation, arrived)? {
+            return Ok(tenant);
         }
-        self.host.find(name, incarnation, generation, wait).await
+        Box::pin(async {
+            let deadline = Instant::now() + wait;
+            let left = || deadline.saturating_duration_since(Instant::now());
+            self.wait_until_registered(left()).await?;
+            let tenant = self.host.find(name, None, generation, left()).await?;
+            if !self.config.unsafe_ignore_lease {
+                tenant.wait_for_lease(arrived, left()).await?;
+            }
+            tenant.named_as(incarnation, generation)
+        })
+        .await
     }
 
     /// As [`Server::find`], but `None` if that would have to wait.
@@ -81,9 +95,16 @@ impl Server {
         name: &TenantName,
         incarnation: Option<Incarnation>,
         generation: Option<Generation>,
+        arrived: Instant,
     ) -> Result<Option<Tenant>, Error> {
         let tenant = self.host.attached(name).filter(|_| self.registered.initialized());
-        tenant.map(|tenant| tenant.named_as(incarnation, generation)).transpose()
+        // The lease comes first, since a replaced owner's final refusals would be untrue too.
+        match tenant {
+            Some(tenant) if self.config.unsafe_ignore_lease || tenant.may_answer(arrived)? => {
+                tenant.named_as(incarnation, generation).map(Some)
+            }
+            _ => Ok(None),
+        }
     }
 
     pub async fn wait_until_registered(&self, wait: Duration) -> Result<(), Error> {

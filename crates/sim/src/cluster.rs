@@ -23,12 +23,13 @@ use crate::plan::{Build, Plan};
 use crate::store::WrongBucket;
 use crate::tally::{count, fail, trace};
 use crate::world::{self, Host, Life};
-use crate::{etcd, store};
+use crate::{etcd, model, store};
 
 pub const STORE: &str = "s3://simulated";
 const CONTROLLER_PORT: u16 = 7400;
 /// How often ended processes are looked for.
 const TICK: u64 = 100;
+const LATEST_FIRST_START: u64 = 300;
 
 pub struct Cluster {
     pub plan: Plan,
@@ -51,9 +52,14 @@ pub struct Node {
 
 impl Cluster {
     pub fn new(plan: Plan) -> Cluster {
+        if plan.ignores_leases {
+            model::excuse_replaced_owners();
+        }
         network::set_quality(plan.network);
         store::with(|store| store.climate = plan.climate);
-        let node = |host| (host, Node { down_until: dice::number(0..300), ..Node::default() });
+        let node = |host| {
+            (host, Node { down_until: dice::number(0..LATEST_FIRST_START), ..Node::default() })
+        };
         let nodes = plan.nodes().into_iter().map(node).collect();
         Cluster { machines: Machines::new(plan.stride), plan, nodes }
     }
@@ -150,6 +156,7 @@ fn server_config(id: u8, plan: &Plan) -> tidewell_server::Config {
         },
         max_undurable_seconds: one_of(&[1, 3, 8, 20]),
         download_parts: one_of(&[1, 3, 12]),
+        unsafe_ignore_lease: plan.ignores_leases,
         ..default_config(id, plan)
     }
 }
@@ -276,7 +283,10 @@ async fn controller(life: Life, names_bucket: bool, shutdown: CancellationToken)
         settings(&format!("--rebalance-ms {} --second-purge-ms 5000", one_of(&[0, 2000])));
     let (network, members) = (network_of(&life), url(Host::Etcd, etcd::PORT));
     let storage = Etcd::new(&network, members.parse().expect("it is a URL"), "/tidewell", 3);
-    let storage = Box::new(storage.expect("it needs no certificates"));
+    let storage = storage.expect("it needs no certificates");
+    // A run is short, and its first election need not wait for a leader from before it began.
+    let is_first = world::now() <= LATEST_FIRST_START + TICK;
+    let storage = Box::new(if is_first { storage.without_earlier_leader() } else { storage });
     let listener =
         network.listen((life.host.ip(), CONTROLLER_PORT).into()).expect("the port is free");
     let url = url(life.host, CONTROLLER_PORT);

@@ -33,6 +33,8 @@ pub struct Data {
     keys: BTreeMap<Vec<u8>, (Value, u64)>,
     /// How long each lease lasts, and when it ends.
     leases: BTreeMap<u64, (u64, u64)>,
+    /// Rises with every change of a key.
+    revision: u64,
 }
 
 pub fn backup() -> Data {
@@ -84,7 +86,9 @@ fn number(text: &Value) -> u64 {
 impl Data {
     fn answer(&mut self, path: &str, body: &Value) -> Option<Value> {
         self.leases.retain(|_, (_, end)| *end > world::now());
+        let keys = self.keys.len();
         self.keys.retain(|_, (_, lease)| *lease == 0 || self.leases.contains_key(lease));
+        self.revision += (keys - self.keys.len()) as u64;
         match path {
             "kv/range" => self.range(body),
             "kv/txn" => self.transact(body),
@@ -112,7 +116,8 @@ impl Data {
         let entries = self.keys.range(first..end).map(|(key, (value, lease))| {
             json!({"key": BASE64_STANDARD.encode(key), "value": value, "lease": lease.to_string()})
         });
-        Some(json!({"kvs": entries.collect::<Vec<_>>()}))
+        let header = json!({"revision": self.revision.to_string()});
+        Some(json!({"header": header, "kvs": entries.collect::<Vec<_>>()}))
     }
 
     fn transact(&mut self, body: &Value) -> Option<Value> {
@@ -130,6 +135,7 @@ impl Data {
             }
             self.keys.insert(bytes(&put["key"])?, (put["value"].clone(), lease));
         }
+        self.revision += u64::from(succeeded);
         if succeeded && IS_BACKUP_DUE.take() {
             TIMELY_BACKUPS.with_borrow_mut(|backups| backups.push(self.clone()));
         }

@@ -31,6 +31,8 @@ const FAULTS: &[(&str, Fault)] = &[
     ("server: terminated", |_, cluster| cluster.node(cluster.plan.any_server()).shutdown.cancel()),
     ("server: paused", |it, cluster| it.pause(cluster.plan.any_server(), cluster, true)),
     ("server: suspended with its clock", |it, cluster| {
+        // A lease is measured on that clock.
+        model::excuse_replaced_owners();
         it.pause(cluster.plan.any_server(), cluster, false)
     }),
     ("server: killed as it sends a request", |it, cluster| it.trap(cluster, Spring::Kill)),

@@ -26,6 +26,8 @@ pub struct Plan {
     pub stride: u64,
     pub network: Quality,
     pub climate: Weather,
+    /// Whether servers answer without a lease, so that fencing and the clients' rules are put to work.
+    pub ignores_leases: bool,
     /// The server's budgets in an overload run. Otherwise each start of a server draws its own.
     pub limits: Option<Limits>,
 }
@@ -105,6 +107,7 @@ impl Plan {
                 short_pages: often(&[0.2, 0.6]),
                 is_full: false,
             },
+            ignores_leases: chance(0.3),
             limits: None,
         }
     }

@@ -18,6 +18,7 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "an index that had gone back was refused",
         "a server with a wrong bucket was refused",
         "a replaced owner answered a read",
+        "a request named an owner whose lease had to be over",
         "an attach left acknowledged log behind",
         "an index write landed after its sender had given up",
         "an index write refused because it had landed already",

@@ -3,16 +3,16 @@
 //! A name has at most one slot, and a slot is for one generation. A higher generation ends the
 //! slot before it; a lower one is refused.
 
+mod ownership;
+
 use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
 use crossbeam_utils::sync::{ShardedLock, ShardedLockReadGuard, ShardedLockWriteGuard};
 use foldhash::fast::FixedState;
 use futures::future::BoxFuture;
-use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewell_cache::LayerCache;
@@ -32,6 +32,7 @@ use crate::shared::config::Config;
 use crate::shared::context::Context;
 use crate::shared::memory_split::{Fit, MemorySplit};
 use crate::state::attachment::Attachment;
+use crate::state::lease::{Lease, Sending};
 use crate::state::log::ActiveMemtable;
 use crate::tenant::Tenant;
 use crate::write::flush::flush_for_memory;
@@ -43,8 +44,6 @@ const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(30);
 /// A flush costs requests to the store, and gives each of its pages one more layer to be read from.
 /// The requests are taken to cost as much as this many pages.
 const PAGES_PER_FLUSH: u64 = 2500;
-const CONFIRM_RETRY: Duration = Duration::from_millis(100);
-const CONCURRENT_OWNER_CHECKS: usize = 64;
 
 /// Why a tenant was not attached.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -130,6 +129,8 @@ pub struct Host {
     hurried_turns: Semaphore,
     memory_split: Mutex<MemorySplit>,
     losses: Mutex<HashMap<TenantName, Loss>>,
+    /// The last attachment of each name that has opened and ended, until a detach or an attach takes it.
+    ended: Mutex<HashMap<TenantName, (Incarnation, Generation)>>,
     stopped: CancellationToken,
 }
 
@@ -151,6 +152,7 @@ impl Host {
             context: Arc::new(Context::new(config, store, cache, redo, background.clone())),
             slots: ShardedLock::default(),
             losses: Mutex::default(),
+            ended: Mutex::default(),
             stopped: CancellationToken::new(),
         });
         let (context, stopped) = (host.context.clone(), host.stopped.clone());
@@ -190,7 +192,7 @@ impl Host {
                 let (outcome, wanted) = (SetOnce::new(), Notify::new());
                 let ended = self.stopped.child_token();
                 let slot = Arc::new(Slot { generation, outcome, wanted, ended });
-                slots.insert(name.clone(), slot.clone()).inspect(|older| older.ended.cancel());
+                slots.insert(name.clone(), slot.clone()).inspect(|older| self.end(&name, older));
                 let life = self.clone().occupy(name, slot.clone(), expect, Box::pin(leave));
                 self.context.background.spawn(life);
                 slot
@@ -214,18 +216,27 @@ impl Host {
         under_way.for_each(|(_, slot)| slot.ended.cancel());
     }
 
-    /// Ends the tenant's attachment unless it is above `generation`, and drops its local copies.
-    pub async fn detach(&self, name: &TenantName, generation: Generation) {
+    /// Ends the tenant's attachment at once, unless it is above `generation`, and resolves when its
+    /// local copies have been dropped. That goes on even if it is not waited for.
+    pub fn detach(
+        self: &Arc<Self>,
+        name: &TenantName,
+        generation: Generation,
+    ) -> impl Future<Output = ()> + use<> {
         let slot = self.slots().get(name).filter(|it| it.generation <= generation).cloned();
-        if let Some(slot) = slot {
-            slot.ended.cancel();
-            if let Ok(tenant) = slot.outcome.wait().await {
-                tenant.drop_copies().await;
+        slot.as_ref().inspect(|slot| self.end(name, slot));
+        let (host, name) = (self.clone(), name.clone());
+        let dropping = self.context.background.spawn(async move {
+            if let Some(slot) = slot {
+                if let Ok(tenant) = slot.outcome.wait().await {
+                    tenant.drop_copies().await;
+                }
+            } else if !host.slots().contains_key(&name) {
+                // An earlier run of this server may have left files.
+                host.context.cache.reconcile(&name, std::iter::empty());
             }
-        } else if !self.slots().contains_key(name) {
-            // An earlier run of this server may have left files.
-            self.context.cache.reconcile(name, std::iter::empty());
-        }
+        });
+        async { drop(dropping.await) }
     }
 
     /// The tenant that a request names. If it is still being attached, that is hurried and waited
@@ -283,42 +294,6 @@ impl Host {
     /// The losses since the last call, at most one for each tenant.
     pub fn take_losses(&self) -> Vec<Loss> {
         self.losses.lock().drain().map(|(_, loss)| loss).collect()
-    }
-
-    /// Checks that this server still owns the tenants that are in use. Without this, one that is
-    /// cut off from the controller would learn of a new owner only at its next commit.
-    pub async fn check_owners(&self) {
-        let is_in_use =
-            |it: &Tenant| it.0.was_named.swap(false, Relaxed) || it.undurable_bytes() > 0;
-        let in_use = self.tenants().into_iter().filter(is_in_use);
-        let checks: Vec<_> =
-            in_use.map(|it| async move { drop(it.0.check_owner().await) }).collect();
-        stream::iter(checks).buffer_unordered(CONCURRENT_OWNER_CHECKS).collect::<()>().await;
-    }
-
-    /// Resolves once the index of each tenant that is here now has named this server since, or
-    /// that attachment is gone and any loss of it can be taken.
-    pub fn confirm_every_owner(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
-        let confirm = |(name, slot): (&TenantName, &Arc<Slot>)| {
-            let (host, name, slot) = (self.clone(), name.clone(), slot.clone());
-            let is_attaching = !slot.outcome.initialized();
-            async move {
-                while host.slots().get(&name).is_some_and(|it| Arc::ptr_eq(it, &slot)) {
-                    match slot.outcome.wait().await {
-                        Ok(_) if is_attaching => return,
-                        Ok(tenant) => match tenant.0.check_owner().await {
-                            Err(error) if error.code.is_retryable() => {}
-                            _ => return,
-                        },
-                        Err(AttachFailure::Failed(_)) => return,
-                        Err(_) => {}
-                    }
-                    sleep(CONFIRM_RETRY).await;
-                }
-            }
-        };
-        let checks: Vec<_> = self.slots().iter().map(confirm).collect();
-        stream::iter(checks).buffer_unordered(CONCURRENT_OWNER_CHECKS).collect()
     }
 
     /// Starts the job that stores the heat maps of busy tenants now and then.
@@ -420,6 +395,7 @@ impl Host {
         let stored = match outcome {
             Ok(tenant) => {
                 slot.ended.cancelled().await;
+                self.end(&name, &slot);
                 let lost_to = tenant.0.lost_to.get().copied();
                 if lost_to > Some(slot.generation) {
                     // The detach that will follow finds no slot, and so no layers to drop.
@@ -459,16 +435,20 @@ impl Host {
             turn = self.attach_turns.acquire() => turn,
             turn = hurried => turn,
         };
+        let sending = Sending::now(&self.context);
         match attach(&self.context.store, name, slot.generation, expect).await {
             Ok(committer) => {
                 drop(turn);
+                let lease = Lease::begin(sending, slot.generation);
                 leave.await;
                 // If this task had no turn for a while, the leave may be from the next leader.
                 if slot.ended.is_cancelled() {
                     return called_off();
                 }
                 let (context, ended) = (self.context.clone(), slot.ended.clone());
-                Ok(Tenant::start(Attachment::new(context, committer, ended)))
+                let tenant = Tenant::start(Attachment::new(context, committer, lease, ended));
+                self.take_ended(name).inspect(|&earlier| tenant.open_after(earlier));
+                Ok(tenant)
             }
             Err(AttachError::Superseded { stored }) => Err(AttachFailure::Superseded(stored)),
             Err(AttachError::Deleted { stored }) => Err(AttachFailure::Deleted(stored)),

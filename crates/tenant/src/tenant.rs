@@ -2,7 +2,6 @@
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -26,6 +25,7 @@ use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::{Attachment, Progress};
 use crate::state::layer_report::{self, LayerReport};
+use crate::state::lease;
 use crate::state::traffic::Traffic;
 use crate::state::view::View;
 use crate::write::backpressure::{WritePressure, decide};
@@ -93,7 +93,25 @@ impl Tenant {
     /// Ends the attachment at once, so that it never again passes a check of its index. The end is
     /// reported as a loss.
     pub fn resign(&self) {
+        self.0.lease.close();
         self.0.lose(self.0.generation);
+    }
+
+    /// Whether its serving lease lets it answer a request now. `arrived` must be no earlier than
+    /// the moment at which the request was received.
+    pub fn may_answer(&self, arrived: Instant) -> Result<bool, Error> {
+        lease::passes(&self.0, arrived)
+    }
+
+    /// Waits until it [may answer](Tenant::may_answer): up to `wait` for the attachment to open, and
+    /// up to `wait` or a second, whichever is longer, for its lease to be renewed.
+    pub async fn wait_for_lease(&self, arrived: Instant, wait: Duration) -> Result<(), Error> {
+        lease::wait_to_pass(&self.0, arrived, wait).await
+    }
+
+    /// Whether every earlier attachment's lease is known to be over.
+    pub fn has_opened(&self) -> bool {
+        self.0.lease.has_opened_by(Instant::now())
     }
 
     /// Fails unless this is the tenant that a request means by `incarnation` and `generation`.
@@ -103,9 +121,6 @@ impl Tenant {
         generation: Option<Generation>,
     ) -> Result<Tenant, Error> {
         let Namespace { tenant: name, incarnation: own } = self.namespace();
-        if !self.0.was_named.load(Relaxed) {
-            self.0.was_named.store(true, Relaxed);
-        }
         if generation > Some(self.generation()) || incarnation > Some(*own) {
             self.0.suspect_replacement();
             return Err(Error::moved(format!("{name} has generation {} here", self.generation())));

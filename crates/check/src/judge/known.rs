@@ -119,6 +119,11 @@ impl Known {
         self.saved.before(time).unwrap_or_default().durable
     }
 
+    /// The highest horizon that any generation had reported by `time`.
+    pub fn horizon_by(&self, time: Duration) -> Lsn {
+        self.saved.before(time).unwrap_or_default().horizon
+    }
+
     /// The highest horizon that had been asked for by `time`.
     pub fn horizon_asked_by(&self, time: Duration) -> Lsn {
         self.horizon_asked.before(time).unwrap_or_default()

@@ -124,6 +124,7 @@ impl Case<'_> {
         self.demand(!fell, Horizon, "the horizon fell");
         let in_life = durable.lsn <= known.sent_by(known.dying.end);
         self.demand(in_life, Deletion, "log was saved after the deletion");
+        self.lease(Some(generation));
 
         match asked {
             Asked::Append(first, last) => {
@@ -157,6 +158,11 @@ impl Case<'_> {
         };
         self.verdict.count(what, pages.len());
         self.demand(lsn >= floor.horizon, Promise::Horizon, "answered below the horizon");
+        if !self.setting.ignores_leases {
+            let kept = lsn >= known.horizon_by(event.asked);
+            self.demand(kept, Promise::Horizon, "answered below another owner's horizon");
+        }
+        self.lease(flags.names_generation.then_some(generation));
         let sent = lsn <= known.sent_by(event.answered);
         self.demand(sent, Promise::ExactReads, "answered before its position was sent");
 
@@ -185,6 +191,20 @@ impl Case<'_> {
             self.demand(kept, Promise::Durability, "pages that were called durable are gone");
         }
         self.count_paths(history, lsn, pages, flags);
+    }
+
+    /// Demands that whoever answered was not known to be replaced or deleted when it was asked.
+    fn lease(&mut self, answerer: Option<Generation>) {
+        let Case { known, event, setting, .. } = *self;
+        if !setting.ignores_leases {
+            let is_newest = answerer.is_none_or(|it| it >= known.generation_by(event.asked));
+            self.demand(is_newest, Promise::Leases, "a replaced owner answered");
+            self.demand(
+                event.asked <= known.dying.end,
+                Promise::Leases,
+                "a deleted tenant answered",
+            );
+        }
     }
 
     /// Counts the reads that were hard in some way, to show that a run had them.
@@ -257,6 +277,11 @@ impl Case<'_> {
     fn refusal(&mut self, asked: Asked, error: &Error) {
         let Case { known, event, .. } = *self;
         self.verdict.count(&format!("checked, refusals as {}", error.code), 1);
+        if let (Asked::Read(named @ Generation(1..), _), ErrorCode::Moved) = (asked, error.code)
+            && named < known.generation_by(event.asked)
+        {
+            self.verdict.count("checked, reads that a replaced owner refused", 1);
+        }
         match (asked, error.code) {
             (Asked::Read(_, lsn), ErrorCode::BelowHorizon) => {
                 let given_up = lsn < self.highest_horizon(known.sent_by(event.answered));

@@ -10,6 +10,7 @@ const PAGE: PageNo = PageNo(7);
 
 /// Generation 1 saves entries 10 and 20, and raises the horizon to 10. Generation 2 takes over,
 /// while 1 still takes the `doomed` entry 30. Then 2 saves another entry 30, the `tip`.
+/// Its servers ignore their leases.
 struct Story {
     model: Model,
     events: Vec<Event>,
@@ -24,6 +25,7 @@ impl Story {
     fn honest() -> Story {
         let (model, events, setting, first, saved, doomed, tip) = Default::default();
         let mut story = Story { model, events, setting, first, saved, doomed, tip };
+        story.setting.ignores_leases = true;
         let first = story.send(Mark::default(), 10, 1);
         let saved = story.send(first, 20, 2);
         story.report(Asked::Flush(saved), 1, saved, saved, 0);
@@ -317,5 +319,28 @@ fn a_deleted_tenant_that_lives_on_is_caught() {
     assert_caught(Promise::RetryableRefusals, "for good", |it| {
         it.refuse(Asked::Other, ErrorCode::NoSuchTenant);
         it.delete();
+    });
+}
+
+#[test]
+fn where_there_are_leases_any_answer_of_a_replaced_or_deleted_owner_is_caught() {
+    let with_leases = |story: &mut Story| story.setting.ignores_leases = false;
+    assert_caught(Promise::Leases, "a replaced owner answered: Marks", with_leases);
+    assert_caught(Promise::Leases, "a replaced owner answered: Pages", |story| {
+        with_leases(story);
+        let pages = vec![(PAGE, fingerprint(&story.model.page(story.saved, PAGE, Lsn(20))))];
+        let flags = Flags { names_generation: true, ..Flags::default() };
+        story.add(Fact::Pages { generation: Generation(1), lsn: Lsn(20), pages, flags });
+    });
+    assert_caught(Promise::Horizon, "another owner's horizon", |story| {
+        with_leases(story);
+        story.add(Fact::RaisingHorizon(Lsn(20)));
+        story.report(Asked::Horizon(Lsn(20)), 2, story.tip, story.tip, 20);
+        story.read(1, 10, story.first, 10);
+    });
+    assert_caught(Promise::Leases, "a deleted tenant answered", |story| {
+        with_leases(story);
+        story.delete();
+        story.read(2, 30, story.tip, 30);
     });
 }

@@ -14,6 +14,9 @@ pub enum Promise {
     ExactReads,
     /// A replaced owner's writes are never seen.
     Fencing,
+    /// No owner answers a request that is sent after its successor has answered, or after its tenant's
+    /// deletion was confirmed.
+    Leases,
     /// Reads below the horizon are refused, and only those.
     Horizon,
     /// A time gives no position from after that time.

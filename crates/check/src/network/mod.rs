@@ -2,7 +2,8 @@
 //!
 //! Every address that a process advertises is a relay. A cut holds bytes back and closes nothing,
 //! as a real one does. When it heals they arrive late, or else their connection is reset. A relay
-//! refuses connections while its process does.
+//! refuses connections while its process does. Where there is no TLS, it also delays some of the
+//! calls that tell an owner of its replacement, so that clients often meet one that does not know.
 
 mod callers;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use tidewell_local::{Cluster, Detour, Node, Port};
+use tidewell_protocol::control::DETACH_PATH;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,6 +26,7 @@ use tokio_util::sync::CancellationToken;
 use callers::Callers;
 
 const POLL: Duration = Duration::from_millis(10);
+const DETACH_DELAY: Duration = Duration::from_secs(3);
 
 /// One end of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,6 +156,9 @@ impl Link {
             if received? == 0 {
                 return to.shutdown().await;
             }
+            if is_late_detach(&bytes, self.peer) {
+                sleep(DETACH_DELAY).await;
+            }
             to.write_all(&bytes).await?;
             bytes.clear();
         }
@@ -190,4 +196,10 @@ impl Link {
 /// A third of connections do not outlive a cut. The kernel chose their ports at random.
 fn resets(peer: SocketAddr) -> bool {
     peer.port().is_multiple_of(3)
+}
+
+/// Those on two connections in five are late.
+fn is_late_detach(bytes: &[u8], peer: SocketAddr) -> bool {
+    let is_detach = |path: &[u8]| path.starts_with(DETACH_PATH.as_bytes());
+    bytes.strip_prefix(b"POST ").is_some_and(is_detach) && peer.port() % 5 < 2
 }

@@ -40,7 +40,15 @@ pub(super) struct Entry {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
+struct Header {
+    #[serde(deserialize_with = "number")]
+    revision: i64,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
 struct Page {
+    header: Header,
     kvs: Vec<Entry>,
     more: bool,
 }
@@ -66,9 +74,10 @@ struct Renewed {
 }
 
 impl Gateway {
-    pub(super) async fn get(&self, key: &str) -> Result<Option<Entry>, StorageError> {
+    /// A key, and the revision of the whole of etcd, which rises with every change.
+    pub(super) async fn get(&self, key: &str) -> Result<(Option<Entry>, i64), StorageError> {
         let mut page: Page = self.call("kv/range", json!({"key": bytes(key)}), QUICK_LIMIT).await?;
-        Ok(page.kvs.pop())
+        Ok((page.kvs.pop(), page.header.revision))
     }
 
     /// Everything in `folder`, whose name ends with a slash. It must not be written meanwhile.
@@ -79,7 +88,7 @@ impl Gateway {
         loop {
             let start = all.last().map_or(folder.into(), |last| format!("{}\0", last.key));
             let range = json!({"key": bytes(&start), "range_end": end, "limit": KEYS_IN_A_PAGE});
-            let Page { kvs, more } = self.call("kv/range", range, BULK_LIMIT).await?;
+            let Page { kvs, more, .. } = self.call("kv/range", range, BULK_LIMIT).await?;
             all.extend(kvs);
             if !more {
                 return Ok(all);

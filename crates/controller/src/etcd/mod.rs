@@ -6,6 +6,7 @@
 //! Instead the term ends, and the next leader reads what is there.
 
 mod gateway;
+mod vacancy;
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -21,6 +22,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::gateway::{Entry, Gateway, PUTS_IN_A_TRANSACTION};
+use self::vacancy::Vacancy;
 use crate::lease::Lease;
 use crate::records::Records;
 use crate::storage::{Standing, Storage, StorageError};
@@ -33,6 +35,7 @@ pub struct Etcd {
     gateway: Gateway,
     prefix: String,
     lease_time: Duration,
+    vacancy: Vacancy,
     /// This controller's lease while it leads, and the task that renews it.
     term: Option<(i64, AbortOnDropHandle<()>)>,
 }
@@ -47,12 +50,22 @@ impl Etcd {
     ) -> Result<Etcd, HttpError> {
         let needs_certificates = members.urls().iter().any(|url| !url.starts_with("http:"));
         let http = network.http(&HttpOptions { needs_certificates, ..Default::default() })?;
+        let lease_time = Duration::from_secs(lease_seconds.into());
         Ok(Etcd {
             gateway: Gateway { members, http },
             prefix: prefix.trim_end_matches('/').into(),
-            lease_time: Duration::from_secs(lease_seconds.into()),
+            lease_time,
+            vacancy: Vacancy::new(lease_time),
             term: None,
         })
+    }
+
+    /// For a caller that knows that no controller leads now, and that none will for a lease's time
+    /// unless this etcd shows it. The first campaign then need not wait.
+    #[must_use]
+    pub fn without_earlier_leader(mut self) -> Etcd {
+        self.vacancy.assume_clear(Instant::now());
+        self
     }
 
     fn key(&self, rest: &str) -> String {
@@ -99,12 +112,20 @@ impl Storage for Etcd {
     async fn campaign(&mut self, url: &str) -> Result<Standing, StorageError> {
         let key = self.key("leader");
         loop {
-            if let Some(leader) = self.gateway.get(&key).await? {
+            let asked = Instant::now();
+            let (leader, revision) = self.gateway.get(&key).await?;
+            let is_clear = self.vacancy.observe(asked..Instant::now(), revision, leader.is_some());
+            if let Some(leader) = leader {
                 return Ok(Standing::FollowerOf(leader.value));
+            }
+            if !is_clear {
+                let why = "the lease of a leader that etcd has forgotten could still be running";
+                return Err(StorageError::Interrupted(why.into()));
             }
             let asked = Instant::now();
             let id = self.gateway.grant(self.lease_time).await?;
             if self.gateway.claim(&key, url, id).await? {
+                self.vacancy = Vacancy::new(self.lease_time);
                 let (lease, end) = Lease::until(asked + self.lease_time);
                 let renewing = keep_renewing(self.gateway.clone(), key, id, self.lease_time, end);
                 self.term = Some((id, AbortOnDropHandle::new(tokio::spawn(renewing))));
@@ -148,7 +169,7 @@ async fn keep_renewing(
         match tokio::try_join!(gateway.renew(lease), gateway.get(&key)) {
             // Work that found the lease run out has been given up, so it must stay that way.
             _ if *end.borrow() <= Instant::now() => return,
-            Ok((true, Some(leader))) if leader.lease == lease => _ = end.send(asked + time),
+            Ok((true, (Some(leader), _))) if leader.lease == lease => _ = end.send(asked + time),
             Ok(_) => _ = end.send(asked),
             Err(_) => {}
         }

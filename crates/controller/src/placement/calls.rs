@@ -102,7 +102,7 @@ impl Placement {
         }
     }
 
-    /// Takes in a server's answer to a call. A detach and a purge have no outcome.
+    /// Takes in a server's answer to a call. The outcome of a detach changes no record.
     pub(crate) fn answered(&mut self, call: &Call, outcome: Option<Outcome>, now: Instant) {
         let Some(mut record) = self.tenants.get(&call.tenant).cloned() else { return };
         match (call.action, record.life, outcome) {
@@ -128,6 +128,7 @@ impl Placement {
                 Outcome::Deleted { .. } | Outcome::Found { .. } => {
                     (record.life, record.pin) = (Life::Unknown, None);
                 }
+                Outcome::Ended { .. } => return,
             },
 
             (Action::Delete(_), Life::Deleting(_), Some(outcome))
@@ -144,7 +145,7 @@ impl Placement {
                     self.unfenced.insert(call.tenant.clone());
                 }
                 Outcome::Superseded { stored } => reissue(&mut record, stored),
-                Outcome::Attached { .. } => return,
+                Outcome::Attached { .. } | Outcome::Ended { .. } => return,
             },
             _ => return,
         }

@@ -7,6 +7,8 @@
 //! A replaced owner may agree with an old record. So a route is unconfirmed until its server has
 //! looked at the index.
 
+use std::collections::HashSet;
+
 use tidewell_protocol::control::{Census, Held};
 use tidewell_protocol::http::RouteAnswer;
 use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
@@ -64,11 +66,14 @@ impl Placement {
         self.unconfirmed.len()
     }
 
-    /// Notes that a server has found its own generation in the index of each tenant that it has.
-    pub(super) fn confirm_tenants_of(&mut self, server: ServerId) {
+    /// Notes that a server has found its own generation in the index of each tenant that it has,
+    /// other than the `unchecked` ones.
+    pub(super) fn confirm_tenants_of(&mut self, server: ServerId, unchecked: &[TenantName]) {
         if !self.unconfirmed.is_empty() {
+            let unchecked: HashSet<_> = unchecked.iter().collect();
             for name in self.owned.get(&server).into_iter().flat_map(|owned| owned.keys()) {
-                if matches!(self.tenants[name].life, Life::Attached(_)) {
+                if matches!(self.tenants[name].life, Life::Attached(_)) && !unchecked.contains(name)
+                {
                     self.unconfirmed.remove(name);
                 }
             }

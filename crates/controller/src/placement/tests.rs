@@ -59,9 +59,20 @@ impl World {
 
     fn plain_heartbeat(&self, server: u32) -> Heartbeat {
         let (boot, store) = (self.boots[server as usize], StoreReach::Untested);
-        let (server, (status, lost, is_sure, has_clients, loads)) =
+        let (server, (status, lost, is_sure, unchecked, has_clients, loads)) =
             (ServerId(server), <_>::default());
-        Heartbeat { server, boot, attempt: 0, status, lost, is_sure, store, has_clients, loads }
+        Heartbeat {
+            server,
+            boot,
+            attempt: 0,
+            status,
+            lost,
+            is_sure,
+            unchecked,
+            store,
+            has_clients,
+            loads,
+        }
     }
 
     fn create(&mut self, name: &TenantName, server: Option<u32>) -> bool {

@@ -3,6 +3,7 @@
 //! They are tried on each kind of storage, which the test binary supplies as `Backend`.
 
 mod claims;
+mod leases;
 mod lifecycle;
 mod refusals;
 mod requests;

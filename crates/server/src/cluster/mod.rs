@@ -4,4 +4,5 @@ mod floor_report;
 pub mod health_report;
 pub mod hedge;
 pub mod leader_check;
+pub mod lease_renewal;
 pub mod membership;

@@ -8,7 +8,7 @@ use axum::body::Body;
 use axum::extract::State;
 use parking_lot::MutexGuard;
 use tidewell_protocol::control::{
-    Attach, Census, Delete, Detach, ForceDelete, Inspect, Outcome, PublishHeat, Subject,
+    Attach, Census, Delete, Detach, Ended, ForceDelete, Inspect, Outcome, PublishHeat, Subject,
     WARM_LIMIT, Warm,
 };
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
@@ -17,7 +17,8 @@ use tidewell_remote::{
     purge_dead,
 };
 use tidewell_tenant::{AttachFailure, Loss};
-use tidewell_types::{Error, ErrorCode, Generation, TenantName};
+use tidewell_types::{Error, ErrorCode, Generation};
+use tokio::time::Instant;
 
 use crate::heartbeat;
 use crate::server::Server;
@@ -45,14 +46,6 @@ async fn admit(
     Ok(latest)
 }
 
-/// Whoever asked may have been forgotten, so the present controller is told. It ignores the loss
-/// unless it wants the tenant here in a generation that this ends.
-async fn let_go(server: &Server, tenant: TenantName, generation: Generation) {
-    server.host.record_loss(Loss { tenant: tenant.clone(), generation, stored: generation });
-    server.store.floors().forget(&tenant, generation);
-    server.host.detach(&tenant, generation).await;
-}
-
 pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
     let request: Attach = parse_body(body, SMALL_BODY_BYTES).await?;
     let attached = {
@@ -67,16 +60,31 @@ pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, 
     }))
 }
 
-pub async fn detach(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
+/// It answers before the files are dropped, since the next owner's clients wait for this answer.
+pub async fn detach(State(server): Shared, body: Body) -> Result<Json<Option<Outcome>>, Refusal> {
     let Detach { tenant, generation } = parse_body(body, SMALL_BODY_BYTES).await?;
-    let_go(&server, tenant, generation).await;
+    // Whoever asked may have been forgotten, so the present controller is told. It ignores the loss
+    // unless it wants the tenant here in a generation that this ends.
+    server.host.record_loss(Loss { tenant: tenant.clone(), generation, stored: generation });
+    server.store.floors().forget(&tenant, generation);
+    drop(server.host.detach(&tenant, generation));
+    let ended = server.host.take_ended(&tenant);
+    Ok(Json(ended.map(|(incarnation, generation)| Outcome::Ended { incarnation, generation })))
+}
+
+pub async fn ended(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
+    let Ended { tenant, incarnation, generation } = parse_body(body, SMALL_BODY_BYTES).await?;
+    server.host.attached(&tenant).inspect(|it| it.open_after((incarnation, generation)));
     Ok(Json(()))
 }
 
 pub async fn publish_heat(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
     let PublishHeat { tenant } = parse_body(body, SMALL_BODY_BYTES).await?;
     // `moved` would be a redirect, and there is nowhere to send the controller.
-    let tenant = server.find(&tenant, None, None, START_LIMIT).await.map_err(Error::unavailable)?;
+    let tenant = server
+        .find(&tenant, None, None, Instant::now(), START_LIMIT)
+        .await
+        .map_err(Error::unavailable)?;
     Ok(Json(tenant.publish_heat().await.map_err(Error::unavailable)?))
 }
 
@@ -88,10 +96,11 @@ pub async fn warm(State(server): Shared, body: Body) -> Result<Json<()>, Refusal
 
 /// The attachment ends before the server can register again. So no later leader vouches for it, and
 /// that leader's first attach either finds the tombstone or keeps the tombstone out for ever.
+/// Only an attachment that has opened is found, so no earlier one outlives the tombstone either.
 pub async fn delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
     let Delete { tenant, incarnation, generation, boot, attempt } =
         parse_body(body, SMALL_BODY_BYTES).await?;
-    let owner = server.find(&tenant, None, None, START_LIMIT).await;
+    let owner = server.find(&tenant, None, None, Instant::now(), START_LIMIT).await;
     {
         let _attempt = admit(&server, boot, attempt).await?;
         match owner {

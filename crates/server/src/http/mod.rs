@@ -20,11 +20,12 @@ use axum::response::Response;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use tidewell_protocol::control::{
-    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, FORCE_DELETE_PATH, INSPECT_PATH,
-    PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
+    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, ENDED_PATH, FORCE_DELETE_PATH,
+    INSPECT_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
+use tidewell_tenant::Tenant;
 use tidewell_types::Error;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
@@ -57,6 +58,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .layer(from_fn_with_state(server.clone(), redirect_moved))
         .route(ATTACH_PATH, post(control::attach))
         .route(DETACH_PATH, post(control::detach))
+        .route(ENDED_PATH, post(control::ended))
         .route(DELETE_PATH, post(control::delete))
         .route(FORCE_DELETE_PATH, post(control::force_delete))
         .route(PUBLISH_HEAT_PATH, post(control::publish_heat))
@@ -113,7 +115,7 @@ async fn set_compaction(State(server): Shared, body: Body) -> Result<Json<Compac
 
 async fn ready(State(server): Shared) -> Result<&'static str, Refusal> {
     server.wait_until_registered(Duration::ZERO).await?;
-    if !server.host.is_settled() {
+    if !server.host.is_settled() || !server.host.tenants().iter().all(Tenant::has_opened) {
         return Err(Error::unavailable("tenants are still being attached").into());
     }
     Ok("ok\n")

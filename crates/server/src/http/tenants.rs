@@ -60,7 +60,8 @@ impl Asked {
 
     pub async fn find(&self) -> Result<Tenant, Error> {
         let TargetQuery { incarnation, generation } = self.target;
-        self.server.find(&self.name, incarnation, generation, self.wait(DEFAULT_WAIT_MS)).await
+        let wait = self.wait(DEFAULT_WAIT_MS);
+        self.server.find(&self.name, incarnation, generation, Instant::now(), wait).await
     }
 
     /// The tenant, and how much of the request's wait is left once it has been found.

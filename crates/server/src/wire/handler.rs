@@ -17,6 +17,8 @@ pub struct Read {
     pub target: Target,
     pub lsn: Lsn,
     pub pages: Vec<PageNo>,
+    /// A moment after it was received, by which its tenant's serving lease judges it.
+    pub arrived: Instant,
     /// Until when it may wait for its tenant to be attached and its position to be ingested.
     pub wait_until: Instant,
     /// The memory for its answer, if that was reserved when it was admitted.
@@ -36,7 +38,8 @@ impl Read {
     /// Its tenant, if that is attached and has ingested the position, so that the read can begin.
     pub fn tenant_if_ready(&self, server: &Server) -> Result<Option<Tenant>, Error> {
         let Target { tenant, incarnation, generation } = &self.target;
-        let tenant = server.find_attached(tenant, Some(*incarnation), Some(*generation))?;
+        let tenant =
+            server.find_attached(tenant, Some(*incarnation), Some(*generation), self.arrived)?;
         Ok(tenant.filter(|tenant| tenant.has_ingested(self.lsn)))
     }
 
@@ -44,7 +47,9 @@ impl Read {
     pub async fn wait_until_ready(self, server: ServerRef) -> Result<Read, Error> {
         let Target { tenant, incarnation, generation } = &self.target;
         let left = || self.wait_until.saturating_duration_since(Instant::now());
-        let tenant = server.find(tenant, Some(*incarnation), Some(*generation), left()).await?;
+        let tenant = server
+            .find(tenant, Some(*incarnation), Some(*generation), self.arrived, left())
+            .await?;
         tenant.wait_for_log(self.lsn, left()).await?;
         Ok(self)
     }
@@ -107,7 +112,8 @@ pub async fn answer_log_request(
     operation: Operation,
 ) -> Response {
     let began = Instant::now();
-    let tenant = match server.find(&tenant, Some(incarnation), Some(generation), wait).await {
+    let tenant = match server.find(&tenant, Some(incarnation), Some(generation), began, wait).await
+    {
         Ok(tenant) => tenant,
         Err(error) => return refusal(error),
     };

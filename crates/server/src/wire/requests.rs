@@ -162,6 +162,8 @@ impl Requests {
     }
 
     /// Answers, starts, queues or refuses a request that has just arrived, perhaps under a `lease`.
+    /// `now` must have been taken after the frame was received, or a serving lease that has run out
+    /// could still cover it.
     pub fn admit(&mut self, frame: &Frame, lease: Option<Lease>, now: Instant) {
         let began = (!frame.is_read()).then(Instant::now);
         self.admit_frame(frame, lease, now);
@@ -237,7 +239,7 @@ impl Requests {
                 Some(self.reserve(WaitKind::ActiveRead, &target.tenant, active_bytes(&pages)));
         }
         let (wait_until, may_pack) = (now + wait, self.may_pack);
-        let read = Read { target, lsn, pages, wait_until, reserved, may_pack };
+        let read = Read { target, lsn, pages, arrived: now, wait_until, reserved, may_pack };
         if self.queue.is_empty() && !self.is_turn_over() {
             return self.run(id, read, false);
         }

@@ -97,6 +97,7 @@ pub async fn rival(job: Job, is_stubborn: bool) {
     };
     let (Job { plan, id, .. }, line) = (&job, Line::open(&job, route));
     let ask = async |operation| -> Option<(Marks, bool)> {
+        let lowest = id.lowest_to_answer(line.route.generation);
         let (marks, is_done) = match line.call(line.route.generation, operation).await? {
             Response::Marks(marks) => (marks, true),
             Response::Refused { error, marks: Some(marks) }
@@ -110,6 +111,7 @@ pub async fn rival(job: Job, is_stubborn: bool) {
             }
             other => panic!("{other:?} is no answer for a writer"),
         };
+        id.was_answered_by(marks.generation, lowest);
         id.reported(marks);
         Some((marks, is_done))
     };

@@ -7,7 +7,7 @@ use tidewell_protocol::wire::{Marks, Pages};
 use tidewell_types::{Error, ErrorCode, Generation, Lsn, Mark, PageNo};
 
 use super::history::Point;
-use super::{Id, Tenant, name, tenant};
+use super::{Id, MAY_REPLACED_OWNERS_ANSWER, Tenant, name, tenant};
 use crate::tally::{add, count, demand, fail, trace, witness};
 
 impl Id {
@@ -59,6 +59,24 @@ impl Id {
                 count("reached: a replaced owner reported its marks");
             }
         });
+    }
+
+    /// The lowest generation that may answer a request which is sent now, naming `named`.
+    pub fn lowest_to_answer(&self, named: Generation) -> Generation {
+        let lowest = name(&self.0, |name| name.lowest_unreplaced());
+        if named > Generation(0) && named < lowest && !MAY_REPLACED_OWNERS_ANSWER.get() {
+            count("reached: a request named an owner whose lease had to be over");
+        }
+        lowest
+    }
+
+    /// Judges who has answered a request that was sent when `lowest` was the lowest that might.
+    pub fn was_answered_by(&self, generation: Generation, lowest: Generation) {
+        demand!(
+            generation >= lowest || MAY_REPLACED_OWNERS_ANSWER.get(),
+            "Leases",
+            "generation {generation} of {self} answered after {lowest} had, or after its deletion"
+        );
     }
 
     fn answered_in(&self, generation: Generation) {
@@ -118,6 +136,8 @@ pub struct Question {
     pages: Vec<PageNo>,
     /// The lowest generation that may answer.
     named: Generation,
+    /// Any generation below this was known to have been replaced or deleted.
+    unreplaced: Generation,
     durable: Point,
     /// How far the named generation had saved.
     saved_by_named: Lsn,
@@ -126,11 +146,13 @@ pub struct Question {
 
 impl Question {
     pub fn new(id: &Id, named: Generation, lsn: Lsn, pages: &[PageNo]) -> Question {
+        let unreplaced = id.lowest_to_answer(named);
         tenant(id, |Tenant { owners, durable, .. }| Question {
             id: id.clone(),
             lsn,
             pages: pages.to_vec(),
             named,
+            unreplaced,
             durable: *durable,
             saved_by_named: owners.get(&named).map(|owner| owner.saved).unwrap_or_default(),
             reported_horizons: owners
@@ -148,6 +170,7 @@ impl Question {
             "Fencing",
             "generation {generation} of {id} answered for {named}"
         );
+        id.was_answered_by(generation, self.unreplaced);
         id.answered_in(generation);
         let pages: Vec<_> = answer.iter().map(|(bytes, _)| bytes).collect();
         tenant(id, |tenant| {
@@ -168,7 +191,10 @@ impl Question {
         tenant(&self.id, |tenant| {
             let is_saved =
                 self.named == Generation(0) && self.lsn <= tenant.history.mark(self.durable).lsn;
-            self.judge(tenant, pages, |it| it >= self.named, is_saved);
+            let newest = *tenant.owners.keys().next_back().expect("it has an index");
+            self.id.was_answered_by(newest, self.unreplaced);
+            let is_leased = |it| it >= self.unreplaced || MAY_REPLACED_OWNERS_ANSWER.get();
+            self.judge(tenant, pages, |it| it >= self.named && is_leased(it), is_saved);
         });
     }
 

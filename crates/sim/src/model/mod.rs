@@ -10,7 +10,7 @@ mod history;
 mod indexes;
 mod requests;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -26,7 +26,15 @@ use self::requests::Requests;
 use crate::tally::{count, demand, fail};
 use crate::world::Life;
 
-thread_local!(static NAMES: RefCell<BTreeMap<TenantName, Name>> = RefCell::default());
+thread_local! {
+    static NAMES: RefCell<BTreeMap<TenantName, Name>> = RefCell::default();
+    static MAY_REPLACED_OWNERS_ANSWER: Cell<bool> = const { Cell::new(false) };
+}
+
+/// From now on a replaced owner may answer from its own log, if a request names no later generation.
+pub fn excuse_replaced_owners() {
+    MAY_REPLACED_OWNERS_ANSWER.set(true);
+}
 
 /// One incarnation of a name.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +58,8 @@ pub struct Name {
     is_being_deleted: bool,
     /// The highest generation that has answered a client.
     answered: Generation,
+    /// A generation above all those of every tenant whose deletion has been confirmed.
+    above_deleted: Generation,
     /// The latest route of the highest generation that a controller has given.
     announced: Option<Route>,
     tenants: BTreeMap<Incarnation, Tenant>,
@@ -133,6 +143,11 @@ impl Name {
         self.answered
     }
 
+    /// The lowest generation that may answer a request which is sent now.
+    pub fn lowest_unreplaced(&self) -> Generation {
+        self.answered.max(self.above_deleted)
+    }
+
     /// Judges a route that was asked for once generation `answered` had answered.
     pub fn routed(
         &mut self,
@@ -168,6 +183,9 @@ impl Name {
     pub fn deleted(&mut self, name: &TenantName, meant: Option<Incarnation>) {
         demand!(self.living != meant, "Names", "{name} was deleted, but its index lives");
         count("done: deletions of a tenant");
+        if let Some(last) = meant.and_then(|meant| self.tenants[&meant].owners.keys().next_back()) {
+            self.above_deleted = Generation(last.0 + 1);
+        }
         self.is_being_deleted = false;
     }
 }

@@ -134,6 +134,7 @@ impl Scenario {
             stride: 10,
             network: Quality { longest_delay: 1, loss: 0.0, window_bytes: 1 << 20 },
             climate: Weather { longest_delay: 10, ..Weather::default() },
+            ignores_leases: false,
             limits: Some(self.limits),
         }
     }

@@ -1,7 +1,7 @@
 //! What all the tenants of a server share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use tidewell_cache::LayerCache;
@@ -20,6 +20,8 @@ use crate::shared::pace::{DiskPressure, Pool};
 
 /// A failover asks for thousands of heat maps at once, and readers need the connections more.
 const CONCURRENT_HEAT_READS: usize = 16;
+/// Reads of indexes that renew leases. At 30 ms each, these keep 4,000 tenants served without a leader.
+const CONCURRENT_LEASE_RENEWALS: usize = 128;
 
 pub struct Context {
     pub config: Config,
@@ -31,6 +33,8 @@ pub struct Context {
     pub background: Handle,
     pub started: Instant,
     pub metrics: Metrics,
+    /// The server's last attempt to register that a leader has answered.
+    pub registration: AtomicU64,
 
     /// Memory in layers that have not been flushed yet, open or frozen.
     pub layer_memory: Meter,
@@ -49,6 +53,7 @@ pub struct Context {
     pub disk_pressure: DiskPressure,
     pub compaction_paused: watch::Sender<bool>,
     pub heat_read_turns: Semaphore,
+    pub lease_turns: Semaphore,
     /// Whether the tenants' tallies of heat take all the memory that they may.
     pub heat_is_crowded: AtomicBool,
 
@@ -71,6 +76,7 @@ impl Context {
             background,
             started: Instant::now(),
             metrics: Metrics::default(),
+            registration: AtomicU64::new(0),
             layer_memory: Meter::default(),
             retained_memory: Meter::default(),
             undurable: Meter::default(),
@@ -81,6 +87,7 @@ impl Context {
             disk_pressure: DiskPressure::new(config.busy_disk_queue),
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
+            lease_turns: Semaphore::new(CONCURRENT_LEASE_RENEWALS),
             heat_is_crowded: AtomicBool::new(false),
             random: Mutex::new(fastrand::Rng::with_seed(config.seed)),
             config,

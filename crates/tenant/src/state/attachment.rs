@@ -5,7 +5,6 @@
 //! - The durable position and the horizon come only from an index whose commit is confirmed.
 //! - An attachment ends once and for good. Its jobs stop, and it answers everything with `moved`.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -27,6 +26,7 @@ use crate::state::cancel_flag::CancelFlag;
 use crate::state::damage::Damage;
 use crate::state::lag::Lag;
 use crate::state::layer_report::{self, Leaving};
+use crate::state::lease::{Lease, Sending};
 use crate::state::log::Log;
 use crate::state::lsn_waiters::LsnWaiters;
 use crate::state::read_watermark::ReadWatermark;
@@ -82,8 +82,7 @@ pub struct Attachment {
     pub ended: CancellationToken,
     /// The highest generation seen in the index, if the attachment ended without being asked to.
     pub lost_to: OnceLock<Generation>,
-    /// Whether a request has named it since the host last checked the owners.
-    pub was_named: AtomicBool,
+    pub lease: Lease,
     cancel_flag: CancelFlag,
     /// Its receivers are woken by commits alone.
     progress: watch::Sender<Progress>,
@@ -104,7 +103,12 @@ pub struct Wakers {
 }
 
 impl Attachment {
-    pub fn new(context: Arc<Context>, committer: Committer, ended: CancellationToken) -> Self {
+    pub fn new(
+        context: Arc<Context>,
+        committer: Committer,
+        lease: Lease,
+        ended: CancellationToken,
+    ) -> Self {
         let index = committer.index().clone();
         let (durable, horizon) = (index.durable(), index.horizon());
         let page_cache = Some(context.cache.page_cache(durable.lsn));
@@ -134,7 +138,7 @@ impl Attachment {
             cancel_flag: CancelFlag::of(&ended),
             ended,
             lost_to: OnceLock::new(),
-            was_named: AtomicBool::new(false),
+            lease,
             progress: watch::Sender::new(Progress { ingested: durable, durable, horizon }),
             lsn_waiters: LsnWaiters::new(durable.lsn),
             owner_checked: tokio::sync::Mutex::default(),
@@ -266,8 +270,8 @@ impl Attachment {
         }
     }
 
-    /// Reads the stored index, and ends the attachment if another has replaced it.
-    /// Callers that overlap share a request.
+    /// Reads the stored index, and renews the lease. It ends the attachment if another has replaced
+    /// it, or if the index is unreadable and so shows no owner. Callers that overlap share a request.
     pub async fn check_owner(&self) -> Result<(), Error> {
         let asked = Instant::now();
         let mut checked = self.owner_checked.lock().await;
@@ -275,12 +279,16 @@ impl Attachment {
         if checked.is_some_and(|began| began > asked) {
             return Ok(());
         }
-        let (began, index) = (Instant::now(), self.view.load().index.clone());
+        let (read, index) = (Sending::now(&self.context), self.view.load().index.clone());
         match check_owner(&self.context.store, &index).await.map_err(Error::unavailable)? {
-            Ownership::Current => *checked = Some(began),
+            Ownership::Current => *checked = Some(read.at),
             Ownership::Fenced { stored, .. } => return Err(self.fenced(stored)),
-            Ownership::Corrupt(why) => return Err(Error::corrupt(why)),
+            Ownership::Corrupt(why) => {
+                self.abandon(&why);
+                return Err(Error::corrupt(why));
+            }
         }
+        self.lease.renew_by_store(read);
         Ok(())
     }
 
@@ -350,7 +358,7 @@ impl Attachment {
         self.moved()
     }
 
-    fn moved(&self) -> Error {
+    pub fn moved(&self) -> Error {
         let (tenant, generation) = (&self.namespace.tenant, self.generation);
         Error::moved(format!("generation {generation} of {tenant} has ended here"))
     }

@@ -5,6 +5,7 @@ pub mod cancel_flag;
 pub mod damage;
 pub mod lag;
 pub mod layer_report;
+pub mod lease;
 pub mod log;
 pub mod lsn_waiters;
 pub mod read_watermark;

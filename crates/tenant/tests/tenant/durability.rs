@@ -8,7 +8,7 @@ use tidewell_tenant::AttachFailure;
 use tidewell_types::{
     Digest, Entry, ErrorCode, Generation, Incarnation, Lsn, Mark, PageNo, TenantSettings,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT, refusal};
 use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_write, settle, simulate};
@@ -158,7 +158,9 @@ fn a_replaced_owner_finds_out_from_a_request_a_check_or_a_missing_layer() {
 
         let (_, mut old) = replaced("checked").await;
         old.touch([0]).await;
-        server.host.check_owners().await;
+        settle().await;
+        let leased = old.tenant.wait_for_lease(Instant::now(), WAIT).await;
+        assert_eq!(refusal(leased), ErrorCode::Moved);
         assert_eq!(refusal(old.try_check(PageNo(0), old.tip()).await), ErrorCode::Moved);
 
         let (new, old) = replaced("collected").await;

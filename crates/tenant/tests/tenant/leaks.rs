@@ -28,7 +28,6 @@ fn an_idle_tenant_makes_no_requests() {
         assert!(requests.len() <= 3 && requests.iter().all(is_sweep), "{requests:?}");
 
         sleep(3 * DAY).await;
-        server.host.check_owners().await;
         assert_eq!(server.bucket.take_log(), []);
     });
 }

@@ -9,6 +9,7 @@ mod durability;
 mod horizon;
 mod large_requests;
 mod leaks;
+mod leases;
 mod limits;
 mod memory;
 mod model;

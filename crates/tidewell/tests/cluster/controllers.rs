@@ -13,7 +13,7 @@ use tidewell_types::{ErrorCode, Lsn, PageNo, ServerId};
 
 use crate::load::{Load, counts, flags, routes};
 use crate::rig::{
-    A_MOMENT, PATIENCE, Rig, durable, eventually, ingested, outage, refusal, scratch,
+    A_MOMENT, PATIENCE, Rig, durable, eventually, ignore_lease, ingested, outage, refusal, scratch,
 };
 
 struct Site {
@@ -169,8 +169,11 @@ async fn records_from_a_backup_neither_revive_nor_bury_nor_misplace_a_tenant() {
 
 #[tokio::test]
 async fn old_records_do_not_vouch_for_a_replaced_owner_that_cannot_reach_the_store() {
-    let rig =
-        &Rig::start_with_untold_owner(2, |options| flags(options, "--failover-ms 3600000")).await;
+    let rig = &Rig::start_with_untold_owner(2, |options| {
+        flags(options, "--failover-ms 3600000");
+        ignore_lease(options);
+    })
+    .await;
     let mut shop = rig.create("shop", 0).await;
     let saved = shop.save(10).await;
     let doomed = shop.append(10).await;
@@ -199,7 +202,8 @@ async fn old_records_do_not_vouch_for_a_replaced_owner_that_cannot_reach_the_sto
 
 #[tokio::test]
 async fn a_name_that_a_new_controller_cannot_look_up_is_not_denied_and_holds_up_no_other() {
-    let rig = &Rig::start(1).await;
+    // With a new leader and no store nothing renews a lease, and this is a test of the controller.
+    let rig = &Rig::start_with(1, ignore_lease).await;
     let mut shop = rig.create("shop", 0).await;
     shop.save(10).await;
     let start = Position { lsn: Lsn(0), generation: shop.state().await.generation };

@@ -1,10 +1,22 @@
-//! An owner that has been replaced stops answering, whether or not anybody tells it.
+//! Once a new owner has answered, or a deletion has been confirmed, no earlier owner answers a
+//! request that is sent afterwards, whether or not anybody tells it.
+
+use std::time::Duration;
 
 use tidewell_client::Tenant;
+use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
-use tidewell_types::{ErrorCode, Lsn, PageNo};
+use tidewell_protocol::http::{Migrate, RouteAnswer};
+use tidewell_types::{ErrorCode, Lsn, PageNo, SERVING_LEASE, ServerId};
+use tokio::time::sleep;
 
-use crate::rig::{Rig, Subject, eventually, refusal};
+use crate::backup::confirmed_route;
+use crate::rig::{A_MOMENT, Rig, Subject, eventually, outage, refusal};
+
+/// In the first the old owner is told, and in the second it is not.
+async fn both_rigs() -> [Rig; 2] {
+    tokio::join!(Rig::start(2), Rig::start_with_untold_owner(2, |_| {})).into()
+}
 
 /// A tenant that server 1 has taken over, a handle whose route still leads to server 0, and a
 /// position below the tip that the handle has read.
@@ -18,25 +30,22 @@ async fn moved_by_force(rig: &Rig) -> (Subject, Tenant, Lsn) {
     (shop, handle, early)
 }
 
-async fn first_refusal(handle: &Tenant, lsn: Lsn) -> ErrorCode {
-    eventually("it is refused", async || handle.read_page(lsn, PageNo(0)).await.is_err()).await;
-    refusal(handle.read_page(lsn, PageNo(0)).await)
-}
-
 #[tokio::test]
 async fn an_old_handle_is_refused_below_the_new_owners_horizon() {
-    let rig = Rig::start(2).await;
-    let (shop, handle, early) = moved_by_force(&rig).await;
-    shop.tenant.raise_horizon(shop.tip.lsn).await.unwrap();
-    assert_eq!(first_refusal(&handle, early).await, ErrorCode::BelowHorizon);
+    for rig in both_rigs().await {
+        let (shop, handle, early) = moved_by_force(&rig).await;
+        shop.tenant.raise_horizon(shop.tip.lsn).await.unwrap();
+        assert_eq!(refusal(handle.read_page(early, PageNo(0)).await), ErrorCode::BelowHorizon);
+    }
 }
 
 #[tokio::test]
 async fn an_old_handle_is_refused_once_its_tenant_is_deleted() {
-    let rig = Rig::start(2).await;
-    let (shop, handle, early) = moved_by_force(&rig).await;
-    rig.client.delete_tenant(shop.tenant.name()).await.unwrap();
-    assert_eq!(first_refusal(&handle, early).await, ErrorCode::NoSuchTenant);
+    for rig in both_rigs().await {
+        let (shop, handle, early) = moved_by_force(&rig).await;
+        rig.client.delete_tenant(shop.tenant.name()).await.unwrap();
+        assert_eq!(refusal(handle.read_page(early, PageNo(0)).await), ErrorCode::NoSuchTenant);
+    }
 }
 
 #[tokio::test]
@@ -46,6 +55,73 @@ async fn an_owner_that_hears_from_no_controller_learns_from_the_index_that_it_wa
     let (saved, old) = (shop.save(10).await.lsn, shop.owner().await);
     rig.migrate(&shop, 1, true).await;
     rig.cluster.kill(Node::Controller).await;
-    eventually("it refuses", async || old.read(saved, &[PageNo(0)]).await.is_err()).await;
     assert_eq!(refusal(old.read(saved, &[PageNo(0)]).await), ErrorCode::Moved);
+}
+
+#[tokio::test]
+async fn an_owner_that_cannot_learn_that_it_was_replaced_answers_nothing() {
+    let rig = Rig::start_with_untold_owner(2, |_| {}).await;
+    let mut shop = rig.create("shop", 0).await;
+    let (saved, old) = (shop.save(10).await, shop.owner().await.waiting(A_MOMENT));
+    old.read(saved.lsn, &[PageNo(0)]).await.unwrap();
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    rig.migrate(&shop, 1, true).await;
+
+    let (url, entries) = (rig.cluster.url_of(Node::Server(0)), shop.compose(1));
+    let (read, appended, shown) = tokio::join!(
+        old.read(saved.lsn, &[PageNo(0)]),
+        old.append(saved, &entries),
+        reqwest::get(format!("{url}/v1/tenants/shop?wait_ms=0")),
+    );
+    assert_eq!([refusal(read), refusal(appended)], [ErrorCode::Unavailable; 2]);
+    assert_eq!(shown.unwrap().status(), 503);
+}
+
+#[tokio::test]
+async fn an_owner_answers_nothing_once_its_tenant_has_been_deleted_by_force() {
+    let rig = Rig::start_with_untold_owner(2, |_| {}).await;
+    let mut shop = rig.create("shop", 0).await;
+    let (saved, old) = (shop.save(10).await.lsn, shop.owner().await.waiting(Duration::ZERO));
+    old.read(saved, &[PageNo(0)]).await.unwrap();
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
+    rig.store().put("indexes/shop", vec![7; 500]).await.unwrap();
+    // The attach of a move finds the damage, and never opens.
+    let (name, hasty) = (shop.tenant.name(), rig.client.with_deadline(A_MOMENT));
+    let away = Migrate { server: ServerId(1), force: true };
+    eventually("the record has moved", async || {
+        _ = hasty.migrate(name, &away).await;
+        rig.client.list_tenants().await.unwrap()[0].server == away.server
+    })
+    .await;
+    rig.client.force_delete_tenant(name).await.unwrap();
+    assert!(refusal(old.read(saved, &[PageNo(0)]).await).is_retryable());
+}
+
+#[tokio::test]
+async fn cached_reads_outlast_a_lease_without_the_store_and_without_the_controller() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    let (saved, pages) = (shop.save(10).await.lsn, shop.author.pages());
+    let owner = shop.owner().await;
+    shop.assert_answer(saved, &owner.read(saved, &pages).await.unwrap());
+
+    rig.store().set_faults(&outage()).await.unwrap();
+    sleep(SERVING_LEASE).await;
+    shop.assert_answer(saved, &owner.read(saved, &pages).await.unwrap());
+
+    rig.store().set_faults(&Default::default()).await.unwrap();
+    rig.cluster.kill(Node::Controller).await;
+    sleep(SERVING_LEASE).await;
+    shop.assert_answer(saved, &owner.read(saved, &pages).await.unwrap());
+}
+
+#[tokio::test]
+async fn an_index_that_the_store_does_not_answer_for_keeps_only_its_own_route_unconfirmed() {
+    let rig = Rig::start(1).await;
+    tokio::join!(rig.create("shop", 0), rig.create("hung", 0));
+    rig.store().hold(Hold::before(Method::Get, "indexes/hung")).await.unwrap();
+    rig.restart(Node::Controller).await;
+    confirmed_route(&rig).await;
+    let hung = format!("{}/v1/tenants/hung/route", rig.cluster.url_of(Node::Controller));
+    assert!(reqwest::get(hung).await.unwrap().json::<RouteAnswer>().await.unwrap().unconfirmed);
 }

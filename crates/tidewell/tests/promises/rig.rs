@@ -33,6 +33,11 @@ pub fn scratch() -> TempDir {
     tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
 }
 
+/// Has server 0 answer without a lease.
+pub fn ignore_lease(options: &mut Options) {
+    options.servers[0].args.push("--unsafe-ignore-lease".into());
+}
+
 pub fn outage() -> Faults {
     Faults { down: true, ..Faults::default() }
 }
@@ -71,7 +76,7 @@ impl Rig {
 
     /// Server 0 goes on answering for a tenant after it has been replaced, until it reads the index.
     pub async fn start_with_stale_owner(servers: u32) -> Rig {
-        Rig::start_with_untold_owner(servers, |_| {}).await
+        Rig::start_with_untold_owner(servers, ignore_lease).await
     }
 
     /// A client that has cached no route and seen no generation.

@@ -1,0 +1,198 @@
+//! Once an attachment has opened, no earlier one passes a request that arrives afterwards.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tidewell_remote::Expect;
+use tidewell_remote::testing::{Faults, Kind, Logged};
+use tidewell_tenant::Tenant;
+use tidewell_types::{Error, ErrorCode, Generation, Incarnation, SERVING_LEASE, TenantName};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::checked::{Checked, WAIT, refusal};
+use crate::server::{MINUTE, SECOND, Server, Setup, settle, simulate};
+
+/// How a request fares that arrives now.
+async fn ask(tenant: &Tenant) -> Result<(), Error> {
+    tenant.wait_for_lease(Instant::now(), WAIT).await
+}
+
+fn name(tenant: &Tenant) -> &TenantName {
+    &tenant.namespace().tenant
+}
+
+fn is_index_read(request: &Logged) -> bool {
+    request.kind == Kind::Get && request.key.starts_with("indexes/")
+}
+
+/// What the leader of the present registration would have the server do, if it had this record.
+fn list(server: &Server, tenant: &Tenant, generation: u64) {
+    let listed = HashMap::from([(name(tenant).clone(), Generation(generation))]);
+    server.host.renew_leases(server.host.registration(), Instant::now(), &listed);
+}
+
+#[test]
+fn an_owner_that_is_cut_off_passes_nothing_once_its_successor_has_opened() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let (next, old) = (server.neighbour(), Checked::create(&server, "a").await);
+        settle().await;
+        // The answer that finds the old root is on its way all through the takeover.
+        let late = server.bucket.hold_replies(is_index_read);
+        assert!(!old.tenant.may_answer(Instant::now()).unwrap());
+        late.caught(1).await;
+        let new = old.successor(&next).await;
+        sleep(SECOND).await;
+        server.bucket.set_down(true);
+        late.release();
+
+        ask(&new.tenant).await.unwrap();
+        assert_eq!(refusal(ask(&old.tenant).await), ErrorCode::Unavailable);
+        server.bucket.set_down(false);
+        assert_eq!(refusal(ask(&old.tenant).await), ErrorCode::Moved);
+    });
+}
+
+#[test]
+fn a_store_that_is_slower_than_the_lease_starves_no_request() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let checked = Checked::create(&server, "a").await;
+        settle().await;
+        server.bucket.set_faults(Faults { latency: 4 * SERVING_LEASE, ..Faults::default() });
+        for _ in 0..10 {
+            ask(&checked.tenant).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_tenant_in_use_renews_its_lease_before_any_request_has_to_wait() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let checked = Checked::create(&server, "a").await;
+        server.bucket.take_log();
+        for _ in 0..600 {
+            assert!(checked.tenant.may_answer(Instant::now()).unwrap());
+            sleep(Duration::from_millis(100)).await;
+        }
+        let reads = server.bucket.take_log().into_iter().filter(is_index_read).count();
+        assert!(reads <= 50, "{reads} reads of the index in a minute");
+    });
+}
+
+#[test]
+fn the_leaders_list_renews_only_the_listed_generation_and_only_after_a_check_of_the_index() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        server.host.record_registration(1);
+        let Checked { tenant, .. } = Checked::create(&server, "a").await;
+        let is_renewed_by = async |generation| {
+            server.bucket.set_down(true);
+            sleep(MINUTE).await;
+            list(&server, &tenant, generation);
+            tenant.may_answer(Instant::now()).unwrap()
+        };
+        assert!(is_renewed_by(1).await, "it began in this registration");
+        assert!(!is_renewed_by(2).await);
+
+        // A read that was sent before the registration does not count for it.
+        sleep(MINUTE).await;
+        server.bucket.set_down(false);
+        let early = server.bucket.hold_replies(is_index_read);
+        let register = async {
+            early.caught(1).await;
+            server.host.record_registration(2);
+            early.release();
+        };
+        tokio::join!(ask(&tenant), register).0.unwrap();
+        assert!(!is_renewed_by(1).await);
+
+        server.bucket.set_down(false);
+        server.host.confirm_every_owner().await;
+        assert!(is_renewed_by(1).await);
+    });
+}
+
+#[test]
+fn only_the_end_of_an_open_predecessor_cuts_the_wait_short() {
+    simulate(async {
+        let first = Server::new(Setup::manual());
+        let (second, third) = (first.neighbour(), first.neighbour());
+        let one = Checked::create(&first, "a").await;
+        let two = one.successor(&second).await;
+        let three = two.successor(&third).await;
+        let name = name(&one.tenant);
+        assert!(one.tenant.has_opened() && !two.tenant.has_opened());
+
+        drop(second.host.detach(name, Generation(2)));
+        assert_eq!(second.host.take_ended(name), None, "it never opened");
+        drop(first.host.detach(name, Generation(1)));
+        assert_eq!(refusal(one.tenant.may_answer(Instant::now())), ErrorCode::Moved);
+        three.tenant.open_after(first.host.take_ended(name).unwrap());
+        three.tenant.open_after((Incarnation(2), Generation(2)));
+        assert!(!three.tenant.has_opened());
+
+        // An owner that has found out for itself, and is gone, still answers for its end.
+        ask(&three.tenant).await.unwrap();
+        sleep(MINUTE).await;
+        let four = three.successor(&first).await;
+        assert_eq!(refusal(ask(&three.tenant).await), ErrorCode::Moved);
+        sleep(Duration::from_millis(10)).await;
+        third.host.detach(name, Generation(3)).await;
+        assert!(!four.tenant.has_opened());
+        four.tenant.open_after(third.host.take_ended(name).unwrap());
+        assert_eq!(ask(&four.tenant).now_or_never(), Some(Ok(())));
+        assert!(four.successor(&first).await.tenant.has_opened(), "the same host knows");
+    });
+}
+
+#[test]
+fn a_restart_and_a_name_that_is_used_again_wait_like_any_other_attach() {
+    simulate(async {
+        let mut server = Server::new(Setup::manual());
+        let mut checked = Checked::create(&server, "a").await;
+        server.restart().await;
+        checked.reattach(&server).await;
+        let reused = Checked::create_in(&server, "b", Generation(3)).await;
+        for tenant in [&checked.tenant, &reused.tenant] {
+            let impatient = tenant.wait_for_lease(Instant::now(), Duration::ZERO).await;
+            assert_eq!(refusal(impatient), ErrorCode::Unavailable);
+        }
+        ask(&checked.tenant).await.unwrap();
+    });
+}
+
+#[test]
+fn an_unreadable_index_confirms_no_owner_and_gives_no_lease() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let Checked { tenant, .. } = Checked::create(&server, "a").await;
+        server.bucket.plant("indexes/a", vec![7; 500]);
+        server.host.record_registration(1);
+        server.host.confirm_every_owner().await;
+        assert_eq!(server.host.take_losses().len(), 1, "the leader would vouch for this owner");
+        list(&server, &tenant, 1);
+        assert_eq!(refusal(ask(&tenant).await), ErrorCode::Moved);
+    });
+}
+
+#[test]
+fn indexes_that_the_store_does_not_answer_for_leave_no_other_tenant_unchecked() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let names = (0..100).flat_map(|it| [format!("bad-{it}"), format!("good-{it}")]);
+        for name in names {
+            let create = Expect::first(Default::default());
+            server.host.attach(name.parse().unwrap(), Generation(1), create).await.unwrap();
+        }
+        let _hung = server.bucket.hold(|it| it.key.starts_with("indexes/bad"));
+        server.host.record_registration(1);
+        timeout(10 * MINUTE, server.host.confirm_every_owner()).await.unwrap_err();
+        let unchecked = server.host.unchecked();
+        assert!(
+            unchecked.len() == 100 && unchecked.iter().all(|it| it.as_str().starts_with("bad"))
+        );
+    });
+}

@@ -1,0 +1,31 @@
+# A replaced owner went on answering for ever
+
+## How it showed
+
+After a forced move, or a failover from a server that was cut off from the controller, a client with a cached route still got pages
+from the old owner 30 s later: below the new owner's horizon, and of a tenant that had been deleted. The old owner also took log, and gave
+it to another client at a position that was durable with other bytes. That broke promises 4 and 5, and the forced move needed no fault at all.
+
+## The cause
+
+A forced move recorded no former owner, so none was told. A server looked at its indexes only while heartbeats failed, and then only for
+tenants with undurable log. And nothing stopped an owner that could reach neither the controller nor the store.
+
+## The fix
+
+A forced move tells the old owner once the new one has attached. And an owner answers only under a [serving lease](serving-lease.md), which
+its successor waits out unless the old owner confirms that it has ended.
+
+## The test
+
+`promises/replaced_owners.rs`, `tenant/tests/tenant/leases.rs`, `controller/tests/scripted/leases.rs`, `nobody_leads_beside_a_leader…` in
+`controller/tests/etcd.rs`, and the rule *Leases* of the simulation and the history check.
+
+`a_forced_move_says_nothing_to_the_old_owner` demanded the fault. Its replacement demands that the old owner is asked nothing before the
+attach, is told afterwards, and is not waited for. The tests that used a forced move to get a stale owner now keep the detach from that
+server, and have it ignore its lease.
+
+## What the fix cost
+
+A failover, a restart and the reuse of a name take 2.1 s longer. Reads stop if a server reaches neither the store nor the leader that it has
+registered with. There are two new internal calls, and no format changes. [The design's page](serving-lease.md#what-it-costs) has the whole list.
