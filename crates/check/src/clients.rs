@@ -61,7 +61,7 @@ pub(crate) fn start(
     if stage.store.is_some() {
         cast.add(Actor::look_back);
     }
-    cast.add(Actor::read_after_replacement);
+    cast.add(Actor::return_to_former_owners);
     cast.clients
 }
 
@@ -375,9 +375,9 @@ impl Actor {
         }
     }
 
-    /// Waits for an owner's successor to answer somebody, and then reads from the former owner. The
-    /// other readers have mostly been sent on by then.
-    async fn read_after_replacement(mut self) {
+    /// Waits for an owner's successor to answer somebody, and then reads from the former owner, and
+    /// writes there if the log may fork. The other clients have mostly been sent on by then.
+    async fn return_to_former_owners(mut self) {
         while let Some(line) = self.connect().await {
             while self.subject.newest().generation <= line.route.generation {
                 if !self.goes_on(20).await {
@@ -386,6 +386,9 @@ impl Actor {
             }
             let (at, pages) = self.choose_read();
             _ = read_directly(&self.subject, &line, at.lsn, &pages).await;
+            if self.subject.part.forks {
+                _ = self.append_something(&line).await;
+            }
         }
     }
 
