@@ -114,6 +114,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### Memory
 
+- [A wrong page in the cache became a durable image](bug-a-wrong-cached-page-became-durable.md)
+
 ### The local disk
 
 - [A tenant that left during a flush or a compaction left files behind](bug-files-left-after-a-detach.md)

@@ -19,6 +19,8 @@ Open layers and decoded tables are in memory too, and still have no checksum.
 
 ## Wrong pages: a sample
 
+The sample has since been replaced: [nothing durable is made from the cache any more](bug-a-wrong-cached-page-became-durable.md).
+
 A checksum says nothing about a page that was built wrongly, or that missed a change. Only the layers can tell.
 
 - Comparing every page would be the scan that [snapshots replaced](images-from-memory.md).

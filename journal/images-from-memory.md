@@ -1,5 +1,7 @@
 # Images from kept pages
 
+This design has been removed, because [it could save a wrong page](bug-a-wrong-cached-page-became-durable.md).
+
 ## The problem
 
 `sustained.toml` and `alone.toml` both ended with log that was seconds late. Making images meant reading every delta back and applying

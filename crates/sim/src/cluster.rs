@@ -209,7 +209,6 @@ async fn server(
             false => one_of(&[0.0, 0.01, usual.busy_disk_queue, usual.busy_disk_queue]),
         },
         least_skipped_bytes: one_of(&[0, 0, 20_000]),
-        cuts_per_verified_cut: one_of(&[1, usual.cuts_per_verified_cut]),
         ..usual
     };
     trace!("{config:?} {tenants:?}; {} connections to the store", options.connections);

@@ -54,7 +54,7 @@ pub enum Build {
     Fragmented,
     /// Layers of this many pages, which are downloaded for a crowd or even have several extents.
     Bulky(usize),
-    /// It keeps beginning new pages, and a reader follows. So a snapshot lacks some that are kept.
+    /// It keeps beginning new pages, and a reader follows, so that they are kept.
     Growing,
     /// It is rewritten again and again, on disks that hold a few copies. So evicted files are reused.
     Churning,
@@ -112,7 +112,7 @@ impl Plan {
         }
     }
 
-    /// Whether it has many growing tenants on busy disks, so that their snapshots meet.
+    /// Whether it has many growing tenants on busy disks, so that their compactions meet.
     pub fn is_herd(&self) -> bool {
         self.tenants.len() == HERD as usize
     }

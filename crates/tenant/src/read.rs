@@ -155,7 +155,7 @@ pub fn read_and_refresh(
 ) -> Option<ReadStats> {
     let pages = view.page_cache.as_ref()?;
     let found = pages.read(redo, page, lsn, out)?;
-    let up_to = watermark.min(view.held_at.unwrap_or(lsn)).min(lsn);
+    let up_to = watermark.min(lsn);
     let least_records = least_records_for_refresh(lot, &found);
     let refresh = Refresh { up_to, least_records, pages };
     bring_forward(redo, view, page, found.changed_at..lsn, Some(refresh), out, slice)

@@ -63,7 +63,7 @@ pub async fn write_images(
 }
 
 /// Each stretch of pages with the layer of `base` that covers it. With no base there is one, of all pages.
-pub fn spans_of(base: Option<&Stratum>) -> Vec<(RangeInclusive<PageNo>, Option<&Arc<Layer>>)> {
+fn spans_of(base: Option<&Stratum>) -> Vec<(RangeInclusive<PageNo>, Option<&Arc<Layer>>)> {
     match base {
         Some(base) => base.spans().map(|(pages, layer)| (pages, Some(layer))).collect(),
         None => vec![(PageNo(0)..=PageNo(u64::MAX), None)],

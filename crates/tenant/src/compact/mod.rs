@@ -1,10 +1,10 @@
 //! Compaction: keeps reads shallow and files few, and drops history below the horizon.
 //!
-//! A job reads only committed strata and uploads its output as it goes. Readers see nothing of it
-//! before its one commit, so a job that fails or is cut short leaves only unnamed objects behind.
+//! A job reads only committed strata, and never a cached page, and uploads its output as it goes.
+//! Readers see nothing of it before its one commit, so a job that fails or is cut short leaves only
+//! unnamed objects behind.
 
 mod duty_cycle;
-mod from_cache;
 mod image;
 mod merge;
 mod plan;
@@ -23,16 +23,13 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::duty_cycle::DutyCycle;
-use self::from_cache::{cached_pages, take_snapshot, write_snapshot};
-use self::plan::{MAX_DEPTH, Plan, plan, plan_above, plan_around, plan_images, plan_thorough};
+use self::plan::{MAX_DEPTH, Plan, plan, plan_above, plan_around, plan_thorough};
 use self::policy::{Debt, may_defer};
 use self::scan::{Reading, WINDOWS_BYTES};
 use self::scheduler::JobPermit;
 use crate::state::attachment::Attachment;
 use crate::state::damage::Place;
-use crate::state::read_watermark::WINDOW;
 use crate::state::view::View;
-use crate::write::flush::flush_through;
 use crate::write::run_writer::{Destination, Written};
 
 /// What a large job holds: its windows, and extents on their way to the disk and the store.
@@ -41,14 +38,10 @@ const RETRY_AFTER: Duration = Duration::from_secs(2);
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(600);
 /// A job that is put off, or waits for its turn, looks at its tenant again this often.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
-/// A snapshot costs memory, so a tenant rests this many times as long as it had one.
-const REST_AFTER_A_SNAPSHOT: u32 = 3;
-const LONGEST_FLUSH: Duration = Duration::from_secs(10);
-const LONGEST_SNAPSHOT: Duration = Duration::from_secs(60);
 
 /// A standing job.
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
-    let (context, mut rested_at) = (&attachment.context, Instant::now());
+    let context = &attachment.context;
     loop {
         let (damaged, retry_at) = attachment.damage.to_avoid().unzip();
         if next_plan(&attachment, damaged).is_none() {
@@ -61,16 +54,13 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         }
         sleep_until(context.started + context.config.compaction_delay).await;
         let due_at = Instant::now();
-        while (context.disk_pressure.is_high() || Instant::now() < rested_at)
+        while context.disk_pressure.is_high()
             && may_defer(attachment.view.load().deltas_on_top(MAX_DEPTH), due_at.elapsed())
         {
             sleep(REVIEW_PERIOD.mul_f64(1.0 + context.jitter())).await;
         }
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
-        let began = Instant::now();
-        if Box::pin(compact_from_memory(&attachment)).await? {
-            rested_at = Instant::now() + REST_AFTER_A_SNAPSHOT * began.elapsed();
-        } else if let Err(error) = Box::pin(compact_once(&attachment)).await {
+        if let Err(error) = Box::pin(compact_once(&attachment)).await {
             attachment.check_live()?;
             tracing::warn!(tenant = %attachment.namespace.tenant, %error, "a compaction failed");
             sleep(RETRY_AFTER.mul_f64(1.0 + context.jitter())).await;
@@ -127,55 +117,6 @@ fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
         Some(damaged) => plan_around(strata, horizon, layer_bytes, damaged),
         None => plan(strata, horizon, layer_bytes),
     }
-}
-
-/// Makes images from cached pages, if images of a busy tenant are due and that works. It fails only with
-/// the attachment.
-async fn compact_from_memory(attachment: &Arc<Attachment>) -> Result<bool, Error> {
-    let _alone = attachment.compacting.lock().await;
-    let index = || attachment.view.load().index.clone();
-    let Some(Plan::Image { base, deltas }) = next_plan(attachment, None) else { return Ok(false) };
-    // A snapshot costs a flush, which is more than scanning a few small files does.
-    let is_busy = deltas.iter().map(Stratum::bytes).sum::<u64>() >= attachment.layer_bytes() / 2;
-    let is_on_top = deltas.last().map(Stratum::end) == Some(index().durable().lsn);
-    if !is_busy || !is_on_top {
-        return Ok(false);
-    }
-    let Some(pages) = cached_pages(attachment, base.as_ref(), &deltas).await else {
-        return Ok(false);
-    };
-
-    let context = &attachment.context;
-    let snapshot_bytes = base.as_ref().unwrap_or(&deltas[0]).bytes();
-    let permit = admit(attachment, JOB_MEMORY_BYTES + snapshot_bytes, false).await;
-    let deadline = Instant::now() + LONGEST_SNAPSHOT;
-    let recall = async {
-        let snapshot = take_snapshot(attachment, &pages).await?;
-        flush_through(attachment, snapshot.lsn, Instant::now() + LONGEST_FLUSH).await.ok()?;
-        let plan = plan_images(index().map().iter(), snapshot.lsn)?;
-        let Plan::Image { base, deltas } = &plan else { return None };
-        deltas.last().filter(|last| last.end() == snapshot.lsn)?;
-        Some((write_snapshot(attachment, snapshot, base.as_ref(), deltas).await.ok()??, plan))
-    };
-    // The snapshot must not keep memory that the log needs, least of all while the store is down.
-    let overstayed = async {
-        while context.can_afford_snapshot(snapshot_bytes, snapshot_bytes)
-            && Instant::now() < deadline
-        {
-            sleep(WINDOW / 2).await;
-        }
-    };
-    let recalled = tokio::select! {
-        biased;
-        () = overstayed => None,
-        recalled = recall => recalled,
-    };
-    drop(permit);
-    attachment.wake.sweeper.notify_one();
-    let Some((written, plan)) = recalled else { return Ok(false) };
-    context.metrics.images_from_cache.inc();
-    let committed = commit(attachment, &plan, Some(written), false).await;
-    attachment.check_live().map(|()| committed.is_ok())
 }
 
 /// Runs the next job. Images of a large tenant take long, so flushes that arrive meanwhile are

@@ -95,7 +95,7 @@ pub fn plan_thorough<'a>(
 }
 
 /// Images at `tip`, or as near to it as one job gets.
-pub fn plan_images<'a>(strata: impl Strata<'a>, tip: Lsn) -> Option<Plan> {
+fn plan_images<'a>(strata: impl Strata<'a>, tip: Lsn) -> Option<Plan> {
     Interval::top(strata.rev().skip_while(|stratum| stratum.end() > tip)).image()
 }
 

@@ -197,8 +197,8 @@ impl Memtable {
         }
     }
 
-    /// What this layer has of `page` above `after` and up to `lsn`, from its last base on. This is
-    /// for layers whose chains no client can make long.
+    /// What this layer has of `page` above `after` and up to `lsn`, from its last base on.
+    #[cfg(test)]
     pub fn chain(&self, page: PageNo, after: Lsn, lsn: Lsn) -> Option<MemtableChain> {
         self.chain_of_at_most(usize::MAX, self.history(page), after, lsn).ok()?
     }

@@ -19,7 +19,7 @@ pub struct Config {
     pub cache_memory_bytes: u64,
     /// Ingest is held back while the log takes more memory than this.
     pub log_memory_bytes: u64,
-    /// Flushed memtables that late reads still use, and snapshots, may take this much beyond that.
+    /// Flushed memtables that late reads still use may take this much beyond that.
     pub retained_memory_bytes: u64,
     /// Ingest is held back while more log than this is not yet durable.
     pub max_undurable_bytes: u64,
@@ -40,10 +40,6 @@ pub struct Config {
     pub busy_disk_queue: f64,
     /// A smaller stratum is written even to a busy disk.
     pub least_skipped_bytes: u64,
-    /// How many pages of each snapshot are compared with the layers before its images are written.
-    pub verified_snapshot_pages: usize,
-    /// One in this many images that a cut makes from a cached page is compared with the layers.
-    pub cuts_per_verified_cut: u64,
     /// How many tenants that nobody has asked for yet are attached at once, and how many others.
     pub concurrent_attaches: usize,
     /// Seeds the jitter of timers.
@@ -71,9 +67,6 @@ impl Config {
             compaction_delay: Duration::from_secs(5),
             busy_disk_queue: 2.0,
             least_skipped_bytes: EXTENT_BYTES,
-            // Few enough that these reads alone do not bring a layer that was left off the disk there.
-            verified_snapshot_pages: 16,
-            cuts_per_verified_cut: 256,
             concurrent_attaches: 512,
             seed,
         }

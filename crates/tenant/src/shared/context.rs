@@ -39,7 +39,7 @@ pub struct Context {
     /// Memory in layers that have not been flushed yet, open or frozen.
     pub layer_memory: Meter,
     /// Memory in copies of the log that only save work: flushed memtables that late reads still
-    /// use, and snapshots for compaction. They are given up when the log needs the room.
+    /// use. They are given up when the log needs the room.
     pub retained_memory: Meter,
     /// Log that has been acknowledged and is not durable.
     pub undurable: Meter,
@@ -132,13 +132,6 @@ impl Context {
         }
         tokio::task::yield_now().await;
         PROCESS_MEMORY.wait_for_room().await;
-    }
-
-    /// Whether there is memory for a snapshot of this size, of which `taken_bytes` exist already.
-    /// The memory for compactions covers a small one. A large one needs room in that for log.
-    pub fn can_afford_snapshot(&self, bytes: u64, taken_bytes: u64) -> bool {
-        bytes <= self.config.compaction_memory_bytes / 2
-            || self.log_memory_bytes() + bytes - taken_bytes <= self.log_limit_bytes() / 8 * 7
     }
 
     /// A number from 0 up to 1.

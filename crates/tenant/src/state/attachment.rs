@@ -72,8 +72,6 @@ pub struct Attachment {
     pub imaging: tokio::sync::Mutex<()>,
     /// How much of [`Context::upload_memory`] this tenant may hold.
     pub upload_share: Pool,
-    /// Held while cached pages are brought forward.
-    pub retiring: tokio::sync::Mutex<()>,
     pub wake: Wakers,
     pub traffic: TrafficCounter,
     pub watermark: ReadWatermark,
@@ -129,7 +127,6 @@ impl Attachment {
             compacting: tokio::sync::Mutex::default(),
             damage: Damage::default(),
             imaging: tokio::sync::Mutex::default(),
-            retiring: tokio::sync::Mutex::default(),
             wake: Wakers::default(),
             traffic: TrafficCounter::default(),
             watermark: ReadWatermark::new(Instant::now(), durable.lsn),

@@ -62,8 +62,6 @@ pub struct View {
     pub page_cache: Option<PageCache>,
     /// The small records above the bases of pages, which retiring keeps current too.
     pub record_cache: Option<RecordCache>,
-    /// Images are being made of the cached pages as of this position, so none should pass it.
-    pub held_at: Option<Lsn>,
 }
 
 impl View {
@@ -77,7 +75,6 @@ impl View {
             recent: Vec::new(),
             page_cache: None,
             record_cache: None,
-            held_at: None,
         }
     }
 

@@ -51,7 +51,7 @@ impl WritePressure {
             limit_bytes: context.config.max_undurable_bytes,
         };
         // Retained memory is given up as the log grows, so it holds appends back only if that has
-        // fallen behind. Snapshots may add the memory that is set aside for compaction.
+        // fallen behind. Retiring a memtable takes time, so it may borrow what compaction has.
         let limit_bytes = context.needed_log_limit_bytes();
         let all_bytes = context.log_memory_bytes();
         let is_overdrawn =

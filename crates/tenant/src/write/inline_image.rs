@@ -4,6 +4,9 @@
 //! itself. The flush writes that like any other record, so this one step bounds reads at the tip
 //! and, for ever after, in the past. It changes no answer, so it may fail or come late.
 //!
+//! A cut becomes durable and stands for all the records below it. So it is built from the layers,
+//! and never from a cached page, which nothing could prove right.
+//!
 //! The append itself makes every cut that needs only memory. A job that fell behind would make
 //! reads dearer, and they would leave it still less time. Only an append that must not yield leaves
 //! such cuts to the job, when it has more of them than fit one time slice.
@@ -15,11 +18,11 @@ use itertools::Itertools;
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
 
 use crate::memtable::{LONG_CHAIN, Memtable};
-use crate::read::{peek_cached, read_from_layers};
+use crate::read::read_from_layers;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
-use crate::write::verify::{is_cut_sampled, matches_layers};
+use crate::write::verify::check_cached_page;
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
@@ -60,13 +63,10 @@ fn cut_or_defer(
     }
 }
 
-/// A cut that is sampled needs the page's layers even if the page is cached.
 fn is_in_memory(attachment: &Attachment, page: PageNo, lsn: Lsn) -> bool {
     let view = attachment.view.load();
     let has_base = |layer: &Memtable| matches!(layer.short_chain(page, Lsn(0), lsn), Ok(Some(chain)) if chain.has_base);
-    view.page_cache.as_ref().is_some_and(|kept| kept.changed_at(page).is_some())
-        && !is_cut_sampled(&attachment.context, page, lsn)
-        || view.open_layers().any(|layer| has_base(layer))
+    view.open_layers().any(|layer| has_base(layer))
 }
 
 /// A standing job.
@@ -119,7 +119,7 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
     }
 }
 
-/// Builds the page from the nearest base. A sample of the pages is compared with the layers.
+/// Builds the page from the nearest base in the layers.
 async fn build(
     attachment: &Attachment,
     view: &View,
@@ -133,11 +133,9 @@ async fn build(
     if let Some(chain) = chain.filter(|chain| chain.has_base) {
         slice.charge(chain.versions.len());
         layer.apply(&*context.redo, page, &chain.versions, contents);
-    } else if !peek_cached(context, view, page, lsn, contents, slice) {
-        Box::pin(read_from_layers(context, view, page, lsn, contents, slice)).await?;
-    }
-    if is_cut_sampled(context, page, lsn) {
-        Box::pin(matches_layers(attachment, view, page, lsn, contents, slice)).await?;
+    } else {
+        Box::pin(read_from_layers(context, &view.uncached(), page, lsn, contents, slice)).await?;
+        check_cached_page(attachment, view, (page, lsn), contents, slice);
     }
     Ok(())
 }

@@ -85,7 +85,6 @@ fn is_due(attachment: &Attachment, end: Lsn) -> bool {
 }
 
 async fn retire(attachment: &Attachment) {
-    let alone = attachment.retiring.lock().await;
     let context = &attachment.context;
     let (view, misses) = (attachment.view.load_full(), attachment.traffic.take_misses() as u64);
     let (worth, cost) = (misses * CHANGED_PAGES_PER_MISS, view.recent[0].page_count());
@@ -95,7 +94,6 @@ async fn retire(attachment: &Attachment) {
     drop(view);
     let give_way = || context.give_way();
     let layer = retire_oldest(&attachment.view, &*context.redo, worth >= cost, give_way).await;
-    drop(alone);
     // Freeing a large layer takes milliseconds, so a reader should not be the last to let go.
     if layer.memory_bytes() > LARGE_BYTES {
         tokio::spawn(sleep(READ_TIME).map(|()| drop(layer)));

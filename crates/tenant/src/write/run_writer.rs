@@ -92,9 +92,7 @@ impl<'a> RunWriter<'a> {
         self.skips_the_disk = self.expected_bytes >= config.least_skipped_bytes
             && disk_pressure.is_high()
             && will_stay_cached(self.attachment, pages);
-        let is_flush = self.destination == Destination::Pinned;
-        let counter = if is_flush { &metrics.diskless_flushes } else { &metrics.diskless_images };
-        counter.inc_by(self.skips_the_disk.into());
+        metrics.diskless_flushes.inc_by(self.skips_the_disk.into());
     }
 
     /// Makes sure that a new layer covers `page`, which must be above all that were added.

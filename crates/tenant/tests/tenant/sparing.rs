@@ -1,5 +1,7 @@
 //! New layers whose pages are kept stay off a busy disk, and that changes no answer.
 
+use std::collections::BTreeSet;
+
 use tidewell_types::{ErrorCode, PageNo};
 use tokio::time::sleep;
 
@@ -193,15 +195,15 @@ async fn due_for_images(server: &Server, name: &str) -> Checked {
 }
 
 #[test]
-fn spared_images_leave_no_file_and_are_exact_after_an_eviction_and_a_crash() {
+fn images_of_spared_flushes_are_exact_after_an_eviction_and_a_crash() {
     simulate(async {
         let mut server = Server::new(busy().layers_of(256 << 10));
         let mut checked = due_for_images(&server, "a").await;
         server.host.pause_compaction(false);
         // A busy disk puts compaction off.
         sleep(2 * MINUTE).await;
-        assert_eq!((server.metric("diskless_images_total"), depth(&checked)), (1, 0));
-        assert_eq!(local_bytes(&server, &checked), 0);
+        assert!(spared(&server) > 0);
+        assert_eq!(depth(&checked), 0);
         checked.tenant.evict().await;
         checked.check_history().await;
         server.restart().await;
@@ -212,7 +214,7 @@ fn spared_images_leave_no_file_and_are_exact_after_an_eviction_and_a_crash() {
 }
 
 #[test]
-fn a_snapshot_waits_for_compaction_memory_and_gets_that_of_one_which_is_detached() {
+fn an_image_job_waits_for_compaction_memory_and_gets_that_of_one_which_is_detached() {
     simulate(async {
         let setup = busy().layers_of(256 << 10).with(|config| config.compaction_memory_bytes = 2);
         let server = Server::new(setup);
@@ -225,19 +227,22 @@ fn a_snapshot_waits_for_compaction_memory_and_gets_that_of_one_which_is_detached
         server.bucket.take_log();
         server.host.pause_compaction(false);
         settle().await;
-        let begun = || server.metric("diskless_images_total");
-        assert_eq!(begun(), 2, "each job counts for half of the memory");
+        let mut writers = BTreeSet::new();
+        let mut begun = || {
+            let writes = server.bucket.take_log().into_iter().filter(is_layer_write);
+            writers.extend(writes.map(|it| it.key.split('/').nth(1).unwrap().to_owned()));
+            writers.clone()
+        };
+        assert_eq!(begun().len(), 2, "each job counts for half of the memory");
 
-        let key = server.bucket.take_log().into_iter().find(is_layer_write).unwrap().key;
-        let holds =
-            |it: &Checked| key.starts_with(&format!("objects/{}/", it.tenant.namespace().tenant));
+        let name = begun().pop_first().unwrap();
+        let holds = |it: &Checked| it.tenant.namespace().tenant.to_string() == name;
         let holder = tenants.remove(tenants.iter().position(holds).unwrap());
         server.host.detach(&holder.tenant.namespace().tenant, holder.tenant.generation()).await;
         settle().await;
-        assert_eq!(begun(), 3);
+        assert_eq!(begun().len(), 3);
         drop(uploads);
         settle().await;
-        assert_eq!(server.metric("images_from_cache_total"), 2);
         for checked in &tenants {
             assert_eq!(depth(checked), 0);
             checked.tenant.evict().await;

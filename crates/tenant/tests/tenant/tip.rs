@@ -7,10 +7,11 @@ use futures::poll;
 use tidewell_tenant::Tenant;
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo};
 use tokio::task::{JoinSet, yield_now};
+use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, read, refusal};
 use crate::model::{Model, any_change, delta};
-use crate::server::{Server, Setup, is_layer_read, settle, simulate};
+use crate::server::{SECOND, Server, Setup, is_layer_read, settle, simulate};
 
 /// With no disk, a read that needs a file shows in the bucket's log.
 fn diskless() -> Server {
@@ -106,7 +107,10 @@ fn a_cut_leaves_a_kept_page_where_a_reader_that_is_a_little_behind_can_use_it() 
         checked.touch([7; 5]).await;
         let behind = checked.tip();
         checked.touch([7; 150]).await;
+        // The cut needs the page's base, which is in a file.
+        sleep(SECOND / 10).await;
         assert_eq!(server.metric("inline_images_total"), 1);
+        assert!(checked.tenant.has_cached(behind, &[PageNo(7)]));
 
         server.bucket.take_log();
         checked.try_check(PageNo(7), behind).await.unwrap();

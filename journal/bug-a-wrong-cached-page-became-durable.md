@@ -1,0 +1,33 @@
+# A wrong page in the cache became a durable image
+
+## How it showed
+
+The documents admitted it, and no real run has shown it. To reproduce it, a test makes redo miscalculate while one page is read, as a
+faulty processor or a race in the cache would. The layers stay right, and the cache keeps the wrong page under a valid checksum. After
+the next compaction, or the next cut of that page's chain, a new server with nothing but the bucket gave the wrong page, for good.
+
+## The cause
+
+A busy tenant's images came from [a snapshot of its kept pages](images-from-memory.md), and a cut took its image from the kept page.
+[Only a sample was compared with the layers](checking-the-page-cache.md): 16 pages of a snapshot, and one cut in 256. So a cache
+decided what was saved.
+
+## The fix
+
+Nothing durable is made from the page cache or the record cache. Every image job scans its layers, whose blocks have checksums, and
+snapshots are gone, with their hold on the cache and their share of the log's memory. Comparing every page of a snapshot would have
+cost more than the scan. A cut is built from the memtables if they have the page's base, and otherwise from the layers, in the
+background. It then compares its image with the kept page, and a difference drops the tenant's cached pages and raises the alert.
+
+A processor that miscalculates in the very job that writes an image can still spoil that image. No cache has a part in that.
+
+## The test
+
+Both tests in `tenant/tests/tenant/verify.rs`. The tests of snapshots beside appends, reads, evictions and an outage now try the scan,
+in `images.rs`.
+
+## What it cost
+
+Speed. A tenant whose pages are all in memory reads its deltas back to compact them, and the first cut of a page in each memtable reads
+a file. Images are no longer left off a busy disk. The metrics `tidewell_images_from_cache_total` and `tidewell_diskless_images_total`
+are gone.
