@@ -16,14 +16,18 @@ Any `journal_mode` that a tenant is shown now sets the mode to `MEMORY`, and ans
 extension cannot stop the pragma that it is not shown. But from SQLite 3.39 it can see that a transaction has no
 journal, and refuses to commit it.
 
-Still open: under `locking_mode=EXCLUSIVE`, such a pragma for `WAL`, or restoring a file in that mode, makes the
-connection's later statements fail. The database is sound, and other connections work.
+Under `locking_mode=EXCLUSIVE`, such a pragma for `WAL`, or restoring a file in that mode, made every later statement fail. The
+extension cleared the header's WAL flags in what it committed, but SQLite never read its own copy again. They are now cleared in that copy.
 
 ## The test
 
-`pragmas::a_tenant_commits_nothing_without_a_journal…` and `what_an_exclusive_connection_rolled_back…`,
-in `crates/tidewell/tests/sqlite`.
+`pragmas::a_tenant_commits_nothing_without_a_journal…` and `what_an_exclusive_connection_rolled_back…`, and the two
+of `endings` with `wal_mode` in their names, in `crates/tidewell/tests/sqlite`.
 
 ## What it cost
 
 A program that turns every journal off must say `PRAGMA NAME.journal_mode=MEMORY` before it writes to a tenant.
+
+## Attempts to break it
+
+An independent review reproduced both failures with WAL mode, and fixed them.

@@ -15,16 +15,25 @@ Each tenant committed at its own sync, and the second reported "busy" or "full" 
 step that can be busy or full. Every later failure is an I/O error, which means "may have happened". So is "busy" under
 a super-journal.
 
-One case is still open. Under a super-journal, a later database can be full after a tenant has committed. SQLite then
-undoes the tenant's commit, but readers may have seen it, and it stays if another writer was quicker than the undo.
-SQLite gives a VFS no later moment at which an error would be heard.
+A plain file in WAL mode commits at its own sync. A tenant that comes after one therefore renews its lock when SQLite asks for
+the exclusive locks, before any sync, and turns every later failure into an I/O error.
+
+One case is still open. In the second phase SQLite overwrites the header of a plain file's journal, if it keeps that journal
+(`journal_mode=PERSIST`, or exclusive mode). A copy-on-write file system can be too full for that, and SQLite then says "full"
+after a tenant has committed. It calls no VFS at a later moment at which an error would be heard.
 
 ## The test
 
 `attached::a_busy_commit_has_happened_in_no_tenant…`, `a_commit_that_is_too_large_for_one_tenant…` and
-`a_commit_that_has_happened_in_one_tenant…`, in `crates/tidewell/tests/sqlite`.
+`a_commit_that_has_happened_in…`, in `crates/tidewell/tests/sqlite`. `a_commit_that_cannot_clear_a_files_journal…` shows
+the open case, and is expected to fail.
 
 ## What it cost
 
-Nothing beyond that round trip. A tenant that is overtaken between its two phases gives an I/O error, where it was busy
+That round trip, and another after a file in WAL mode. A tenant that is overtaken between its two phases gives an I/O error, where it was busy
 before.
+
+## Attempts to break it
+
+An independent review's random transactions found that "busy" still came after a plain file in WAL mode had committed, so that the
+retry applied its part twice. That is fixed as above. They also found the open case.

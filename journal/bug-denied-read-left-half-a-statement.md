@@ -22,3 +22,7 @@ opening, locking and committing.
 ## What it cost
 
 Such a failure ends the whole transaction, and only `PRAGMA tidewell_error` names the token.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and found nothing.

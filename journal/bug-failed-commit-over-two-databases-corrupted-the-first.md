@@ -18,18 +18,27 @@ The extension asks SQLite which databases the transaction has written (`Turn` in
 commits at its sync, as a single database does. An earlier tenant only renews its lock there, and commits in the second
 phase, after every sync has succeeded. A tenant that has committed refuses to be undone.
 
-One case keeps the old order. If the transaction also writes two plain files with rollback journals, SQLite uses a
-super-journal, and ignores errors in the second phase. A tenant then commits at its sync, and can be undone. So the
-draft now keeps the file's length across a commit. The undo also raises the schema's version, if the commit had changed
-it: a reader that saw the undone schema would otherwise have kept it when a later change reached the same version.
+If the transaction also writes two plain files with rollback journals, SQLite uses a super-journal, and ignores errors in
+the second phase. It commits by deleting the super-journal, and does heed an error from that. So every tenant only renews
+its lock at its sync, and commits just before the deletion (`ffi/super_journal.rs`). No commit is ever undone.
 
 ## The test
 
-`attached::a_commit_that_fails_in_an_attached_file…`, `a_commit_that_sqlite_undoes…` and
-`a_schema_that_was_committed_and_undone…`, in `crates/tidewell/tests/sqlite`.
+`attached::a_commit_that_fails_in_an_attached_file…`, and the tests there with `super_journal` in their names, in
+`crates/tidewell/tests/sqlite`.
 
 ## What it cost
 
 One more round trip for each tenant of a transaction but the last. A temporary table that the transaction wrote, and the
 scratch database of `VACUUM`, count as later databases. Before 3.39 SQLite cannot list a connection's databases, so
 there every commit pays it.
+
+SQLite asks only the main database's VFS to delete a super-journal, so the extension replaces that VFS's `xDelete` with a
+wrapper, the first time that it is needed. SQLite's documents ask programs not to change a VFS that is registered, and offer no
+other hook there. A process that needs this of two VFSs with different `xDelete`s is refused the second, before anything is committed.
+
+## Attempts to break it
+
+An independent review ran random transactions over up to five tenants and plain files, on SQLite 3.40 and 3.55, with full disks,
+rivals and crashes of the server in the middle of `COMMIT`. No database was ever malformed. But under a super-journal the first
+fix still committed a tenant at its sync and let SQLite undo it, so readers saw commits that had failed. The wrapper replaced that.

@@ -22,3 +22,7 @@ has SQLite read the schemas, and fails the pragma if that fails.
 ## What it cost
 
 Such an empty commit waits for the flush that it promised.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and found nothing.

@@ -20,4 +20,10 @@ Before an entry of 250 KB or more, the writer renews its lock with a second of g
 ## What it cost
 
 One more round trip for such a commit. A writer that is killed while it sends one holds the others up for the grace too.
-The stamp in page 0 has a new last field. Old stamps read as having no grace, and earlier builds ignore it.
+The stamp in page 0 has two new last fields. Old stamps read as having no grace, and earlier builds ignore them.
+
+## Attempts to break it
+
+An independent review killed writers while they sent 3 MB and 30 MB. The next writer waited 17 s and 65 s, and 15 s if the killed one
+had `timeout=10`, as documented. An earlier build waited 5 s. But its stamps left the killed writer's grace in the page, so that its own
+locks then lasted 65 s. The grace now names the position that it is for (`layout::tests::the_stamp_of_an_earlier_build…`).

@@ -19,3 +19,7 @@ Within a transaction the pragma first has SQLite read the database, which fixes 
 ## What it cost
 
 Such a transaction has begun by reading, so it is busy if it writes after another's commit.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and found nothing.

@@ -25,3 +25,7 @@ in `crates/tidewell/tests/sqlite`.
 ## What it cost
 
 One read of a small file a second, for each connection with a token's file.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and found nothing.

@@ -21,3 +21,7 @@ Every wait goes through `runtime.rs`, which uses a new thread if the caller's th
 ## What it cost
 
 One short-lived thread for each call that is made so late.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and found nothing.

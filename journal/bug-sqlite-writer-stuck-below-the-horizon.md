@@ -21,3 +21,7 @@ to open the database again.
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and found nothing.

@@ -49,6 +49,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [A failed COMMIT over two databases corrupted the first](bug-failed-commit-over-two-databases-corrupted-the-first.md)
 - [A COMMIT that said "database is locked" had happened in another database](bug-busy-commit-had-happened-in-another-database.md)
+- [A tenant was not rolled back under a super-journal](bug-tenant-was-not-rolled-back-under-a-super-journal.md)
 - [The SQLite extension panicked in exit handlers, and closing saved nothing](bug-sqlite-panicked-at-exit.md)
 - [A SQLite connection did not take up a token that was renewed in time](bug-sqlite-ignored-a-renewed-token.md)
 - [A denied read left half a statement, which COMMIT saved](bug-denied-read-left-half-a-statement.md)
@@ -61,9 +62,10 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`tidewell_lsn` just after BEGIN was not the position that the transaction read](bug-position-after-begin-was-not-the-one-read.md)
 - Still open: a file with another page size cannot be restored over a tenant that is not empty. SQLite refuses that for
   any VFS that asks for its journal in memory. Not asking would put tenants under a super-journal, where errors in the
-  second phase of a commit are ignored.
+  second phase of a commit are ignored. `statements::a_file_with_another_page_size…` shows it.
 - Still open: with a tenant as the main database, a transaction that writes two plain files is refused. SQLite names their
   super-journal after the main database, and a recovery in another directory would not find it and keep half a commit.
+  `attached::a_transaction_can_write_two_plain_files…` shows it.
 
 ### The store's answers
 

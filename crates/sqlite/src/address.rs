@@ -1,5 +1,7 @@
 //! What the name of a database says: `file:TENANT?vfs=tidewell&url=…&lsn=…`.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
@@ -78,14 +80,17 @@ impl Address {
         if past.len() > 1 {
             return Err(Failure::BadAddress("give only one of lsn and at".into()));
         }
+        // Any statement can be an `ATTACH` that names a host of its own.
+        let (is_own, own_file) = (is_among(&url, &own_url), environment("TIDEWELL_TOKEN_FILE"));
         let token = match (token_file, environment("TIDEWELL_TOKEN")) {
-            (Some(file), _) => Some(TokenSource::File(file.into())),
-            // Any statement can be an `ATTACH` that names a host of its own.
-            (None, _) if !is_among(&url, &own_url) => None,
-            (None, Some(text)) => Some(TokenSource::Given(text.trim().parse()?)),
-            (None, None) => {
-                environment("TIDEWELL_TOKEN_FILE").map(|it| TokenSource::File(it.into()))
+            (Some(file), _)
+                if is_own || own_file.as_ref().is_none_or(|own| !is_same(own, &file)) =>
+            {
+                Some(TokenSource::File(file.into()))
             }
+            _ if !is_own => None,
+            (_, Some(text)) => Some(TokenSource::Given(text.trim().parse()?)),
+            (_, None) => own_file.map(|it| TokenSource::File(it.into())),
         };
         Ok(Address {
             tenant: name.parse()?,
@@ -105,6 +110,12 @@ fn is_among(urls: &str, known: &str) -> bool {
         return false;
     };
     urls.urls().iter().all(|url| known.urls().contains(url))
+}
+
+/// Whether two paths lead to one file.
+fn is_same(one: &str, other: &str) -> bool {
+    let identity = |path| fs::metadata(path).ok().map(|file| (file.dev(), file.ino()));
+    identity(one) == identity(other)
 }
 
 fn number<T: FromStr>(key: &str, value: &str) -> Result<T, Failure> {

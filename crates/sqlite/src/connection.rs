@@ -51,7 +51,7 @@ pub enum Turn {
     /// It makes sure of its lock at its sync, and commits at the end.
     Earlier,
     /// With a super-journal, which it takes two plain files to need, SQLite ignores errors at the
-    /// end. So it commits at its sync wherever that comes, and lets SQLite undo it.
+    /// end. So it makes sure of its lock at its sync, and commits as the super-journal is deleted.
     UnderSuperJournal,
 }
 
@@ -59,9 +59,9 @@ pub enum Turn {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Open,
+    /// Synced under a super-journal. The next sync, if there is one, ends a rollback.
+    Waiting,
     Committed,
-    /// Committed under a super-journal. The next sync, if there is one, commits the undo.
-    Revocable,
 }
 
 pub struct Connection {
@@ -178,32 +178,60 @@ impl Connection {
         self.check().map(|()| self.draft.truncate(file_bytes))
     }
 
+    /// Makes sure of the write lock, while it is not too late to say "busy".
+    pub fn renew_lock(&mut self) -> Result<(), Failure> {
+        self.check()?;
+        self.runtime.block_on(self.database.renew_lock())
+    }
+
+    /// Lets SQLite write without the lock. The commit then takes it, or fails.
+    pub fn put_off_lock(&mut self) {
+        self.lock = Lock::Write;
+    }
+
     pub fn sync(&mut self, turn: Turn, has_journal: bool) -> Result<(), Failure> {
         self.change(|this| match turn {
             _ if this.stage == Stage::Committed => Err(Failure::Committed),
-            _ if !has_journal => Err(Failure::NoJournal),
-            Turn::UnderSuperJournal => {
-                this.stage = Stage::Revocable;
-                this.commit().map_err(Failure::after_others)
+            // This is known to be a rollback. Even an exclusive connection gives up its lock.
+            _ if this.stage == Stage::Waiting => {
+                this.end_writing();
+                Err(Failure::Doomed)
             }
-            _ if this.stage == Stage::Revocable => this.commit_undo(),
+            _ if !has_journal && !this.is_only_counted()? => Err(Failure::NoJournal),
             Turn::Only => this.commit(),
             Turn::Last => this.commit().map(|()| this.stage = Stage::Committed),
             Turn::Earlier => this.prepare(),
+            // After "busy" the files would stay half committed, under a super-journal that is spent.
+            Turn::UnderSuperJournal => {
+                this.prepare().map(|()| this.stage = Stage::Waiting).map_err(Failure::after_others)
+            }
         })
     }
 
-    /// SQLite ends every commit, also one that changed nothing and so had no sync. Under `FULL`
-    /// that too must save the commits before it.
-    pub fn end_commit(&mut self) -> Result<(), Failure> {
+    /// Commits what is left to commit, once every database has been synced. Under `FULL` even a
+    /// transaction that changed nothing must save the commits before it.
+    pub fn commit_prepared(&mut self) -> Result<(), Failure> {
         self.change(|this| {
-            this.commit().map_err(Failure::after_others)?;
-            (this.draft, this.stage) = (Draft::default(), Stage::Open);
+            this.commit()?;
+            this.stage = Stage::Committed;
             if this.confirm == Confirm::Ingested {
                 return Ok(());
             }
-            this.runtime.block_on(this.database.save_confirmed()).map_err(Failure::after_others)
+            this.runtime.block_on(this.database.save_confirmed())
         })
+        .map_err(Failure::after_others)
+    }
+
+    /// SQLite ends every commit, also one that changed nothing and so had no sync.
+    pub fn end_commit(&mut self) -> Result<(), Failure> {
+        self.commit_prepared()?;
+        (self.draft, self.stage) = (Draft::default(), Stage::Open);
+        Ok(())
+    }
+
+    /// SQLite turns the journal off while it asks for WAL mode, which leaves such a draft.
+    fn is_only_counted(&mut self) -> Result<bool, Failure> {
+        self.runtime.block_on(self.draft.is_only_counted(&mut self.database.snapshot))
     }
 
     fn prepare(&mut self) -> Result<(), Failure> {
@@ -217,15 +245,7 @@ impl Connection {
         if self.draft.is_empty() {
             return Ok(());
         }
-        self.is_cache_stale |= self.draft.clear_wal_flags();
         self.runtime.block_on(self.database.commit(self.draft.take(), self.confirm))
-    }
-
-    fn commit_undo(&mut self) -> Result<(), Failure> {
-        self.stage = Stage::Open;
-        let outdate = self.draft.outdate_schema(&mut self.database.snapshot);
-        self.is_cache_stale |= self.runtime.block_on(outdate)?;
-        self.commit()
     }
 
     /// Runs a step whose failure dooms the transaction.

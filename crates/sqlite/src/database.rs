@@ -100,7 +100,11 @@ impl Database {
         if draft.changes().is_empty() {
             return Ok(false);
         }
-        self.locked_pen(Some(Duration::ZERO)).await.map(|_| true)
+        self.renew_lock().await.map(|()| true)
+    }
+
+    pub async fn renew_lock(&mut self) -> Result<(), Failure> {
+        self.locked_pen(Some(Duration::ZERO)).await.map(drop)
     }
 
     /// Gives up the write lock, if it is held. If that fails, the lock runs out by itself.

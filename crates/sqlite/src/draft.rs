@@ -10,7 +10,7 @@ use tidewell_types::{Change, PAGE_BYTES, Page, PageNo};
 
 use crate::diff;
 use crate::failure::Failure;
-use crate::layout::{HEADER_PAGE, clear_wal_flags, last_page, locate, outdate_schema};
+use crate::layout::{HEADER_PAGE, is_same_but_for_counters, last_page, locate};
 use crate::snapshot::Snapshot;
 
 /// As images, this many fit in the 64 MiB of one entry.
@@ -103,16 +103,12 @@ impl Draft {
         self.pages.is_empty()
     }
 
-    /// See [`clear_wal_flags`].
-    pub fn clear_wal_flags(&mut self) -> bool {
-        let header = self.pages.get_mut(&HEADER_PAGE);
-        header.is_some_and(|header| clear_wal_flags(Arc::make_mut(&mut header.new)))
-    }
-
-    /// See [`outdate_schema`].
-    pub async fn outdate_schema(&mut self, snapshot: &mut Snapshot) -> Result<bool, Failure> {
-        let Some(header) = self.pages.get_mut(&HEADER_PAGE) else { return Ok(false) };
-        Ok(outdate_schema(Arc::make_mut(&mut header.new), &*snapshot.page(HEADER_PAGE).await?))
+    /// Whether it changes nothing but the header's count of commits.
+    pub async fn is_only_counted(&self, snapshot: &mut Snapshot) -> Result<bool, Failure> {
+        let (Some(header), 1) = (self.pages.get(&HEADER_PAGE), self.pages.len()) else {
+            return Ok(false);
+        };
+        Ok(is_same_but_for_counters(&header.new, &*snapshot.page(HEADER_PAGE).await?))
     }
 
     pub fn changes(&self) -> Vec<(PageNo, Change<&[u8]>)> {

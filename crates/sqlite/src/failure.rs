@@ -32,6 +32,11 @@ pub enum Failure {
          say PRAGMA journal_mode=MEMORY for this database"
     )]
     NoJournal,
+    #[error(
+        "the transaction writes two plain files, and this process has already done that beside \
+         a tenant through another kind of VFS"
+    )]
+    ForeignVfs,
     #[error("a write of this transaction has failed, so it can only be rolled back")]
     Doomed,
     #[error("the extension has a bug, and panicked; open the database again")]
@@ -45,7 +50,7 @@ impl Failure {
     /// must then be told nothing that means "did not happen".
     pub fn after_others(self) -> Failure {
         match self {
-            Failure::InDoubt(..) | Failure::Lost(_) | Failure::Doomed => self,
+            Failure::InDoubt(..) | Failure::Lost(_) | Failure::Doomed | Failure::Committed => self,
             _ => Failure::AfterOthers(self.into()),
         }
     }

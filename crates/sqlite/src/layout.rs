@@ -6,6 +6,7 @@
 //! Commits are at multiples of 100. The entries between them only take, renew or give up the write
 //! lock. So the marks alone tell a reader whether the database has changed.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewell_types::{Cursor, Lsn, PAGE_BYTES, Page, PageNo};
@@ -53,25 +54,17 @@ pub fn file_bytes(header: &Page) -> u64 {
     u64::from(page_bytes) * u64::from(pages)
 }
 
-/// Clears the flags that send SQLite looking for a write-ahead log, and says whether they were set.
-/// A backup of a database in that mode brings them along.
-pub fn clear_wal_flags(header: &mut Page) -> bool {
-    let is_set = header.starts_with(SQLITE_MAGIC) && header[18..20].contains(&2);
-    if is_set {
-        header[18..20].fill(1);
-    }
-    is_set
+/// Where the header says that the database is in WAL mode.
+pub const WAL_FLAGS: Range<usize> = 18..20;
+
+/// Whether a file that starts with these bytes sends SQLite looking for a write-ahead log.
+pub fn is_in_wal_mode(header: &[u8]) -> bool {
+    header.starts_with(SQLITE_MAGIC) && header.get(WAL_FLAGS).is_some_and(|it| it.contains(&2))
 }
 
-/// Raises the schema's version in `undone` above that in `committed`, if they differ, and says so.
-/// A reader that saw the commit would otherwise keep its schema when that version came again.
-pub fn outdate_schema(undone: &mut Page, committed: &Page) -> bool {
-    let version = u32::from_be_bytes([committed[40], committed[41], committed[42], committed[43]]);
-    let has_changed = undone[40..44] != committed[40..44];
-    if has_changed {
-        undone[40..44].copy_from_slice(&version.wrapping_add(1).to_be_bytes());
-    }
-    has_changed
+/// Leaves out what every commit rewrites: the change counter, its copy, and SQLite's version.
+pub fn is_same_but_for_counters(one: &Page, other: &Page) -> bool {
+    [0..24, 28..92, 100..PAGE_BYTES].into_iter().all(|part| one[part.clone()] == other[part])
 }
 
 /// Who wrote an entry, and whether they kept the write lock.
@@ -87,21 +80,19 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// Earlier builds write only the first three fields, so the grace says which position it is for.
     pub fn encode(self) -> Vec<u8> {
-        let fields =
-            [self.pen, self.lsn.0, self.locked_at_unix_ms, self.grace_ms].map(u64::to_le_bytes);
-        [STAMP_MAGIC, fields.as_flattened()].concat()
+        let fields = [self.pen, self.lsn.0, self.locked_at_unix_ms, self.grace_ms, self.lsn.0];
+        [STAMP_MAGIC, fields.map(u64::to_le_bytes).as_flattened()].concat()
     }
 
     pub fn decode(page: &[u8]) -> Option<Stamp> {
         let mut fields = Cursor::new(page.strip_prefix(STAMP_MAGIC)?);
         let mut field = || fields.u64().ok();
-        Some(Stamp {
-            pen: field()?,
-            lsn: Lsn(field()?),
-            locked_at_unix_ms: field()?,
-            grace_ms: field()?,
-        })
+        let (pen, lsn, locked_at_unix_ms) = (field()?, field()?, field()?);
+        let (grace_ms, grace_lsn) = (field()?, field()?);
+        let grace_ms = if grace_lsn == lsn { grace_ms } else { 0 };
+        Some(Stamp { pen, lsn: Lsn(lsn), locked_at_unix_ms, grace_ms })
     }
 
     /// A lock from the future counts no more than an old one, or a wrong clock could lock for ever.
@@ -130,6 +121,15 @@ mod tests {
         assert_eq!(Stamp::decode(&stamp.encode()), Some(stamp));
         assert_eq!([55_000, 73_999, 74_000].map(|now| stamp.is_locked(now)), [false, true, false]);
         assert!(!Stamp { grace_ms: u64::MAX, ..stamp }.is_locked(665_000));
+    }
+
+    #[test]
+    fn the_stamp_of_an_earlier_build_does_not_inherit_the_grace_that_it_leaves_in_the_page() {
+        let killed = Stamp { pen: 7, lsn: Lsn(101), locked_at_unix_ms: 60_000, grace_ms: 9000 };
+        let earlier = Stamp { pen: 8, lsn: Lsn(102), locked_at_unix_ms: 80_000, grace_ms: 0 };
+        let mut page = killed.encode();
+        page[..32].copy_from_slice(&earlier.encode()[..32]);
+        assert_eq!(Stamp::decode(&page), Some(earlier));
     }
 
     #[test]

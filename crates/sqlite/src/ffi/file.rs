@@ -3,18 +3,19 @@
 //! SQLite calls them one at a time, on a [`File`] that was placed and not yet closed, and with
 //! buffers of the lengths that it states. Every `unsafe` here rests on that.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr::null;
-use std::slice;
+use std::{mem, slice};
 
 use libsqlite3_sys::*;
 use tidewell_types::PAGE_BYTES;
 
 use super::guard::{Guarded, shield};
 use super::schema::Schema;
-use super::{host, pragma};
+use super::{host, pragma, super_journal};
 use crate::connection::{Connection, Lock, Turn};
 use crate::failure::Failure;
+use crate::layout::{WAL_FLAGS, is_in_wal_mode};
 
 #[repr(C)]
 pub struct File {
@@ -22,6 +23,8 @@ pub struct File {
     guarded: Box<Guarded<Connection>>,
     /// Where SQLite keeps the connection that is using the file, once it has told us.
     handle: *const *mut sqlite3,
+    /// The last sync failed with a code, such as "busy", after which SQLite still trusts its cache.
+    is_failure_unheeded: bool,
 }
 
 /// Version 1 has no shared memory, and so no write-ahead log.
@@ -53,8 +56,10 @@ impl File {
     /// `at` has room for a `File`, and SQLite will close it once.
     pub unsafe fn place(at: *mut sqlite3_file, guarded: Guarded<Connection>) {
         let base = sqlite3_file { pMethods: &METHODS };
+        let file =
+            File { base, guarded: guarded.into(), handle: null(), is_failure_unheeded: false };
         // SAFETY: as above; SQLite aligns it to eight bytes.
-        unsafe { at.cast::<File>().write(File { base, guarded: guarded.into(), handle: null() }) }
+        unsafe { at.cast::<File>().write(file) }
     }
 }
 
@@ -77,12 +82,37 @@ unsafe fn schema(file: *mut sqlite3_file) -> Option<Schema> {
 
 /// Whether SQLite is playing back, outside any transaction, the journal of one that failed. Its
 /// draft is dropped anyway. And its commit may have happened after all, so no undo may be written.
+///
+/// SQLite also repeats, outside any transaction, a rollback whose sync was busy. That must fail with
+/// an I/O error, or an exclusive connection would never read the version again.
 unsafe fn is_recovering(file: *mut sqlite3_file) -> bool {
     // SAFETY: see the top.
     unsafe {
-        (*file.cast::<File>()).guarded.state().is_some_and(Connection::is_doomed)
+        !mem::take(&mut (*file.cast::<File>()).is_failure_unheeded)
+            && (*file.cast::<File>()).guarded.state().is_some_and(Connection::is_doomed)
             && schema(file).is_some_and(|schema| !schema.is_being_written())
     }
+}
+
+/// A failure must not mean "did not happen" once a file has carried out its part of the commit.
+fn explain(schema: Option<&Schema>, failure: Failure) -> Failure {
+    let is_late = schema.is_some_and(Schema::is_committing_after_wal);
+    if is_late { failure.after_others() } else { failure }
+}
+
+/// Commits a file that has been synced under a super-journal.
+///
+/// # Safety
+///
+/// `file` is a tenant's that is open, and its connection is committing on this thread.
+pub unsafe fn commit(file: *mut sqlite3_file) -> c_int {
+    // SAFETY: as above.
+    unsafe { with(file, SQLITE_IOERR_FSYNC, |it| it.commit_prepared().map(ok)) }
+}
+
+/// Whether this is a tenant's file, and not that of another VFS.
+pub fn is_tenant(file: &sqlite3_file) -> bool {
+    file.pMethods == &raw const METHODS
 }
 
 fn ok((): ()) -> c_int {
@@ -100,6 +130,7 @@ fn lock_of(level: c_int) -> Lock {
 unsafe extern "C" fn close(file: *mut sqlite3_file) -> c_int {
     // SAFETY: see the top. Nothing uses the file after this, so its contents are ours to drop.
     shield(SQLITE_IOERR_CLOSE, || unsafe {
+        super_journal::withdraw(file);
         let code = with(file, SQLITE_IOERR_CLOSE, |connection| connection.close().map(ok));
         file.cast::<File>().drop_in_place();
         code
@@ -134,8 +165,19 @@ unsafe extern "C" fn write(
         if is_recovering(file) {
             return SQLITE_OK;
         }
-        let data = slice::from_raw_parts(data.cast(), length as usize);
-        with(file, SQLITE_IOERR_WRITE, |connection| connection.write(offset as u64, data).map(ok))
+        let bytes = || slice::from_raw_parts(data.cast(), length as usize);
+        // A restore or a pragma may set these flags. They are cleared in SQLite's own copy of the
+        // page, which is on its heap, because in exclusive mode it would never read that again.
+        if offset == 0 && is_in_wal_mode(bytes()) {
+            data.cast::<u8>().cast_mut().add(WAL_FLAGS.start).write_bytes(1, WAL_FLAGS.len());
+        }
+        let schema = schema(file);
+        with(file, SQLITE_IOERR_WRITE, |connection| {
+            connection
+                .write(offset as u64, bytes())
+                .map(ok)
+                .map_err(|it| explain(schema.as_ref(), it))
+        })
     }
 }
 
@@ -171,7 +213,28 @@ unsafe extern "C" fn file_size(file: *mut sqlite3_file, bytes: *mut sqlite3_int6
 
 unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the top.
-    unsafe { with(file, SQLITE_IOERR_LOCK, |connection| connection.lock(lock_of(level)).map(ok)) }
+    unsafe {
+        // A commit asks for this level in every database before it syncs any.
+        let is_last_chance = level == SQLITE_LOCK_EXCLUSIVE
+            && schema(file).is_some_and(|schema| schema.is_committing_after_wal());
+        let mut is_overtaken = false;
+        let code = with(file, SQLITE_IOERR_LOCK, |connection| {
+            let mut outcome = connection.lock(lock_of(level));
+            if is_last_chance {
+                outcome = outcome.and_then(|()| connection.renew_lock());
+            }
+            is_overtaken = outcome == Err(Failure::Overtaken);
+            outcome.map(ok)
+        });
+        // Only a commit that fails makes an exclusive connection drop its cache and move on.
+        if is_overtaken && schema(file).is_some_and(|schema| schema.is_exclusive()) {
+            return with(file, SQLITE_IOERR_LOCK, |connection| {
+                connection.put_off_lock();
+                Ok(SQLITE_OK)
+            });
+        }
+        code
+    }
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
@@ -200,7 +263,7 @@ unsafe extern "C" fn file_control(
     shield(SQLITE_IOERR, || unsafe {
         match op {
             SQLITE_FCNTL_SYNC if is_recovering(file) => SQLITE_OK,
-            SQLITE_FCNTL_SYNC => on_sync(file, !argument.is_null()),
+            SQLITE_FCNTL_SYNC => on_sync(file, argument.cast()),
             SQLITE_FCNTL_COMMIT_PHASETWO => {
                 with(file, SQLITE_IOERR_FSYNC, |it| it.end_commit().map(ok))
             }
@@ -214,13 +277,23 @@ unsafe extern "C" fn file_control(
     })
 }
 
-unsafe fn on_sync(file: *mut sqlite3_file, has_super_journal: bool) -> c_int {
-    // SAFETY: see the top.
+unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_int {
+    // SAFETY: see the top. The super-journal's name is null or a C string.
     unsafe {
+        super_journal::withdraw(file);
         let Some(schema) = schema(file) else { return SQLITE_IOERR_FSYNC };
-        let turn = if has_super_journal { Turn::UnderSuperJournal } else { schema.turn() };
+        let turn = if super_journal.is_null() { schema.turn() } else { Turn::UnderSuperJournal };
         let has_journal = schema.has_journal();
-        with(file, SQLITE_IOERR_FSYNC, |it| it.sync(turn, has_journal).map(ok))
+        let code = with(file, SQLITE_IOERR_FSYNC, |connection| {
+            connection.sync(turn, has_journal).map_err(|it| explain(Some(&schema), it))?;
+            if turn == Turn::UnderSuperJournal {
+                super_journal::enlist(file, schema.main_vfs(), CStr::from_ptr(super_journal))?;
+            }
+            Ok(SQLITE_OK)
+        });
+        (*file.cast::<File>()).is_failure_unheeded =
+            !matches!(code, SQLITE_OK | SQLITE_IOERR_FSYNC | SQLITE_FULL);
+        code
     }
 }
 

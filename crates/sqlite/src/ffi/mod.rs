@@ -1,9 +1,9 @@
 //! The boundary with SQLite, and all the unsafe code: this file registers the VFS and opens files,
 //! `file` has the methods of an open database, `schema` asks SQLite about the connection that uses
-//! it, and `guard` keeps panics on this side.
+//! it, `super_journal` joins a commit of several plain files, and `guard` keeps panics on this side.
 //!
 //! Only a main database is a tenant. SQLite keeps its journal in memory, and whatever else it opens
-//! is a nameless temporary file of the default VFS. So no name ever exists, or needs deleting.
+//! is a nameless temporary file of the default VFS. So no name of ours exists, or needs deleting.
 #![allow(unsafe_code)]
 
 mod file;
@@ -11,6 +11,7 @@ mod guard;
 mod host;
 mod pragma;
 mod schema;
+mod super_journal;
 
 use std::env;
 use std::ffi::{CStr, c_char, c_int};
@@ -101,14 +102,16 @@ unsafe extern "C" fn open(
     // name of a main database is one that the URI functions accept.
     guard::shield(SQLITE_CANTOPEN, || unsafe {
         (*file).pMethods = null();
-        // Either would promise a recovery that a temporary file cannot give.
-        if flags & (SQLITE_OPEN_WAL | SQLITE_OPEN_SUPER_JOURNAL) != 0 {
+        // Either would promise a recovery that a temporary file cannot give. But a rollback only
+        // reads the super-journal to tidy it up, which the plain files do too, so it gets an empty one.
+        let is_super_journal = flags & SQLITE_OPEN_SUPER_JOURNAL != 0;
+        if flags & SQLITE_OPEN_WAL != 0 || is_super_journal && flags & SQLITE_OPEN_CREATE != 0 {
             return SQLITE_CANTOPEN;
         }
         if name.is_null() || flags & SQLITE_OPEN_MAIN_DB == 0 {
             let default = (*vfs.cast::<Vfs>()).default;
-            let kind =
-                if flags & SQLITE_OPEN_MAIN_JOURNAL == 0 { flags } else { TEMPORARY_JOURNAL };
+            let is_journal = is_super_journal || flags & SQLITE_OPEN_MAIN_JOURNAL != 0;
+            let kind = if is_journal { TEMPORARY_JOURNAL } else { flags };
             let open = (*default).xOpen;
             return open
                 .map_or(SQLITE_CANTOPEN, |open| open(default, null(), file, kind, out_flags));
@@ -154,14 +157,19 @@ unsafe extern "C" fn delete(_: *mut sqlite3_vfs, _: *const c_char, _: c_int) -> 
     SQLITE_OK
 }
 
+/// The only path that SQLite looks for is a super-journal's, which it has read from a tenant's
+/// journal. It plays that back only if the file exists, and no such journal outlives a commit.
 unsafe extern "C" fn access(
     _: *mut sqlite3_vfs,
-    _: *const c_char,
-    _: c_int,
+    name: *const c_char,
+    question: c_int,
     exists: *mut c_int,
 ) -> c_int {
-    // SAFETY: SQLite passes a place for the answer.
-    unsafe { *exists = 0 };
+    // SAFETY: `name` is a C string, and SQLite passes a place for the answer.
+    unsafe {
+        let is_path = CStr::from_ptr(name).to_bytes().contains(&b'/');
+        *exists = (question == SQLITE_ACCESS_EXISTS && is_path).into();
+    }
     SQLITE_OK
 }
 

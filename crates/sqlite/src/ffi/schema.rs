@@ -9,8 +9,9 @@ use std::sync::OnceLock;
 
 use libsqlite3_sys::*;
 
-use super::host;
+use super::{file, host};
 use crate::connection::Turn;
+use crate::layout::{WAL_FLAGS, is_in_wal_mode};
 
 const FIRST_VERSION_WITH_NAMES: c_int = 3_039_000;
 
@@ -87,6 +88,22 @@ impl Schema {
         }
     }
 
+    /// Whether a commit is under way that has written a file in WAL mode before this database. Such
+    /// a file commits at its sync, for good. Without a name, none is assumed.
+    pub fn is_committing_after_wal(&self) -> bool {
+        // SQLite has left the transaction by the time that it commits it.
+        self.is_between_transactions()
+            && self.name().is_some_and(|own| {
+                let mut earlier = self.names().take_while(|&name| name != own);
+                earlier.any(|name| self.is_written(name) && self.is_in_wal_mode(name))
+            })
+    }
+
+    /// The VFS that makes and deletes the connection's super-journals.
+    pub fn main_vfs(&self) -> *mut sqlite3_vfs {
+        self.pointer(c"main".as_ptr(), SQLITE_FCNTL_VFS_POINTER)
+    }
+
     /// Whether the open transaction has a journal, as is assumed without a name.
     pub fn has_journal(&self) -> bool {
         let Some(name) = self.name() else { return true };
@@ -103,6 +120,12 @@ impl Schema {
             return Ok(None);
         };
         self.run(&format!("PRAGMA \"{}\".{pragma}", name.replace('"', "\"\"")))
+    }
+
+    /// Whether the locking mode is `EXCLUSIVE`, which is not assumed without a name. This pragma
+    /// touches no database. As for [`Schema::run_pragma`], nothing of the file may be borrowed.
+    pub fn is_exclusive(&self) -> bool {
+        self.run_pragma("locking_mode").is_ok_and(|mode| mode.as_deref() == Some("exclusive"))
     }
 
     /// Has SQLite read the schemas of all the connection's databases, unless it has already. As
@@ -151,10 +174,31 @@ impl Schema {
         unsafe { (self.routines.txn_state)(self.handle, name) == SQLITE_TXN_WRITE }
     }
 
+    /// Asking SQLite would take a statement, which cannot run within a commit.
+    fn is_in_wal_mode(&self, name: Text) -> bool {
+        let (file, mut header) =
+            (self.file_of(name, SQLITE_FCNTL_FILE_POINTER), [0; WAL_FLAGS.end]);
+        // SAFETY: it is null or the pager's own, which has methods while it is open.
+        unsafe {
+            let plain = file.as_ref().filter(|file| !file::is_tenant(file));
+            let Some(read) = plain.and_then(|file| file.pMethods.as_ref()?.xRead) else {
+                return false;
+            };
+            match read(file, header.as_mut_ptr().cast(), header.len() as c_int, 0) {
+                SQLITE_OK | SQLITE_IOERR_SHORT_READ => is_in_wal_mode(&header),
+                _ => true,
+            }
+        }
+    }
+
     fn file_of(&self, name: Text, which: c_int) -> *mut sqlite3_file {
-        let mut file: *mut sqlite3_file = null_mut();
-        // SAFETY: see `new`. SQLite answers both operations itself, with one pointer.
-        unsafe { (self.routines.file_control)(self.handle, name, which, (&raw mut file).cast()) };
-        file
+        self.pointer(name, which)
+    }
+
+    fn pointer<T>(&self, name: Text, which: c_int) -> *mut T {
+        let mut answer: *mut T = null_mut();
+        // SAFETY: see `new`. SQLite answers each of these operations itself, with one pointer.
+        unsafe { (self.routines.file_control)(self.handle, name, which, (&raw mut answer).cast()) };
+        answer
     }
 }

@@ -3,9 +3,10 @@
 use rustix::process::Signal;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
+use tokio::process::Command;
 
 use crate::rig::Rig;
-use crate::shell::{BUSY, Shell};
+use crate::shell::{BUSY, Shell, extension};
 
 const IO_ERROR: &str = "disk I/O error";
 const ORDERS: &str = "CREATE TABLE orders(id INTEGER PRIMARY KEY, item);";
@@ -116,17 +117,146 @@ async fn a_commit_that_sqlite_undoes_under_a_super_journal_leaves_the_tenant_sou
 }
 
 #[tokio::test]
-async fn a_schema_that_was_committed_and_undone_never_shares_its_version_with_a_later_one() {
+async fn a_commit_that_fails_in_a_later_file_under_a_super_journal_never_reaches_the_tenant() {
     let rig = Rig::for_sqlite(1).await;
-    let mut owner = shop(&rig, "shop", 8192).await;
-    let before = owner.number("PRAGMA tidewell_lsn;").await;
+    for (name, mode) in [("shared", "NORMAL"), ("alone", "EXCLUSIVE")] {
+        let before = shop(&rig, name, 8192).await.number("PRAGMA tidewell_lsn;").await;
+        let mut mover = rig.attach_to_file(name).await;
+        mover.ok(&format!("PRAGMA {name}.locking_mode={mode};")).await;
+        attach_full_file(&rig, &mut mover, name).await;
+        mover.ok("PRAGMA archive.secure_delete=OFF;").await;
+        let tables = format!("CREATE TABLE main.{name}(x); CREATE TABLE {name}.undone(x);");
+        mover.ok(&format!("BEGIN; {tables} {MOVE}")).await;
+        mover.fails("COMMIT;", "disk").await;
+        assert_eq!(rig.open(name).await.number("PRAGMA tidewell_lsn;").await / 100, before / 100);
+        // Nor does the next super-journal's deletion commit what was prepared for this one.
+        mover.ok(&format!("BEGIN; CREATE TABLE main.{name}(x); DROP TABLE filler; COMMIT;")).await;
+        assert_eq!(sound_orders(&rig, name).await, 2000);
+        mover.ok(&format!("BEGIN; DROP TABLE main.{name}; {MOVE} COMMIT;")).await;
+        assert_eq!(sound_orders(&rig, name).await, 1000);
+        assert_eq!(rig.local(name).await.number(COUNT).await, 1000);
+    }
+}
+
+/// A shell on a plain file, with two tenants and another file, and a transaction that wrote all.
+async fn write_two_files_and_two_tenants(rig: &Rig) -> Shell {
+    rig.open("archive").await.ok(ORDERS).await;
+    shop(rig, "shop", 8192).await;
     let mut mover = rig.attach_to_file("shop").await;
-    attach_full_file(&rig, &mut mover, "archive").await;
-    mover.ok(&format!("BEGIN; CREATE TABLE main.t(x); CREATE TABLE shop.undone(x); {MOVE}")).await;
-    mover.fails("COMMIT;", "disk").await;
-    let later = owner.number("CREATE TABLE later(x); PRAGMA schema_version;").await;
-    let mut seen = rig.open(&format!("shop?lsn={}", before + 100)).await;
-    assert!(seen.number("SELECT * FROM undone; PRAGMA schema_version;").await < later);
+    let other = rig.dir.path().join("other.db");
+    mover.ok(&format!("ATTACH '{}' AS other;", other.display())).await;
+    mover.ok("ATTACH 'file:archive?vfs=tidewell' AS archive;").await;
+    mover.ok("CREATE TABLE main.t(x); CREATE TABLE other.t(x);").await;
+    let notes = "INSERT INTO main.t VALUES (1); INSERT INTO other.t VALUES (1);";
+    mover.ok(&format!("BEGIN; {notes} {MOVE}")).await;
+    mover
+}
+
+async fn assert_files_are_rolled_back(rig: &Rig) {
+    for file in ["main.db", "other.db"] {
+        assert_eq!(rig.local(file).await.number("SELECT count(*) FROM t;").await, 0, "{file}");
+    }
+}
+
+#[tokio::test]
+async fn a_commit_that_is_too_large_for_a_later_tenant_under_a_super_journal_leaves_no_trace() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut mover = write_two_files_and_two_tenants(&rig).await;
+    let before = mover.number("PRAGMA shop.tidewell_lsn;").await;
+    let large = "INSERT INTO archive.orders VALUES (0, zeroblob(70000000));";
+    mover.ok(&format!("PRAGMA archive.cache_size=20000; {large}")).await;
+    mover.fails("COMMIT;", "full").await;
+    assert_eq!(rig.open("shop").await.number("PRAGMA tidewell_lsn;").await / 100, before / 100);
+    assert_files_are_rolled_back(&rig).await;
+}
+
+#[tokio::test]
+async fn a_tenant_that_is_overtaken_after_its_sync_fails_the_commit_under_a_super_journal() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut mover = write_two_files_and_two_tenants(&rig).await;
+    let hold = Hold { limit: Some(1), ..Hold::after(Method::Put, "indexes/") };
+    let hold = rig.store().hold(hold).await.unwrap();
+    mover.send("COMMIT;").await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    mover.process().pause();
+    rig.restart(Node::Server(0)).await;
+    rig.open("archive").await.ok(".timeout 120000\nCREATE TABLE rival(x);").await;
+    mover.process().signal(Signal::CONT);
+    let failure = mover.answer().await.unwrap_err();
+    assert!(failure.contains(IO_ERROR), "{failure}");
+    assert_eq!((sound_orders(&rig, "shop").await, sound_orders(&rig, "archive").await), (1000, 0));
+    assert_eq!(mover.number("SELECT count(*) FROM shop.orders;").await, 1000);
+    assert_files_are_rolled_back(&rig).await;
+}
+
+#[tokio::test]
+async fn a_tenant_whose_journal_names_a_super_journal_is_rolled_back_with_the_files() {
+    let rig = Rig::for_sqlite(1).await;
+    for (name, mode) in [("shared", "NORMAL"), ("alone", "EXCLUSIVE")] {
+        shop(&rig, name, 8192).await;
+        let mut mover = rig.attach_to_file(name).await;
+        mover.ok(&format!("PRAGMA journal_mode=DELETE; PRAGMA {name}.locking_mode={mode};")).await;
+        attach_full_file(&rig, &mut mover, name).await;
+        mover.ok(&format!("BEGIN; CREATE TABLE main.{name}(x); {MOVE}")).await;
+        mover.fails("COMMIT;", "disk").await;
+        rig.open(name).await.ok("BEGIN IMMEDIATE; ROLLBACK;").await;
+        let undone = "BEGIN; DELETE FROM orders WHERE id = 2; ROLLBACK;";
+        assert_eq!(mover.number(&format!("{undone} {COUNT}")).await, 2000, "{mode}");
+        assert_eq!(mover.number(&format!("DELETE FROM orders WHERE id = 1; {COUNT}")).await, 1999);
+        assert_eq!(sound_orders(&rig, name).await, 1999);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the commit was called full, and had happened in the tenant")]
+async fn a_commit_that_cannot_clear_a_files_journal_for_want_of_space_leaves_no_trace() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", include_str!("clears_no_journal.py")]).arg(extension());
+    python.current_dir(rig.dir.path()).env("TIDEWELL_URL", rig.cluster.url());
+    let output = python.output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let is_called_full = String::from_utf8_lossy(&output.stdout).contains("full");
+    let rows = rig.open("shop").await.number("SELECT count(*) FROM t;").await;
+    assert!(
+        !is_called_full || rows == 0,
+        "the commit was called full, and had happened in the tenant"
+    );
+}
+
+#[tokio::test]
+async fn a_commit_that_has_happened_in_a_file_in_wal_mode_is_called_neither_busy_nor_full() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut payer = rig.attach_to_file("shop").await;
+    payer.ok("PRAGMA main.journal_mode=WAL; CREATE TABLE paid(x); CREATE TABLE shop.t(x);").await;
+    let mut file = rig.local("main.db").await;
+    // Once SQLite has spilled its cache, it asks for no lock before it commits the file.
+    for (cache_pages, bytes, error, payments) in
+        [(20_000, 1, BUSY, 0), (1, 900_000, IO_ERROR, 1), (20_000, 70_000_000, IO_ERROR, 2)]
+    {
+        payer.ok(&format!("PRAGMA shop.cache_size={cache_pages};")).await;
+        let row = format!("INSERT INTO t VALUES (zeroblob({bytes}));");
+        payer.ok(&format!("BEGIN; INSERT INTO paid VALUES (1); {row}")).await;
+        if bytes < 70_000_000 {
+            overtake(&rig, &payer, "shop").await;
+        }
+        payer.fails("COMMIT;", error).await;
+        _ = payer.run("ROLLBACK;").await;
+        assert_eq!(file.number("SELECT count(*) FROM paid;").await, payments);
+        assert_eq!(payer.number("DROP TABLE IF EXISTS rival; SELECT count(*) FROM t;").await, 0);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "unable to open database file")]
+async fn a_transaction_can_write_two_plain_files_that_are_attached_to_a_tenant() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    for name in ["a", "b"] {
+        let path = rig.dir.path().join(name);
+        shell.ok(&format!("ATTACH 'file:{}?vfs=unix' AS {name};", path.display())).await;
+    }
+    shell.ok("BEGIN; CREATE TABLE a.t(x); CREATE TABLE b.t(x); COMMIT;").await;
 }
 
 #[tokio::test]

@@ -72,6 +72,30 @@ async fn an_exclusive_connection_that_was_overtaken_goes_on_from_the_others_comm
 }
 
 #[tokio::test]
+async fn an_exclusive_connection_that_has_only_read_goes_on_from_the_others_commit() {
+    let rig = Rig::for_sqlite(1).await;
+    let (mut first, mut other) = (rig.open("shop").await, rig.open("shop").await);
+    other.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
+    first.ok(&format!("PRAGMA locking_mode=EXCLUSIVE; {ROWS}")).await;
+    other.ok("INSERT INTO t VALUES (2);").await;
+    first.fails("INSERT INTO t VALUES (0);", "database is locked").await;
+    assert_eq!(first.ok(&format!("INSERT INTO t VALUES (3); {ROWS}")).await, "1 2 3");
+    assert_eq!(other.ok(ROWS).await, "1 2 3");
+}
+
+#[tokio::test]
+async fn an_exclusive_connection_goes_on_after_a_rollback_that_was_overtaken() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut first = rig.open("shop").await;
+    first.ok("PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=1;").await;
+    first.ok("CREATE TABLE t AS SELECT 1 AS x; CREATE TABLE u AS SELECT zeroblob(900000);").await;
+    // SQLite does not restore the free pages that it has used, so the rollback has some to commit.
+    first.ok("DROP TABLE u; BEGIN; INSERT INTO t VALUES (randomblob(800000));").await;
+    rig.open("shop").await.ok("INSERT INTO t VALUES (2);").await;
+    assert_eq!(first.ok(&format!("ROLLBACK; INSERT INTO t VALUES (3); {ROWS}")).await, "1 2 3");
+}
+
+#[tokio::test]
 async fn a_writer_whose_commit_has_expired_unheard_is_told_to_open_the_database_again() {
     let rig = Rig::for_sqlite(1).await;
     let mut sleeper = rig.open("shop").await;
@@ -84,4 +108,31 @@ async fn a_writer_whose_commit_has_expired_unheard_is_told_to_open_the_database_
     sleeper.fails(ROWS, "disk I/O error").await;
     let why = sleeper.ok("PRAGMA tidewell_error;").await;
     assert!(why.contains("open the database again"), "{why}");
+}
+
+#[tokio::test]
+async fn an_exclusive_connection_goes_on_after_restoring_a_file_in_wal_mode() {
+    let rig = Rig::for_sqlite(1).await;
+    rig.local("in").await.ok("PRAGMA journal_mode=WAL; CREATE TABLE t AS SELECT 1 AS x;").await;
+    let mut shell = rig.open("shop").await;
+    let dir = rig.dir.path().display();
+    shell.ok(&format!("PRAGMA locking_mode=EXCLUSIVE;\n.restore {dir}/in")).await;
+    assert_eq!(shell.ok(&format!("INSERT INTO t VALUES (2); {ROWS}")).await, "1 2");
+    assert_eq!(rig.open("shop").await.ok(ROWS).await, "1 2");
+}
+
+#[tokio::test]
+async fn an_exclusive_connection_goes_on_after_asking_for_wal_mode_in_all_its_databases() {
+    let rig = Rig::for_sqlite(1).await;
+    for mode in ["delete", "memory"] {
+        let name = format!("from_{mode}");
+        let mut shell = rig.attach_to_file(&name).await;
+        shell.ok(&format!("CREATE TABLE {name}.t AS SELECT 1 AS x;")).await;
+        shell.ok(&format!("PRAGMA journal_mode={mode}; PRAGMA locking_mode=EXCLUSIVE;")).await;
+        assert_eq!(shell.ok("PRAGMA journal_mode=WAL;").await, "wal");
+        let undone = "BEGIN; INSERT INTO t VALUES (zeroblob(9000000)); ROLLBACK;";
+        assert_eq!(shell.ok(&format!("{undone} INSERT INTO t VALUES (2); {ROWS}")).await, "1 2");
+        assert_eq!(rig.open(&name).await.ok(ROWS).await, "1 2");
+        shell.quit().await;
+    }
 }

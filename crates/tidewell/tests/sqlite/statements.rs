@@ -60,6 +60,17 @@ async fn a_plain_file_can_be_copied_in_and_out() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "attempt to write a readonly database")]
+async fn a_file_with_another_page_size_can_be_restored_over_a_database() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut local = rig.local("in").await;
+    local.ok(&format!("PRAGMA page_size=4096; {FILL}")).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok(&format!("CREATE TABLE old(x);\n.restore {}/in", rig.dir.path().display())).await;
+    assert_eq!(shell.checked_contents().await, local.checked_contents().await);
+}
+
+#[tokio::test]
 async fn a_small_transaction_is_one_position_and_far_less_than_a_page_of_log() {
     let rig = Rig::for_sqlite(1).await;
     let mut shell = rig.open("shop").await;

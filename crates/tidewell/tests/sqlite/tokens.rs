@@ -1,6 +1,7 @@
 //! Databases on a cluster with tokens and TLS.
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use tidewell_access::{Claims, Scope};
@@ -128,6 +129,42 @@ async fn the_environments_token_goes_only_to_the_environments_controllers() {
             shell.kill().await;
         }
     }
+}
+
+/// Whether an `ATTACH` that names `file` and a host of its own gets `token` sent there.
+async fn is_sent_to_a_stranger(mut shell: Shell, file: &Path, token: &str) -> bool {
+    let host = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let place = format!("url=http://{}&token_file={}", host.local_addr().unwrap(), file.display());
+    shell.ok(&format!(".load {}", extension().display())).await;
+    shell.send(&format!("ATTACH 'file:shop?vfs=tidewell&{place}' AS shop;")).await;
+    let mut caller = BufReader::new(host.accept().await.unwrap().0);
+    let mut head = String::new();
+    while caller.read_line(&mut head).await.unwrap() > 2 {}
+    head.contains(token)
+}
+
+#[tokio::test]
+async fn naming_the_environments_token_file_takes_its_token_to_no_other_host() {
+    let (rig, shop) = start().await;
+    issue(&rig, "token", Scope::Write(shop), AN_HOUR);
+    let (path, link) = (rig.dir.path().join("token"), rig.dir.path().join("link"));
+    std::os::unix::fs::symlink(&path, &link).unwrap();
+    let token = fs::read_to_string(&path).unwrap();
+    for name in [&path, &rig.dir.path().join("./token"), &link] {
+        let file = ("TIDEWELL_TOKEN_FILE", path.to_str().unwrap());
+        let shell = Shell::start_with(&[("TIDEWELL_URL", &rig.cluster.url()), file]);
+        assert!(!is_sent_to_a_stranger(shell, name, &token).await, "{name:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the token went to the host")]
+async fn a_statement_can_send_no_token_file_to_a_host_of_its_own() {
+    let (rig, shop) = start().await;
+    issue(&rig, "token", Scope::Write(shop), AN_HOUR);
+    let path = rig.dir.path().join("token");
+    let (shell, token) = (Shell::start(&rig.cluster.url()), fs::read_to_string(&path).unwrap());
+    assert!(!is_sent_to_a_stranger(shell, &path, &token).await, "the token went to the host");
 }
 
 #[tokio::test]

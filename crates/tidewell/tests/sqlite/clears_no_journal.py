@@ -1,0 +1,38 @@
+"""Commits to a file and a tenant, on a disk that has no room to overwrite the journal's header."""
+
+import ctypes
+import errno
+import sqlite3
+import sys
+from ctypes import CFUNCTYPE, c_char_p, c_int, c_int64, c_size_t, c_ssize_t, c_void_p
+
+SET_SYSTEM_CALL_OFFSET = 144  # in a sqlite3_vfs
+Write = CFUNCTYPE(c_ssize_t, c_int, c_void_p, c_size_t, c_int64, use_errno=True)
+real_write = Write(("pwrite64", ctypes.CDLL(None)))
+
+
+@Write
+def write(file, data, length, offset):
+    if offset == 0 and ctypes.string_at(data, length) == bytes(28):
+        ctypes.set_errno(errno.ENOSPC)
+        return -1
+    return real_write(file, data, length, offset)
+
+
+connection = sqlite3.connect("file:main.db", uri=True, isolation_level=None)
+connection.enable_load_extension(True)
+connection.load_extension(sys.argv[1])
+connection.executescript("""
+    ATTACH 'file:shop?vfs=tidewell' AS shop; CREATE TABLE shop.t(x); CREATE TABLE main.u(x);
+    PRAGMA main.journal_mode=PERSIST; BEGIN; INSERT INTO t VALUES (1); INSERT INTO u VALUES (1);""")
+
+vfs = CFUNCTYPE(c_void_p, c_char_p)(("sqlite3_vfs_find", ctypes.CDLL("libsqlite3.so.0")))(b"unix")
+address = c_void_p.from_address(vfs + SET_SYSTEM_CALL_OFFSET).value
+set_system_call = CFUNCTYPE(c_int, c_void_p, c_char_p, Write)(address)
+for name in b"pwrite", b"pwrite64":
+    set_system_call(vfs, name, write)
+try:
+    connection.execute("COMMIT")
+except sqlite3.Error as error:
+    print(error)
+connection.close()
