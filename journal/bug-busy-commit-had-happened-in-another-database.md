@@ -18,14 +18,15 @@ a super-journal.
 A plain file in WAL mode commits at its own sync. A tenant that comes after one therefore renews its lock when SQLite asks for
 the exclusive locks, before any sync, and turns every later failure into an I/O error.
 
-One case is still open. In the second phase SQLite overwrites the header of a plain file's journal, if it keeps that journal
-(`journal_mode=PERSIST`, or exclusive mode). A copy-on-write file system can be too full for that, and SQLite then says "full"
-after a tenant has committed. It calls no VFS at a later moment at which an error would be heard.
+In the second phase SQLite overwrites the header of a plain file's journal, if it keeps that journal (`journal_mode=PERSIST`,
+or exclusive mode). A copy-on-write file system can be too full for that. So beside a plain file, even the last tenant commits in
+the second phase. One case is still open: if the file comes after the tenant, SQLite says "full" when the tenant has committed. It
+calls the tenant's VFS at no later moment.
 
 ## The test
 
 `attached::a_busy_commit_has_happened_in_no_tenant…`, `a_commit_that_is_too_large_for_one_tenant…` and
-`a_commit_that_has_happened_in…`, in `crates/tidewell/tests/sqlite`. `a_commit_that_cannot_clear_a_files_journal…` shows
+`a_commit_that_has_happened_in…`, in `crates/tidewell/tests/sqlite`. `a_commit_that_cannot_clear_a_later_files_journal…` shows
 the open case, and is expected to fail.
 
 ## What it cost

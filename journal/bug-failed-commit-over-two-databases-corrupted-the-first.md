@@ -14,8 +14,8 @@ short, and extended it by writing zeros over its last page.
 
 ## The fix
 
-The extension asks SQLite which databases the transaction has written (`Turn` in `connection.rs`). The last of them
-commits at its sync, as a single database does. An earlier tenant only renews its lock there, and commits in the second
+The extension asks SQLite which databases the transaction has written (`Turn` in `connection.rs`). If all are tenants,
+the last commits at its sync, as a single database does. Every other tenant only renews its lock there, and commits in the second
 phase, after every sync has succeeded. A tenant that has committed refuses to be undone.
 
 If the transaction also writes two plain files with rollback journals, SQLite uses a super-journal, and ignores errors in
@@ -29,7 +29,7 @@ its lock at its sync, and commits just before the deletion (`ffi/super_journal.r
 
 ## What it cost
 
-One more round trip for each tenant of a transaction but the last. A temporary table that the transaction wrote, and the
+One more round trip for each tenant of a transaction, except the last if all its databases are tenants. A temporary table that the transaction wrote, and the
 scratch database of `VACUUM`, count as later databases. Before 3.39 SQLite cannot list a connection's databases, so
 there every commit pays it.
 

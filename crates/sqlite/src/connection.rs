@@ -46,7 +46,8 @@ pub enum Lock {
 pub enum Turn {
     /// No other database was written. It commits at its sync.
     Only,
-    /// It commits at its sync, and refuses to undo that if another then fails.
+    /// The last of several tenants, and no file. It commits at its sync, and refuses to undo that
+    /// if another then fails.
     Last,
     /// It makes sure of its lock at its sync, and commits at the end.
     Earlier,

@@ -83,8 +83,9 @@ impl Schema {
         let written = || self.names().filter(|&name| name == own || self.is_written(name));
         match (written().next() == Some(own), written().last() == Some(own)) {
             (true, true) => Turn::Only,
-            (false, true) => Turn::Last,
-            (_, false) => Turn::Earlier,
+            // A plain file can still be full as its commit ends, which is before this one's does.
+            (false, true) if written().all(|name| self.is_tenant(name)) => Turn::Last,
+            _ => Turn::Earlier,
         }
     }
 
@@ -172,6 +173,12 @@ impl Schema {
     fn is_written(&self, name: Text) -> bool {
         // SAFETY: see `new`.
         unsafe { (self.routines.txn_state)(self.handle, name) == SQLITE_TXN_WRITE }
+    }
+
+    fn is_tenant(&self, name: Text) -> bool {
+        // SAFETY: it is null or the pager's own.
+        unsafe { self.file_of(name, SQLITE_FCNTL_FILE_POINTER).as_ref() }
+            .is_some_and(file::is_tenant)
     }
 
     /// Asking SQLite would take a statement, which cannot run within a commit.

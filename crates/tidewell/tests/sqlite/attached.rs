@@ -207,21 +207,29 @@ async fn a_tenant_whose_journal_names_a_super_journal_is_rolled_back_with_the_fi
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "the commit was called full, and had happened in the tenant")]
-async fn a_commit_that_cannot_clear_a_files_journal_for_want_of_space_leaves_no_trace() {
+/// Commits to a tenant and a file, in the given order, and cannot clear the file's journal.
+async fn commit_without_clearing_the_journal(main: &str, attached: &str) {
     let rig = Rig::for_sqlite(1).await;
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", include_str!("clears_no_journal.py")]).arg(extension());
+    python.args([main, attached]);
     python.current_dir(rig.dir.path()).env("TIDEWELL_URL", rig.cluster.url());
     let output = python.output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
-    let is_called_full = String::from_utf8_lossy(&output.stdout).contains("full");
+    assert_eq!(output.stdout, b"database or disk is full\n");
     let rows = rig.open("shop").await.number("SELECT count(*) FROM t;").await;
-    assert!(
-        !is_called_full || rows == 0,
-        "the commit was called full, and had happened in the tenant"
-    );
+    assert_eq!(rows, 0, "the commit was called full, and had happened in the tenant");
+}
+
+#[tokio::test]
+async fn a_commit_that_cannot_clear_an_earlier_files_journal_leaves_no_trace_in_the_tenant() {
+    commit_without_clearing_the_journal("file:file.db?vfs=unix", "file:shop?vfs=tidewell").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the commit was called full, and had happened in the tenant")]
+async fn a_commit_that_cannot_clear_a_later_files_journal_leaves_no_trace_in_the_tenant() {
+    commit_without_clearing_the_journal("file:shop?vfs=tidewell", "file:file.db?vfs=unix").await;
 }
 
 #[tokio::test]

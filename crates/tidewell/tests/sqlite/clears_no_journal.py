@@ -19,12 +19,15 @@ def write(file, data, length, offset):
     return real_write(file, data, length, offset)
 
 
-connection = sqlite3.connect("file:main.db", uri=True, isolation_level=None)
-connection.enable_load_extension(True)
-connection.load_extension(sys.argv[1])
-connection.executescript("""
-    ATTACH 'file:shop?vfs=tidewell' AS shop; CREATE TABLE shop.t(x); CREATE TABLE main.u(x);
-    PRAGMA main.journal_mode=PERSIST; BEGIN; INSERT INTO t VALUES (1); INSERT INTO u VALUES (1);""")
+extension, main, attached = sys.argv[1:]
+loader = sqlite3.connect(":memory:")
+loader.enable_load_extension(True)
+loader.load_extension(extension)
+connection = sqlite3.connect(main, uri=True, isolation_level=None)
+connection.executescript(f"""
+    ATTACH '{attached}' AS other; CREATE TABLE main.t(x); CREATE TABLE other.t(x);
+    PRAGMA main.journal_mode=PERSIST; PRAGMA other.journal_mode=PERSIST;
+    BEGIN; INSERT INTO main.t VALUES (1); INSERT INTO other.t VALUES (1);""")
 
 vfs = CFUNCTYPE(c_void_p, c_char_p)(("sqlite3_vfs_find", ctypes.CDLL("libsqlite3.so.0")))(b"unix")
 address = c_void_p.from_address(vfs + SET_SYSTEM_CALL_OFFSET).value
