@@ -29,3 +29,15 @@ server, and have it ignore its lease.
 
 A failover, a restart and the reuse of a name take 2.1 s longer. Reads stop if a server reaches neither the store nor the leader that it has
 registered with. There are two new internal calls, and no format changes. [The design's page](serving-lease.md#what-it-costs) has the whole list.
+
+## Attempts to break it
+
+An independent review asked every server directly, over HTTP, through pauses, restarts, cut links, a second process on a copied directory, and lost and
+restored records, with a lone controller and with etcd. No lower generation answered, though thousands of such answers came with the lease turned off. Rolling
+restarts, also from a build before leases, an outage of the store and the loss of the controller failed no read.
+
+It found one answer outside the lease. A server whose attach had found the index damaged went on answering `corrupt`, which is final, for up to
+30 s after the index had been repaired and another server had the tenant. That refusal now needs a read of the index, sent at most 2 s before, that
+shows no later generation (`an_attach_that_found_damage…` in `tenant/tests/tenant/leases.rs`). It costs a GET every 2 s while such a tenant is asked for, and
+the refusal is `unavailable` while the store is out. The review also found that [an index which is set back](serving-lease.md#what-it-assumes) can give a
+replaced owner a lease, which remains so. And `an_idle_writer_resends…` had come to be helped by the detach, so its old owner is now untold again.

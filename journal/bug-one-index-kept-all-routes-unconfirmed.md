@@ -23,3 +23,8 @@ A check that fails goes to the back of the queue.
 ## What the fix cost
 
 The heartbeat has a new field. One without it confirms nothing until its server is sure of all, as before.
+
+## Attempts to break it
+
+An independent review repeated the case on real processes, and followed the list of unchecked tenants through attaches that are under way and losses that
+have yet to be reported. It found no route that is confirmed too early or never.

@@ -50,7 +50,11 @@ These follow from the constants. The benchmarks have not been run again.
 
 Clocks run at the same rate within 5%. A machine that is suspended with its clock can outlive its lease, and so can a leader.
 A lone controller is stopped before another replaces it. A restored etcd has a lower revision than the one that was lost, or
-holds the key of a leader, whose lease then has to run out.
+holds the key of a leader, whose lease then has to run out. Nobody deletes that key or revokes its lease by hand.
+
+No index is set back to a version that names a replaced owner which has yet to learn of its replacement. That owner then sees exactly
+what it would see if it had never been replaced and no controller led, in which case it has to serve. So no rule on its side can tell the
+two apart. `an_index_that_is_set_back…` in `tenant/tests/tenant/leases.rs` shows the case, and is expected to fail.
 
 Durability depends on none of this, and the rules on generations remain for servers and for clients.
 

@@ -113,6 +113,9 @@ struct Slot {
     /// A request is waiting, so the attach should not wait behind those that have none.
     wanted: Notify,
     ended: CancellationToken,
+    /// For an attach that found damage: from when it is last known to have had no successor.
+    /// `None` once it has one.
+    unreplaced_at: tokio::sync::Mutex<Option<Instant>>,
 }
 
 /// With a fixed hash, the order of tenants is the same in every run of a simulation.
@@ -191,7 +194,8 @@ impl Host {
             _ => {
                 let (outcome, wanted) = (SetOnce::new(), Notify::new());
                 let ended = self.stopped.child_token();
-                let slot = Arc::new(Slot { generation, outcome, wanted, ended });
+                let unreplaced_at = Some(Instant::now()).into();
+                let slot = Arc::new(Slot { generation, outcome, wanted, ended, unreplaced_at });
                 slots.insert(name.clone(), slot.clone()).inspect(|older| self.end(&name, older));
                 let life = self.clone().occupy(name, slot.clone(), expect, Box::pin(leave));
                 self.context.background.spawn(life);
@@ -259,9 +263,14 @@ impl Host {
         let not_here = || Error::moved(format!("this server does not have {name}"));
         let slot = self.slots().get(name).cloned().ok_or_else(not_here)?;
         slot.wanted.notify_one();
+        let began = Instant::now();
         let attaching = |_| Error::unavailable(format!("{name} is still being attached"));
         match timeout(wait, slot.outcome.wait()).await.map_err(attaching)? {
             Ok(tenant) => Ok(tenant.clone()),
+            Err(AttachFailure::Failed(damage)) if !damage.code.is_retryable() => {
+                self.check_unreplaced(name, &slot, began, wait).await?;
+                Err(damage.clone())
+            }
             Err(AttachFailure::Failed(error)) => Err(error.clone()),
             Err(_) => Err(not_here()),
         }

@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tidewell_types::{Generation, Incarnation, TenantName};
+use tidewell_remote::identify;
+use tidewell_types::{Error, Generation, Incarnation, SERVING_LEASE, TenantName};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{AttachFailure, Host, Slot};
+use crate::state::lease::SHORTEST_RENEWAL_WAIT;
 use crate::tenant::Tenant;
 
 const CONFIRM_RETRY: Duration = Duration::from_millis(100);
@@ -82,6 +84,36 @@ impl Host {
     /// The name's last attachment here that has opened and ended, unless that has been taken already.
     pub fn take_ended(&self, name: &TenantName) -> Option<(Incarnation, Generation)> {
         self.ended.lock().remove(name)
+    }
+
+    /// The serving lease of an attach that found damage. Its refusal is final, and would be untrue
+    /// once the index has been repaired and another generation serves the tenant.
+    pub(super) async fn check_unreplaced(
+        &self,
+        name: &TenantName,
+        slot: &Slot,
+        arrived: Instant,
+        wait: Duration,
+    ) -> Result<(), Error> {
+        let is_unreplaced = async {
+            let mut unreplaced_at = slot.unreplaced_at.lock().await;
+            if unreplaced_at.is_some_and(|at| at + SERVING_LEASE <= arrived) {
+                let sent = Instant::now();
+                *unreplaced_at = match identify(&self.context.store, name).await {
+                    Ok(stored) => (stored.generation <= slot.generation).then_some(sent),
+                    // Only a later attachment can have written a later format.
+                    Err(unreadable) => unreadable.is_damage().then_some(sent),
+                };
+            }
+            unreplaced_at.is_some()
+        };
+        match timeout_at(arrived + wait.max(SHORTEST_RENEWAL_WAIT), is_unreplaced).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Error::moved(format!("{name} has a later generation"))),
+            Err(_) => Err(Error::unavailable(format!(
+                "the store does not say whether {name} is still damaged"
+            ))),
+        }
     }
 
     /// Ends a slot's attachment, and remembers it if it had opened.

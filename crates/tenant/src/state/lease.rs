@@ -28,7 +28,7 @@ use crate::state::attachment::Attachment;
 /// that this happens only when several in a row are missing.
 const RENEWAL_MARGIN: Duration = Duration::from_millis(700);
 /// A request may wait this long for a read of the index, even if it asked not to wait for log.
-const SHORTEST_RENEWAL_WAIT: Duration = Duration::from_secs(1);
+pub const SHORTEST_RENEWAL_WAIT: Duration = Duration::from_secs(1);
 const RENEWAL_RETRY: Duration = Duration::from_millis(100);
 
 /// When a request to the store was about to be sent.

@@ -196,3 +196,46 @@ fn indexes_that_the_store_does_not_answer_for_leave_no_other_tenant_unchecked() 
         );
     });
 }
+
+#[test]
+fn an_attach_that_found_damage_calls_the_tenant_corrupt_only_while_it_has_no_successor() {
+    simulate(async {
+        let first = Server::new(Setup::manual());
+        let (second, third) = (first.neighbour(), first.neighbour());
+        let Checked { tenant, .. } = Checked::create(&first, "a").await;
+        let (name, existing) = (name(&tenant), Expect::Existing(Incarnation(1)));
+        let find = async || refusal(second.host.find(name, None, None, SECOND).await.map(drop));
+        let sound = first.bucket.object("indexes/a").unwrap();
+        first.bucket.plant("indexes/a", vec![7; 500]);
+        assert!(second.host.attach(name.clone(), Generation(2), existing).await.is_err());
+        sleep(2 * SERVING_LEASE).await;
+        assert_eq!(find().await, ErrorCode::Corrupt);
+        second.bucket.take_log();
+        assert_eq!(find().await, ErrorCode::Corrupt);
+        assert_eq!(second.bucket.take_log(), [], "one check serves for a lease's time");
+
+        // The index is repaired and the tenant is moved, and nobody tells the second server.
+        first.bucket.plant("indexes/a", sound);
+        let successor = third.host.attach(name.clone(), Generation(3), existing).await.unwrap();
+        ask(&successor).await.unwrap();
+        second.bucket.set_down(true);
+        assert_eq!(find().await, ErrorCode::Unavailable);
+        second.bucket.set_down(false);
+        assert_eq!(find().await, ErrorCode::Moved);
+    });
+}
+
+/// The former owner sees exactly what it would see if it had never been replaced and no controller led.
+#[test]
+#[should_panic(expected = "the replaced owner answers beside its successor")]
+fn an_index_that_is_set_back_gives_a_replaced_owner_no_lease() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let (next, old) = (server.neighbour(), Checked::create(&server, "a").await);
+        let earlier = server.bucket.object("indexes/a").unwrap();
+        let new = old.successor(&next).await;
+        ask(&new.tenant).await.unwrap();
+        server.bucket.plant("indexes/a", earlier);
+        assert!(ask(&old.tenant).await.is_err(), "the replaced owner answers beside its successor");
+    });
+}

@@ -103,7 +103,7 @@ async fn log_becomes_durable_without_being_asked() {
 
 #[tokio::test]
 async fn an_idle_writer_resends_by_itself_after_a_crash_and_a_move() {
-    let rig = Rig::start(2).await;
+    let rig = Rig::start_with_stale_owner(2).await;
     let mut shop = rig.create("shop", 0).await;
     // Its own client, so that only what the writer finds out by itself can help it.
     let tenant = rig.new_client().tenant(shop.tenant.name());
