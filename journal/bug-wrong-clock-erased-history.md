@@ -44,5 +44,24 @@ believed. The test that a stamp from the future always gives way asserted the fa
 ## What it cost
 
 History is kept longer: by up to a day after each attach, and by the size of a step after the clock is corrected forwards or
-a machine wakes. A tenant that never stays attached that long expires nothing by time. Stamps that an earlier process left in
+a machine wakes. A tenant that never stays attached for an hour expires nothing by time. Stamps that an earlier process left in
 the future stall retention and `lsn-at` until an operator drops them.
+
+## Attempts to break it
+
+An independent review found two gaps in a new owner's wait, and both are closed. A commit and a restart cut the day to an hour, because the
+next owner saw no gap after the last stamp. It now doubts the recent gaps between stamps too (`commits_and_restarts_do_not_shorten…`). And a
+machine that ran for eight hours a day expired nothing, ever. After an hour an owner now judges by the time before the gaps
+(`history_expires_on_a_machine_that_runs_for_eight_hours_a_day`).
+
+Ninety days on real processes, with restarts and moves, expired nothing early. So did a `Date` that was missing or years off, with days passing on
+the monotonic clock too. A run that lets days pass by stepping only the wall clocks sees nothing expire, as intended.
+
+What remains has tests that are expected to fail, in `remote/tests/remote/retention/known_issues.rs`:
+
+- **Both clocks are ahead at a start, and for over a day.** A process cannot tell that from a long time without an owner. Retention could be made
+  safe by counting only time that owners have measured, and storing that count. That needs a new format, and has not been done. The same count
+  would let history expire when no attachment lasts an hour.
+- **Both clocks are behind at a start.** Every input is that of a right clock at an earlier time, so no server can give `lsn-at` the true one.
+- **Both clocks are ahead at a start, and are then put right.** Every input is that of right clocks that then go wrong, so one of the two cases must
+  get a wrong time. This one gets a position that is too early, since a position that is too late also expires history.

@@ -27,3 +27,8 @@ The emulator now sets `Date` itself, because the one that its HTTP library cache
 
 With a store whose `Date` is always more than 15 minutes off, nothing is dated and nothing expires by time. While the clocks
 disagree, an idle tenant with an undated commit reads its index once a minute.
+
+## Attempts to break it
+
+An independent review repeated both cases on real processes, and tried a `Date` that was missing, of 1970, of 9999 and ten years off either way. `lsn-at`
+was right afterwards each time.

@@ -91,7 +91,7 @@ pub async fn attach(
     let tenure = attach
         .tenure
         .lock()
-        .map_or_else(|| Tenure::begin(store, root.head.timeline.last_seconds()), Tenure::renewed);
+        .map_or_else(|| Tenure::begin(store, &root.head.timeline), Tenure::renewed);
     loop {
         match key.load(root.clone(), Tries::ForEver).await {
             Ok(index) => return Ok(Committer::new(store.clone(), index, version, tenure)),
@@ -219,9 +219,10 @@ impl Attach<'_> {
             (Decoded::Live(root), _) => {
                 let sequence = root.head.sequence.wrapping_add(1);
                 let mut head = Head { generation, nonce, sequence, ..root.head };
-                let tenure = Tenure::begin(key.store, head.timeline.last_seconds());
+                let tenure = Tenure::begin(key.store, &head.timeline);
                 let (now, durable) = (tenure.stamp_time(key.store), head.durable().lsn);
-                head.timeline.inherit(now, root.modified_seconds, durable);
+                let modified = root.modified_seconds.map(|at| key.store.corrected_for_lag(at));
+                head.timeline.inherit(now, modified, durable);
                 *self.tenure.lock() = Some(tenure);
                 Ok(Step::Propose(Root { head, ..root }))
             }

@@ -8,7 +8,7 @@
 //! - A step of both is believed only once it has lasted as long as it is large. Until then the time
 //!   may be that from before the step, or that from after it.
 //! - A process cannot see a step that came before its start. So an attachment never dates a position
-//!   earlier than a stamp that it inherited, and expires nothing until its [`Tenure`] allows.
+//!   earlier than a stamp that it inherited, and expires only what its [`Tenure`] allows.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tidewell_types::Lsn;
 use tokio::time::Instant;
 
-use crate::index::{Index, StampTime};
+use crate::index::{Index, StampTime, Timeline};
 use crate::store::Store;
 
 const HOUR_SECONDS: u64 = 60 * 60;
@@ -95,19 +95,35 @@ pub(crate) struct Reading {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Tenure {
     began: Instant,
-    /// How long it keeps all history. The time since the last inherited stamp is only the clocks' word.
+    /// The last inherited stamp before any gap that is in doubt.
+    undoubted_seconds: u64,
+    /// How long it doubts the time since then, which is only the clocks' word.
     probation_seconds: u64,
     /// It dates nothing earlier than this, for its own clocks may be the ones that are wrong.
     floor_seconds: u64,
 }
 
 impl Tenure {
-    /// That of an attachment which begins now, and found `inherited_seconds` in the last stamp.
-    pub(crate) fn begin(store: &Store, inherited_seconds: u64) -> Tenure {
-        let unseen_seconds = store.latest_wall_seconds().saturating_sub(inherited_seconds);
+    /// That of an attachment which begins now, and found this timeline.
+    ///
+    /// A gap after a stamp may be a step of the clocks. It is in doubt for as long as it is large, but
+    /// at most a day, counted from its end. So a commit and a restart do not shorten the wait.
+    pub(crate) fn begin(store: &Store, inherited: &Timeline) -> Tenure {
+        let (now, inherited_seconds) = (store.latest_wall_seconds(), inherited.last_seconds());
+        let times = Vec::from_iter(inherited.times().chain([now]));
+        let (mut undoubted_seconds, mut probation_seconds) = (inherited_seconds, HOUR_SECONDS);
+        for (&start, &end) in times.iter().zip(&times[1..]) {
+            let gap_seconds = end.saturating_sub(start).min(DAY_SECONDS);
+            let doubt_seconds = gap_seconds.saturating_sub(now.saturating_sub(end));
+            if doubt_seconds > HOUR_SECONDS {
+                undoubted_seconds = undoubted_seconds.min(start);
+                probation_seconds = probation_seconds.max(doubt_seconds);
+            }
+        }
         Tenure {
             began: Instant::now(),
-            probation_seconds: unseen_seconds.clamp(HOUR_SECONDS, DAY_SECONDS),
+            undoubted_seconds,
+            probation_seconds,
             floor_seconds: if store.options().drops_future_stamps { 0 } else { inherited_seconds },
         }
     }
@@ -128,9 +144,17 @@ impl Tenure {
         !store.read_clocks().stamp.is_some_and(is_close)
     }
 
-    /// A period that is no longer than the probation is thus counted by the monotonic clock alone.
-    fn allows_expiry(&self, period_seconds: u64) -> bool {
-        self.began.elapsed().as_secs() >= period_seconds.min(self.probation_seconds)
+    /// The time by which history is judged when the clocks have reached `earliest`.
+    ///
+    /// A period that is no longer than the probation is counted by the monotonic clock alone. After
+    /// an hour the time before the gaps is believed, as it is when there are none. Otherwise a machine
+    /// that is off for longer than it is on would keep all history for ever.
+    fn expiry_seconds(&self, earliest: u64, period_seconds: u64) -> Option<u64> {
+        let held_seconds = self.began.elapsed().as_secs();
+        if held_seconds >= period_seconds.min(self.probation_seconds) {
+            return Some(earliest);
+        }
+        (held_seconds >= HOUR_SECONDS).then(|| earliest.min(self.undoubted_seconds + held_seconds))
     }
 }
 
@@ -153,8 +177,9 @@ impl Store {
     /// The answer is between the index's horizon and its durable position.
     pub fn retention_horizon(&self, index: &Index) -> Lsn {
         let period_seconds = index.settings().retention.min_seconds();
-        let may_expire = index.tenure().is_some_and(|tenure| tenure.allows_expiry(period_seconds));
-        index.retention_horizon(self.read_clocks().earliest.filter(|_| may_expire))
+        let known = index.tenure().zip(self.read_clocks().earliest);
+        let now = known.and_then(|(tenure, now)| tenure.expiry_seconds(now, period_seconds));
+        index.retention_horizon(now)
     }
 
     /// Whether the durable position of an attachment's index has a time. It makes no request.
@@ -184,6 +209,14 @@ impl Store {
     /// The later of the two wall clocks, right or wrong.
     pub(crate) fn latest_wall_seconds(&self) -> u64 {
         (self.options().wall_clock)().max(self.bucket().clock_seconds().unwrap_or(0))
+    }
+
+    /// A time that the store gave earlier, by the local clock if the store's is now behind that.
+    pub(crate) fn corrected_for_lag(&self, store_seconds: u64) -> u64 {
+        let (local, remote) = ((self.options().wall_clock)(), self.bucket().clock_seconds());
+        let lag_seconds = local.saturating_sub(remote.unwrap_or(local));
+        let is_lag = (JITTER_MS / 1000..=MOST_SKEW_SECONDS).contains(&lag_seconds);
+        store_seconds.saturating_add(if is_lag { lag_seconds } else { 0 })
     }
 
     /// Reads all three clocks, and notes any step.

@@ -65,8 +65,12 @@ impl Timeline {
 
     /// The latest time that an earlier owner's clocks are known to have shown.
     pub(crate) fn last_seconds(&self) -> u64 {
-        let stamps = self.stamps.last().into_iter().chain(&self.pending);
-        stamps.map(|stamp| stamp.seconds).max().unwrap_or(0)
+        self.times().max().unwrap_or(0)
+    }
+
+    /// The times of all stamps, oldest first, with the pending one.
+    pub(crate) fn times(&self) -> impl Iterator<Item = u64> {
+        self.stamps.iter().chain(&self.pending).map(|stamp| stamp.seconds)
     }
 
     /// Notes that a commit of `durable` is proposed, and forgets what lies wholly below `horizon`.

@@ -1,5 +1,7 @@
 //! How far the horizon may go, and which position a time gives, when clocks are wrong.
 
+mod known_issues;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
@@ -77,6 +79,17 @@ impl Clocked {
     fn skew_by_days(&self, local: i64, store: i64) {
         self.clocks.local_skew.store(local * DAY as i64, Ordering::SeqCst);
         self.clocks.bucket.set_clock(self.clocks.now().strict_add_signed(store * DAY as i64));
+    }
+
+    /// Commits with a PUT that takes 10 s to reach the store, and tells in which second it landed.
+    async fn flush_slowly(&mut self) -> u64 {
+        let hold = self.clocks.bucket.hold(Logged::is_index_put);
+        let release = async {
+            pass(10).await;
+            hold.release();
+            self.clocks.now()
+        };
+        tokio::join!(release, self.owner.flush(1)).0
     }
 
     fn horizon(&self) -> u64 {
@@ -232,19 +245,60 @@ async fn a_slow_commit_is_dated_by_when_it_landed_even_if_its_owner_then_crashes
     for crashes in [false, true] {
         let mut tenant = Clocked::written_for(1).await;
         pass(HOUR).await;
-        let (clocks, hold) =
-            (tenant.clocks.clone(), tenant.clocks.bucket.hold(Logged::is_index_put));
-        let release = async {
-            pass(10).await;
-            hold.release();
-            clocks.now()
-        };
-        let (landed, _) = tokio::join!(release, tenant.owner.flush(1));
+        let landed = tenant.flush_slowly().await;
         if crashes {
             tenant.wait_for_day(5).await;
             tenant.restart().await;
         }
         assert_eq!([landed - 1, landed + 1].map(|at| tenant.lsn_at(at)), [10, 20].map(Some));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_whose_clock_stays_minutes_behind_does_not_date_a_slow_commit_too_early() {
+    let mut tenant = Clocked::written_for(1).await;
+    tenant.clocks.bucket.set_clock(tenant.clocks.now() - 300);
+    pass(HOUR).await;
+    let landed = tenant.flush_slowly().await;
+    tenant.wait_for_day(5).await;
+    tenant.restart().await;
+    assert_eq!([landed - 1, landed + 2].map(|at| tenant.lsn_at(at)), [10, 20].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn history_expires_on_a_machine_that_runs_for_eight_hours_a_day() {
+    let mut tenant = Clocked::new().await;
+    for day in 1..=40 {
+        tenant.wait_for_day(day).await;
+        tenant.restart().await;
+        pass(8 * HOUR).await;
+        tenant.owner.flush(1).await;
+        let (least, most) = (10 * day.saturating_sub(33), 10 * day.saturating_sub(31));
+        assert!((least..=most).contains(&tenant.horizon()), "day {day}: {}", tenant.horizon());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_owner_whose_clocks_are_ahead_expires_only_what_is_truly_old() {
+    let mut tenant = Clocked::written_for(35).await;
+    tenant.skew_by_days(40, 40);
+    tenant.restart().await;
+    for _ in 0..23 {
+        pass(HOUR).await;
+        tenant.owner.flush(1).await;
+        assert!(tenant.horizon() <= 50, "{}", tenant.horizon());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn commits_and_restarts_do_not_shorten_the_day_for_which_clocks_may_be_ahead() {
+    let mut tenant = Clocked::written_for(3).await;
+    tenant.skew_by_days(40, 40);
+    for _ in 0..11 {
+        tenant.owner.flush(1).await;
+        tenant.restart().await;
+        pass(2 * HOUR).await;
+        assert_eq!(tenant.horizon(), 0);
     }
 }
 
