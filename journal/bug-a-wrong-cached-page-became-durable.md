@@ -31,3 +31,12 @@ in `images.rs`.
 Speed. A tenant whose pages are all in memory reads its deltas back to compact them, and the first cut of a page in each memtable reads
 a file. Images are no longer left off a busy disk. The metrics `tidewell_images_from_cache_total` and `tidewell_diskless_images_total`
 are gone.
+
+Availability. If a kept page's base is only in the store, and the store is down, its chain cannot be cut. After 512 records in one memtable its reads need
+the store too, and are refused until that is back. Such a chain stays long until a merge cuts it.
+
+## Attempts to break it
+
+An independent review found no other path from either cache to a layer: a merge reads through a view that has no caches. With the store's reads held, a flush waited
+its one second for the cuts. But the cuts went on waiting after the flush, and kept the memory of every memtable in their view. They are now given up once
+their memtable has been flushed (`cuts_that_wait_for_the_store…`, in `leaks.rs`).

@@ -28,3 +28,14 @@ eviction goes by the layer's identity, and cannot touch the files of a later att
 
 One small allocation for each new layer. If a commit lands after its attachment has ended, a later attachment on the same server
 fetches that layer from the store.
+
+## Attempts to break it
+
+In an independent review the test of the frozen server passed 108 times in 108, with 12 copies at once on 4 cores. But files outlived their tenant in three other ways:
+
+- A read that was fetching when its tenant was detached or fenced brought files back after the eviction.
+- A tenant came back to a server that had not noticed losing it. Files that the other owner had compacted away stayed.
+- A tenant was detached while a higher generation was being attached, and nobody evicted the earlier attachment's files.
+
+`tenant/src/host/leftovers.rs` now waits for an ended attachment's reads and downloads, and then evicts the layers that no later attachment names. A
+read that needs the disk or the store is counted for that. Each case has a test in `leaks.rs`.

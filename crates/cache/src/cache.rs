@@ -358,6 +358,15 @@ impl LayerCache {
         Extent::all(layer).filter(arriving).map(|extent| extent.bytes()).sum()
     }
 
+    /// Whether a part of a layer may still reach the disk, where [`LayerCache::evict`] does not find it yet.
+    pub fn is_in_transit(&self, layer: &Layer) -> bool {
+        let extent_table = self.disk_cache.extent_table();
+        Extent::all(layer).any(|extent| {
+            let location = extent_table.location(extent.key);
+            matches!(location, ExtentLocation::Arriving(_) | ExtentLocation::Memory(_))
+        })
+    }
+
     /// Where a layer's table is, for a report.
     pub fn locate_table(&self, layer: &Layer) -> Location {
         match self.table_cached(layer) {

@@ -3,6 +3,7 @@
 //! A name has at most one slot, and a slot is for one generation. A higher generation ends the
 //! slot before it; a lower one is refused.
 
+mod leftovers;
 mod ownership;
 
 use std::cmp::Reverse;
@@ -196,7 +197,10 @@ impl Host {
                 let ended = self.stopped.child_token();
                 let unreplaced_at = Some(Instant::now()).into();
                 let slot = Arc::new(Slot { generation, outcome, wanted, ended, unreplaced_at });
-                slots.insert(name.clone(), slot.clone()).inspect(|older| self.end(&name, older));
+                if let Some(older) = slots.insert(name.clone(), slot.clone()) {
+                    self.end(&name, &older);
+                    self.evict_after_replacement(&older);
+                }
                 let life = self.clone().occupy(name, slot.clone(), expect, Box::pin(leave));
                 self.context.background.spawn(life);
                 slot
@@ -231,10 +235,11 @@ impl Host {
         slot.as_ref().inspect(|slot| self.end(name, slot));
         let (host, name) = (self.clone(), name.clone());
         let dropping = self.context.background.spawn(async move {
-            if let Some(slot) = slot {
-                if let Ok(tenant) = slot.outcome.wait().await {
-                    tenant.drop_copies().await;
-                }
+            if let Some(slot) = slot
+                && let Ok(tenant) = slot.outcome.wait().await
+            {
+                host.evict_late_arrivals(tenant);
+                tenant.drop_copies().await;
             } else if !host.slots().contains_key(&name) {
                 // An earlier run of this server may have left files.
                 host.context.cache.reconcile(&name, std::iter::empty());
@@ -408,6 +413,7 @@ impl Host {
                 let lost_to = tenant.0.lost_to.get().copied();
                 if lost_to > Some(slot.generation) {
                     // The detach that will follow finds no slot, and so no layers to drop.
+                    self.evict_late_arrivals(&tenant);
                     self.context.background.spawn(async move { tenant.evict().await });
                 }
                 lost_to

@@ -42,7 +42,7 @@ const STORAGE_WAIT: Duration = Duration::from_secs(10);
 /// that, every read of the disk would have to take a lock that all the tenant's readers share.
 const END_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The removal of each file is a task, which other tenants' tasks and disk writes queue behind.
-const EVICTED_AT_ONCE: usize = 64;
+pub(crate) const EVICTED_AT_ONCE: usize = 64;
 
 /// Places in a read's list of pages, in order.
 type Places = SmallVec<[usize; 2]>;
@@ -285,6 +285,7 @@ impl Tenant {
         wait: Duration,
         read: Pin<&mut impl Future<Output = Result<T, tidewell_cache::Error>>>,
     ) -> Result<T, Error> {
+        let _counted = self.0.storage_reads.token();
         let mut read = pin!(async {
             match read.await {
                 Ok(found) => Ok(found),

@@ -18,6 +18,7 @@ use tidewell_types::{Error, Generation, Lsn, Mark, Retention};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 use crate::heat::Heat;
 use crate::shared::context::Context;
@@ -72,6 +73,8 @@ pub struct Attachment {
     pub imaging: tokio::sync::Mutex<()>,
     /// How much of [`Context::upload_memory`] this tenant may hold.
     pub upload_share: Pool,
+    /// The reads that are waiting for the disk or the store.
+    pub storage_reads: TaskTracker,
     pub wake: Wakers,
     pub traffic: TrafficCounter,
     pub watermark: ReadWatermark,
@@ -127,6 +130,7 @@ impl Attachment {
             compacting: tokio::sync::Mutex::default(),
             damage: Damage::default(),
             imaging: tokio::sync::Mutex::default(),
+            storage_reads: TaskTracker::new(),
             wake: Wakers::default(),
             traffic: TrafficCounter::default(),
             watermark: ReadWatermark::new(Instant::now(), durable.lsn),

@@ -12,10 +12,12 @@
 //! such cuts to the job, when it has more of them than fit one time slice.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
+use tokio::time::sleep;
 
 use crate::memtable::{LONG_CHAIN, Memtable};
 use crate::read::read_from_layers;
@@ -26,6 +28,8 @@ use crate::write::verify::check_cached_page;
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
+/// How often cuts that are waiting look whether their memtable has been flushed without them.
+const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Makes those of `cuts` that need no waiting, until one time slice is spent, and leaves the others
 /// to [`write_images_when_woken`]. All the records at their positions must have been inserted.
@@ -81,8 +85,22 @@ pub async fn write_images_when_woken(attachment: Arc<Attachment>) -> Result<(), 
 async fn condense(attachment: &Attachment) {
     let layers: Vec<_> = attachment.view.load().open_layers().cloned().collect();
     for layer in layers {
-        write_deferred_images(attachment, &layer).await;
+        // Cuts that wait for the store or the disk hold a view, and so all its memtables.
+        let flushed = async {
+            while is_open(&attachment.view.load(), &layer) {
+                sleep(FLUSH_CHECK_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = flushed => {}
+            () = write_deferred_images(attachment, &layer) => {}
+        }
     }
+}
+
+fn is_open(view: &View, layer: &Memtable) -> bool {
+    view.open_layers().any(|open| std::ptr::eq(&**open, layer))
 }
 
 /// Returns when every cut that was waiting in `layer` has been made.
@@ -110,7 +128,7 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
     let (context, view) = (&attachment.context, attachment.view.load_full());
     let mut contents = Box::new([0; PAGE_BYTES]);
     // A view that has moved on from the layer may no longer reach back to `lsn`.
-    if !view.open_layers().any(|open| std::ptr::eq(&**open, layer)) {
+    if !is_open(&view, layer) {
         return;
     }
     if build(attachment, &view, layer, (page, lsn), &mut contents, slice).await.is_ok() {

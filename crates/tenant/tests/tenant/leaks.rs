@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use itertools::Itertools;
+use tidewell_remote::Expect;
 use tidewell_remote::testing::{Kind, Logged};
-use tidewell_types::ErrorCode;
+use tidewell_types::{ErrorCode, Generation, PageNo};
 use tokio::time::{sleep, timeout};
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::server::{HOUR, SECOND, Server, Setup, is_layer_write, settle, simulate, simulate_for};
+use crate::server::{
+    HOUR, SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate, simulate_for,
+};
 use crate::timed_disk::TimedDisk;
 
 const DAY: Duration = HOUR.saturating_mul(24);
@@ -163,5 +166,93 @@ fn a_compaction_that_fails_leaves_no_file() {
         settle().await;
         assert!(!server.bucket.orphans().is_empty(), "it failed before it had written a layer");
         assert_eq!(server.local_files().len(), 0);
+    });
+}
+
+#[test]
+fn a_read_that_is_fetching_when_its_tenant_leaves_brings_no_file_back() {
+    for is_fenced in [false, true] {
+        for half_seconds in 0..6 {
+            simulate(async {
+                let (server, mut checked) = on_a_slow_disk().await;
+                checked.touch(0..4).await;
+                checked.flush().await;
+                checked.tenant.evict().await;
+                let (reads, next) = (server.bucket.hold(is_layer_read), server.neighbour());
+                let leave = async {
+                    reads.caught(1).await;
+                    let tenant = &checked.tenant;
+                    if is_fenced {
+                        checked.successor(&next).await;
+                        tenant.configure(tenant.index().settings()).await.unwrap_err();
+                    } else {
+                        server.host.detach(&tenant.namespace().tenant, tenant.generation()).await;
+                    }
+                    sleep(half_seconds * SECOND / 2).await;
+                    reads.release();
+                };
+                drop(tokio::join!(checked.try_check(PageNo(0), checked.tip()), leave));
+                settle().await;
+                let left = server.local_files().len();
+                assert_eq!(left, 0, "fenced: {is_fenced}; after {half_seconds} half seconds");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_tenant_that_returns_before_its_loss_was_noticed_keeps_only_the_files_that_it_still_has() {
+    for compacts in [false, true] {
+        simulate(async {
+            let (server, old) = on_a_slow_disk().await;
+            settle().await;
+            let next = server.neighbour();
+            let away = old.successor(&next).await;
+            if compacts {
+                away.tenant.raise_horizon(away.tip(), WAIT).await.unwrap();
+                away.compact().await;
+            }
+            let _back = away.successor(&server).await;
+            settle().await;
+            assert_eq!(server.local_files().len(), if compacts { 0 } else { 2 });
+        });
+    }
+}
+
+#[test]
+fn a_tenant_that_is_detached_while_it_is_being_attached_again_leaves_no_file() {
+    simulate(async {
+        let (server, checked) = on_a_slow_disk().await;
+        let (namespace, commit) =
+            (checked.tenant.namespace(), server.bucket.hold(Logged::is_index_put));
+        let (next, expect) = (
+            Generation(checked.tenant.generation().0 + 1),
+            Expect::Existing(namespace.incarnation),
+        );
+        drop(server.host.attach(namespace.tenant.clone(), next, expect));
+        commit.caught(1).await;
+        server.host.detach(&namespace.tenant, next).await;
+        settle().await;
+        assert_eq!(server.local_files().len(), 0);
+    });
+}
+
+#[test]
+fn cuts_that_wait_for_the_store_delay_a_flush_by_a_second_and_keep_no_memory_after_it() {
+    simulate(async {
+        let server = Server::new(Setup::manual().without_disk());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..200).await;
+        checked.check_at(checked.tip()).await;
+        checked.flush().await;
+        settle().await;
+        let reads = server.bucket.hold(is_layer_read);
+        checked.touch((0..200).flat_map(|page| [page; 120])).await;
+        reads.caught(1).await;
+        checked.tenant.flush(None, 2 * SECOND).await.unwrap();
+        settle().await;
+        assert_eq!(server.host.usage().log_memory_bytes, 0);
+        drop(reads);
+        checked.check_at(checked.tip()).await;
     });
 }
