@@ -27,6 +27,9 @@ pub struct Config {
     /// Allow an address beyond loopback, although it has no keys to protect it.
     #[arg(long)]
     pub insecure: bool,
+    /// Serve only this user's processes on this machine, and close the directory to other users.
+    #[arg(long, value_name = "UID", conflicts_with = "insecure")]
+    pub only_user: Option<u32>,
     /// Confirm no write before it is on the disk, so that a power cut loses nothing.
     #[arg(long)]
     pub sync: bool,
@@ -51,6 +54,7 @@ impl Config {
             dir: dir.into(),
             listen: ANY_LOOPBACK_PORT,
             insecure: false,
+            only_user: None,
             sync: false,
             bucket: DEFAULT_BUCKET.to_owned(),
             seed: DEFAULT_SEED,

@@ -28,6 +28,7 @@ mod client;
 mod clock;
 mod config;
 mod faults;
+mod peer;
 mod routes;
 mod s3;
 mod server;

@@ -3,9 +3,10 @@
 //! That task outlives the connection, so a request runs even if its sender is gone. Only shutdown
 //! cancels it, and when [`Emulator::serve`] returns, nothing touches the directory any more.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,6 +29,7 @@ use tracing::instrument::WithSubscriber;
 use crate::clock::Clock;
 use crate::config::Config;
 use crate::faults::InvalidFault;
+use crate::peer::user_of_peer;
 use crate::routes;
 use crate::s3::Backend;
 use crate::store::{Durability, FileError, Store, Synced, Unsynced};
@@ -57,6 +59,9 @@ pub enum StartError {
     /// It would be open to the network.
     #[error("{0} is beyond loopback, and nothing protects an emulator; that takes --insecure")]
     Exposed(SocketAddr),
+    /// The kernel lacks socket diagnostics, so no connection could be let in.
+    #[error("cannot tell which user a connection is from: {0}")]
+    Users(io::Error),
     /// The address cannot be used.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
@@ -68,6 +73,7 @@ pub struct Emulator {
     address: SocketAddr,
     url: String,
     bucket: String,
+    only_user: Option<u32>,
     lock: File,
     clock: Clock,
     store: Arc<Store>,
@@ -78,7 +84,17 @@ impl Emulator {
     /// Takes the directory and the address. Also raises the process's limit on open files as far
     /// as it may, since every open request needs one or two.
     pub async fn bind(config: Config) -> Result<Self, StartError> {
-        let Config { dir, listen, insecure, sync, bucket, seed, clock_skew_file, faults } = config;
+        let Config {
+            dir,
+            listen,
+            insecure,
+            only_user,
+            sync,
+            bucket,
+            seed,
+            clock_skew_file,
+            faults,
+        } = config;
         if !insecure && !listen.ip().to_canonical().is_loopback() {
             return Err(StartError::Exposed(listen));
         }
@@ -88,6 +104,11 @@ impl Emulator {
         }
         raise_open_file_limit();
         let lock = lock_directory(&dir)?;
+        if only_user.is_some() {
+            crate::peer::try_out().map_err(StartError::Users)?;
+            let private = Permissions::from_mode(0o700);
+            fs::set_permissions(&dir, private).map_err(FileError::at(&dir))?;
+        }
         let store = tokio::task::spawn_blocking({
             let dir = dir.clone();
             let durability: Arc<dyn Durability> =
@@ -103,6 +124,7 @@ impl Emulator {
             address,
             url,
             bucket,
+            only_user,
             lock,
             clock: Clock(clock_skew_file),
             store,
@@ -122,7 +144,7 @@ impl Emulator {
 
     /// Serves until `shutdown` fires. Requests that are open then, held ones too, are dropped.
     pub async fn serve(self, shutdown: CancellationToken) {
-        let Self { listener, address, bucket, lock, clock, store, traffic, .. } = self;
+        let Self { listener, address, bucket, only_user, lock, clock, store, traffic, .. } = self;
         let tasks = TaskTracker::new();
         let front = Arc::new(Front {
             routes: TowerToHyperService::new(routes::router(store.clone(), traffic.clone())),
@@ -134,7 +156,12 @@ impl Emulator {
         });
         while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
             match accepted {
-                Ok((socket, _)) => {
+                Ok((socket, peer)) => {
+                    let user = || user_of_peer(socket.local_addr()?, peer);
+                    if only_user.is_some_and(|only| user().ok() != Some(only)) {
+                        tracing::debug!(%peer, "closing a connection of another user");
+                        continue;
+                    }
                     // A token for each connection, so that requests do not all contend for one.
                     tasks.spawn(front.clone().converse(socket, shutdown.child_token()));
                 }

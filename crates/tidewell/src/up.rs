@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
+use rustix::process::geteuid;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_local::{Cluster, Keys, Node, Options, Store};
 use tokio::time::sleep;
@@ -55,10 +56,7 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(url) = store {
         options.store = Store::Bucket { url, env: Vec::new() };
     } else if secure {
-        eprintln!(
-            "warning: the emulator has no keys, so any user of this machine can read or delete \
-             the tenants' data there; --store keeps it in a real bucket"
-        );
+        options.emulator.args.push(format!("--only-user={}", geteuid().as_raw()));
     }
     eprintln!("starting a cluster; its data and logs are in {}", dir.display());
     let Some(cluster) = shutdown.run_until_cancelled(Cluster::launch(options)).await else {

@@ -3,9 +3,9 @@
 //! Every call blocks, and is made from inside [`FileSystem::run`] once the server has started.
 
 use std::fmt::Debug;
-use std::fs::{self, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -14,6 +14,10 @@ use rustix::io::Errno;
 use tokio::runtime::Handle;
 
 use crate::io::aligned::ALIGNMENT;
+
+/// The files hold every tenant's pages, so only the server's own user may have them.
+const FILE_MODE: u32 = 0o600;
+const DIRECTORY_MODE: u32 = 0o700;
 
 /// A file system.
 pub trait FileSystem: Debug + Send + Sync {
@@ -91,7 +95,11 @@ pub struct LocalFiles {
 impl LocalFiles {
     /// Makes `directory`, and finds out what the file system under it can do.
     pub fn under(directory: &Path) -> io::Result<Arc<LocalFiles>> {
-        fs::create_dir_all(directory)?;
+        make_directory(directory)?;
+        // This also hides what an earlier version left open inside it.
+        if let Err(error) = fs::set_permissions(directory, Permissions::from_mode(DIRECTORY_MODE)) {
+            tracing::warn!(?directory, %error, "cannot keep other users out of the cache");
+        }
         let probe = directory.join("probe.tmp");
         let mut files =
             LocalFiles { flags: OFlags::DIRECT | OFlags::NOATIME, sector_bytes: ALIGNMENT };
@@ -114,9 +122,13 @@ impl LocalFiles {
 
     fn options(&self) -> fs::OpenOptions {
         let mut options = File::options();
-        options.custom_flags(self.flags.bits() as i32);
+        options.custom_flags(self.flags.bits() as i32).mode(FILE_MODE);
         options
     }
+}
+
+fn make_directory(directory: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(directory)
 }
 
 impl FileSystem for LocalFiles {
@@ -126,7 +138,7 @@ impl FileSystem for LocalFiles {
 
     fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
         let list = |directory: &PathBuf| -> io::Result<Vec<_>> {
-            fs::create_dir_all(directory)?;
+            make_directory(directory)?;
             fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
         };
         let listings = std::thread::scope(|scope| {
@@ -161,7 +173,7 @@ impl FileSystem for LocalFiles {
         let create = || self.options().write(true).create(true).truncate(true).open(path);
         let file = create().or_else(|error| match path.parent() {
             Some(directory) if error.kind() == io::ErrorKind::NotFound => {
-                fs::create_dir_all(directory).and_then(|()| create())
+                make_directory(directory).and_then(|()| create())
             }
             _ => Err(error),
         })?;

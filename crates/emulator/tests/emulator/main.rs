@@ -6,3 +6,4 @@ mod holds;
 mod observing;
 mod restart;
 mod s3;
+mod users;

@@ -1,6 +1,8 @@
 //! No token and no key reaches a log, a refusal or the metrics, however much is logged.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 
 use reqwest::Method;
 use tidewell_access::{Credentials, Scope, Token};
@@ -73,4 +75,27 @@ async fn nothing_that_a_process_writes_or_answers_holds_a_secret() {
     for line in said.iter().flat_map(|text| text.lines()) {
         assert!(!secrets.iter().any(|secret| line.contains(secret)), "{line}");
     }
+}
+
+/// Fails if anybody but the owner may use `path` or anything under it. Counts the files.
+fn count_private_files(path: &Path) -> usize {
+    // A temporary file may be gone by now.
+    let Ok(metadata) = fs::metadata(path) else { return 0 };
+    let mode = metadata.permissions().mode();
+    assert!(mode & 0o77 == 0, "{} has the mode {mode:o}", path.display());
+    let Ok(entries) = fs::read_dir(path) else { return 1 };
+    entries.map(|entry| count_private_files(&entry.unwrap().path())).sum()
+}
+
+#[tokio::test]
+async fn no_other_user_of_the_machine_can_read_a_servers_cache() {
+    let rig = Rig::start().await;
+    let layers = rig.cluster.dir_of(SERVER).join("layers");
+    eventually("a layer was cached", async || count_private_files(&layers) > 0).await;
+
+    // An earlier version left it open.
+    rig.cluster.kill(SERVER).await;
+    fs::set_permissions(&layers, fs::Permissions::from_mode(0o755)).unwrap();
+    rig.cluster.start(SERVER).await.unwrap();
+    assert!(count_private_files(&layers) > 0);
 }

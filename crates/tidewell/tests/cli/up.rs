@@ -1,8 +1,10 @@
 //! `tidewell up`.
 
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use rustix::process::Signal;
+use rustix::process::{Signal, geteuid};
 use tempfile::TempDir;
 use tidewell_local::Node;
 use tokio::io::{BufReader, Lines};
@@ -102,6 +104,19 @@ async fn its_file_of_variables_is_all_that_a_shell_needs_even_with_keys() {
     let output = Command::new("sh").args(["-ec", script, TIDEWELL]).arg(dir.path()).output().await;
     let output = output.unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[tokio::test]
+async fn with_keys_it_keeps_other_users_out_of_the_store() {
+    let dir = TempDir::new().unwrap();
+    let line = format!("up --port 0 --secure --servers 1 --dir {}", dir.path().display());
+    let mut up = Shell::default().spawn(&line);
+    next_line(&mut lines(up.stdout.take()), "ready ").await;
+    assert_eq!(fs::metadata(dir.path().join("store")).unwrap().mode() & 0o77, 0);
+    // Only root could try as another user. The emulator's own tests show what the flag does.
+    let pid = fs::read_to_string(dir.path().join("emulator.pid")).unwrap();
+    let flags = fs::read_to_string(format!("/proc/{}/cmdline", pid.trim())).unwrap();
+    assert!(flags.contains(&format!("--only-user={}\0", geteuid().as_raw())), "{flags}");
 }
 
 #[tokio::test]
