@@ -25,4 +25,10 @@ matters for the controller. The entries of a small append are copied out of the 
 ## What it cost
 
 One more copy of each append of up to 64 KiB. HTTP over TLS reads 4 KB at a time. A server of 500 MB takes 1,907 binary
-and 635 HTTP connections, and one of 2,000 MB takes 7,629 and 2,543. Speed was not measured.
+and 381 HTTP connections, and one of 2,000 MB takes 7,629 and 1,525. Speed was not measured.
+
+## Attempts to break it
+
+An independent review filled both ports with unfinished handshakes, heads, bodies and frames. It found that
+[an HTTP connection keeps more than was allowed for](bug-busy-http-connections-passed-the-budget.md), and that
+[a dozen tokens could fill the smaller port](bug-a-dozen-tokens-filled-a-port.md).

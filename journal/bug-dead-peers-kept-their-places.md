@@ -21,3 +21,7 @@ since making a peer vanish takes privileges.
 ## What it cost
 
 A probe on each idle connection every 20 s. A client that is cut off for 40 s must connect again.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and the fix held.

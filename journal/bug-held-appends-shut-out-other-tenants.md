@@ -27,3 +27,7 @@ longer counts a lease on top of the resident size once its frame is whole.
 Large appends that arrive and those that wait now share one budget, so fewer can be in progress at once: two of 60 MiB,
 or about 46 of 4 MiB. Further ones are refused as `overloaded`, which clients retry. `tidewell_arriving_bytes` now
 includes the appends that wait.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and the fix held.

@@ -27,3 +27,7 @@ the kernel's high-water mark.
 ## What it cost
 
 A connection sends after about five sparse answers of 15 pages, where it could batch more before. That was not measured.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and the fix held.

@@ -29,3 +29,7 @@ room, and about 96 MiB of JSON is decoded at once, where it was four bodies of a
 
 One more pass over a body of more than 128 KiB. A large listing can be refused as `overloaded`. No valid request has a
 string that long.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and the fix held.

@@ -21,3 +21,7 @@ Each part is copied into the body's own pieces of up to 1 MiB as it arrives.
 ## What it cost
 
 One more copy of a JSON body.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and the fix held.

@@ -24,3 +24,8 @@ work is bounded by the limit on connections. That also covers forged tokens.
 
 On a cluster with keys, each request without a token needs a new connection. That includes a load balancer's health
 checks and the console's files.
+
+## Attempts to break it
+
+An independent review followed redirects with `curl`, with a token and a body of 9 MB, and fetched the console's page
+without a token. Both worked.

@@ -22,3 +22,8 @@ as soon as it is read.
 ## What it cost
 
 Entries and changes that are written as arrays, which no document allowed, are refused as `invalid`.
+
+## Attempts to break it
+
+An independent review sent the largest body while both ports were full, which
+[passed the budget](bug-busy-http-connections-passed-the-budget.md).

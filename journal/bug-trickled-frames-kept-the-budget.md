@@ -12,7 +12,7 @@ take half of what was free, so a few left too little for an ordinary append.
 
 ## The fix
 
-The waits for one frame or body may add up to 10 s, plus 1 s for each 64 KiB that has come. The server's own pauses do
+The waits for one frame or body may add up to 10 s, plus 1 s for each 8 KiB that has come. The server's own pauses do
 not count. Since a client can connect again, the last third of the budget is also kept for callers that hold at most 5
 MiB. It now takes about 15 tenants' tokens for writing to leave no room for 4 MiB.
 
@@ -27,4 +27,14 @@ For the controller, `bodies_that_the_controller_discards_take_no_room_from_its_o
 
 ## What it cost
 
-A request that takes over 10 s must arrive at about 64 KiB a second or more. Appends of over 5 MiB share 128 MiB.
+A request that takes over 10 s must arrive at about 8 KiB a second or more. Appends of over 5 MiB share 128 MiB.
+
+## Attempts to break it
+
+An independent review found that the first least rate, 64 KiB a second, cut off an honest append of 1 MiB at 30 KB a
+second, which the unfixed server took. It is now 8 KiB, which
+`forty_writers_that_share_a_link_of_400_kb_a_second_get_their_appends_through` holds; a higher one bought little, since a flood can connect again.
+
+About 15 tenants' tokens can still leave no room for 4 MiB, as `twenty_floods_leave_room_for_an_ordinary_append` shows
+by failing. Taking leases back from the largest holders would raise that only to 48, which is the budget over 4 MiB. A
+cure needs a writer that sends frames of up to 64 KiB, which need no lease, when larger ones are refused.

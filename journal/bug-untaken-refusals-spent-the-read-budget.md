@@ -31,3 +31,8 @@ over its share too, and slowing it down is enough.
 
 A frugal connection makes a system call for each page, and its reads of several pages can be refused as `overloaded`
 although they are cached. There is a new gauge, `tidewell_socket_buffer_bytes`.
+
+## Attempts to break it
+
+An independent review pipelined 21,000 reads, pings and appends on frugal connections, before and after their tokens,
+and up to 5,000 on sockets that it then half closed. Each got exactly one answer, and every page was right.

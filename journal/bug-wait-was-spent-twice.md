@@ -20,3 +20,7 @@ The time that it took to find the tenant is taken out of the wait.
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review read the fix and ran the original case again, and the fix held.

@@ -112,7 +112,11 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A JSON body of tiny entries took seven times its size](bug-tiny-json-entries-passed-the-budget.md)
 - [A request spent its `wait_ms` twice](bug-wait-was-spent-twice.md)
 - [OpenSSL could not read the key that signs tokens](bug-openssl-could-not-read-the-token-key.md)
-- A connection ran all the small appends in its inbox at once, whatever was left of its turn. That was found by reading and not reproduced. [The fix for untaken refusals](bug-untaken-refusals-spent-the-read-budget.md) ends such a turn too.
+- [Any user of a server's machine could read every tenant's pages](bug-other-users-could-read-the-cache.md)
+- [Any local user could read or delete the objects of `up --secure`](bug-other-users-could-reach-the-emulator.md)
+- [A dozen tokens could fill a port](bug-a-dozen-tokens-filled-a-port.md)
+- [Busy HTTP connections took the controller and a small server past their memory](bug-busy-http-connections-passed-the-budget.md)
+- A connection ran all the small appends in its inbox at once, whatever was left of its turn. [The fix for untaken refusals](bug-untaken-refusals-spent-the-read-budget.md) ends such a turn too, as `a_connection_yields_its_thread_in_the_midst_of_many_small_appends` in `fuzz/src/served.rs` shows.
 
 ### Memory
 

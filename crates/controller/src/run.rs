@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustix::process::{Resource, getrlimit};
 use tidewell_access::serving::{
-    AccessError, AuthMiddleware, Budget, ConnectionLimiter, ServerKeys,
+    AccessError, AuthMiddleware, Budget, ConnectionLimiter, HTTP_CONNECTION_BYTES, ServerKeys,
 };
 use tidewell_net::{HttpError, Listener, Network, acquire_when_released};
 use tokio::runtime::Handle;
@@ -27,7 +27,8 @@ use crate::storage::{Storage, StorageError};
 
 /// How long a stopping controller waits for its last answers to be taken.
 const FAREWELL: Duration = Duration::from_secs(1);
-const MOST_CONNECTIONS: u64 = 16 << 10;
+/// A controller has 1 GB, of which its records need little.
+const MOST_CONNECTIONS: u64 = (800 << 20) / HTTP_CONNECTION_BYTES;
 /// Memory for bodies. Half of it passes the largest append, which is read before it is redirected.
 const ARRIVING_BYTES: u64 = 256 << 20;
 

@@ -214,3 +214,37 @@ fn http_seeds() -> Vec<Vec<u8>> {
     let request = |(line, body): &(&str, &str)| parts::label(line, body.as_bytes());
     conversations.iter().map(|requests| parts::join(requests.iter().map(request))).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::BytesMut;
+    use tidewell_protocol::wire::Frame;
+
+    use super::*;
+
+    /// Client and server share one thread here, so the client runs only when the connection yields.
+    #[test]
+    fn a_connection_yields_its_thread_in_the_midst_of_many_small_appends() {
+        const APPENDS: usize = 54;
+        with_two_tenants(async |cluster| {
+            let (mut stream, mut received) =
+                (cluster.network.dial(BINARY).unwrap(), BytesMut::new());
+            let token = wire::encode_request(&Request::Token(WRITER.clone()));
+            let append = wire::encode_request(&wire::requests("t")[1]);
+            stream.write_all(&GREETING).await.unwrap();
+            stream.read_exact(&mut [0; GREETING.len()]).await.unwrap();
+            let mut answered_at_once = async |frames: &[u8]| {
+                stream.write_all(frames).await.unwrap();
+                received.reserve(64 << 10);
+                stream.read_buf(&mut received).await.unwrap();
+                std::iter::from_fn(|| Frame::split_from(&mut received).unwrap()).count()
+            };
+            assert_eq!([answered_at_once(&token).await, answered_at_once(&append).await], [1, 1]);
+            assert!(APPENDS * append.len() < 8 << 10, "they would not be received at once");
+            // A turn has 48 steps, and one more frame may follow the last.
+            let answered = answered_at_once(&append.repeat(APPENDS)).await;
+            assert!((1..=49).contains(&answered), "{answered} in one turn");
+            true
+        });
+    }
+}

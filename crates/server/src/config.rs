@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_access::serving::AccessConfig;
+use tidewell_access::serving::{AccessConfig, HTTP_CONNECTION_BYTES};
 use tidewell_cache::FileSystem;
 use tidewell_protocol::http::MAX_LOG_BODY_BYTES;
 use tidewell_protocol::peers::Peers;
@@ -14,8 +14,6 @@ use tidewell_types::ServerId;
 const MB: u64 = 1_000_000;
 /// About the most that a connection of the binary protocol can keep without being charged for it.
 const CONNECTION_BYTES: u64 = 64 << 10;
-/// The same for HTTP, where a head and a small body can have 64 KiB each.
-const HTTP_CONNECTION_BYTES: u64 = 192 << 10;
 
 /// A server's settings.
 #[derive(Clone, Debug, clap::Args)]
@@ -170,5 +168,25 @@ impl Config {
             download_parts: self.download_parts.into(),
             seed: tenants.seed,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each is bounded by itself, and several tenants' tokens can fill them all at once.
+    #[test]
+    #[should_panic(expected = "clients can keep")]
+    fn all_that_clients_can_keep_at_once_fits_in_the_least_budget() {
+        use clap::{Args, Command, FromArgMatches};
+
+        let flags = "server --id 0 --dir . --store s3://b --memory-mb 500";
+        let flags = Config::augment_args(Command::new("server")).get_matches_from(flags.split(' '));
+        let config = Config::from_arg_matches(&flags).unwrap();
+        let [binary, http] = config.affordable_connections();
+        let connections = binary * CONNECTION_BYTES + http * HTTP_CONNECTION_BYTES;
+        let bytes = connections + config.arriving_bytes() + 4 * config.waiting_bytes();
+        assert!(bytes <= config.memory_bytes(), "clients can keep {bytes} bytes");
     }
 }

@@ -39,6 +39,9 @@ use crate::scope::Scope;
 
 /// Bounds a request's head, and with it what a connection holds that no budget counts.
 const BUFFER_BYTES: usize = 64 << 10;
+/// About the most that one connection keeps without being charged for it, as measured. The buffer of
+/// a head and that of a small body each double until they hold 64 KiB, and TLS has its own.
+pub const HTTP_CONNECTION_BYTES: u64 = 320 << 10;
 /// A longer answer is charged only this much, so that it can be had at all.
 const MOST_CHARGED_ANSWER_BYTES: u64 = 64 << 20;
 /// A client that is answered while it still sends may see a broken pipe, and not the answer.

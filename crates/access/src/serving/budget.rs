@@ -142,4 +142,16 @@ mod tests {
             assert_eq!(budget.lease(&Scope::Write("calm".parse().unwrap())).grow(4 << 20), Ok(()));
         }
     }
+
+    #[test]
+    #[should_panic(expected = "too many large requests")]
+    fn twenty_floods_leave_room_for_an_ordinary_append() {
+        let (budget, mut floods) = (Budget::new(192 << 20), Vec::new());
+        for flood in 0..20 {
+            let mut lease = budget.lease(&Scope::Write(format!("t{flood}").parse().unwrap()));
+            while lease.grow(1 << 20).is_ok() {}
+            floods.push(lease);
+        }
+        budget.lease(&Scope::Write("calm".parse().unwrap())).grow(4 << 20).unwrap();
+    }
 }

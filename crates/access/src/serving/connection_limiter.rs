@@ -6,6 +6,10 @@
 //! administration may claim only as many as it leaves unclaimed, so a tenant's readers cannot shut
 //! out its writer. If no permit can be had, newcomers wait in the kernel's queue.
 //!
+//! Halving alone would let a dozen scopes fill a port. So once seven eighths are claimed, a scope
+//! *displaces* a connection of the largest scope, if that has over twice as many. That is the only way
+//! to lose a claimed permit.
+//!
 //! The controller judges a server by probes over one HTTP connection, and a new one would wait in that
 //! queue behind a flood. So administration's connections are *favoured* while they are few: they are
 //! not asked to close, and may stay idle for longer.
@@ -24,12 +28,19 @@ use crate::scope::Scope;
 
 /// How long a connection is left alone to shake hands and show a token, or to take its answer.
 const GRACE: Duration = Duration::from_millis(500);
+/// A port that is full of strangers accepts only as many as lose their places, and everybody waits
+/// behind them. So in a flood the grace is cut, until the kernel's whole queue drains in a second...
+const FLOOD_PER_SECOND: u32 = 4096;
+/// ...but not to less than this.
+const LEAST_GRACE: Duration = Duration::from_millis(90);
 /// Each connection has buffers that are charged to no budget, so this bounds those of one scope...
 const MOST_OF_A_SCOPE: usize = 512;
-/// ...and this those of everybody who has no token.
-const MOST_STRANGERS: usize = 2048;
+/// ...and half of a port, within this range, those of everybody who has no token...
+const MOST_STRANGERS: (usize, usize) = (512, 2048);
 /// ...and this those of tenants' HTTP connections between two requests.
 const MOST_IDLE: usize = 2048;
+/// A scope with no more than this is displaced only for a newcomer that finds no room at all.
+const MODEST_CONNECTIONS: usize = 4;
 /// How much longer a favoured connection may be idle. It is well above the period of the probes.
 const FAVOUR: Duration = Duration::from_secs(10);
 /// A token may last for longer than an `Instant` can express.
@@ -58,6 +69,8 @@ struct Permits {
     strangers: Queue,
     idle: Queue,
     serial: u64,
+    /// How many more newcomers have lately taken another's place than have found a free one.
+    evictions: usize,
 }
 
 impl Permits {
@@ -78,6 +91,28 @@ impl Permits {
     fn are_admins_few(&self, limit: usize) -> bool {
         let favoured = self.idle.range((Instant::now(), u64::MAX)..).count();
         self.claimed_by.get(&Scope::Admin).unwrap_or(&0) + favoured <= limit / 4
+    }
+
+    /// How long a stranger is left alone. A flood is known by having replaced all strangers once.
+    fn grace_of_strangers(&self) -> Duration {
+        let strangers = self.strangers.len();
+        let in_flood = Duration::from_secs(strangers as u64) / FLOOD_PER_SECOND;
+        if self.evictions > strangers { in_flood.clamp(LEAST_GRACE, GRACE) } else { GRACE }
+    }
+
+    /// Evicts a connection of the largest scope but administration, if that has more than `most`.
+    fn displace_above(&mut self, most: usize) -> bool {
+        let tenants = self.claimed_by.iter().filter(|(scope, _)| **scope != Scope::Admin);
+        let Some(largest) = tenants.map(|(_, own)| *own).max().filter(|own| *own > most) else {
+            return false;
+        };
+        let is_largest =
+            |scope: &Scope| *scope != Scope::Admin && self.claimed_by[scope] == largest;
+        let newest = self.claims.iter().rev().find(|(_, (scope, _))| is_largest(scope));
+        let Some((&key, (_, eviction))) = newest else { return false };
+        eviction.cancel();
+        self.remove(key);
+        true
     }
 
     /// Removes a permit from whichever list has it.
@@ -117,33 +152,39 @@ impl ConnectionLimiter {
 
     /// Finds a permit for a connection that has just been accepted. One task alone may call this.
     pub async fn acquire(&self) -> ConnectionPermit {
+        let most_strangers = (self.0.limit / 2).clamp(MOST_STRANGERS.0, MOST_STRANGERS.1);
         let mut has_evicted = false;
         loop {
             let changed = self.0.changed.notified();
             let mut look_again = None;
             {
                 let mut permits = self.0.permits.lock();
-                let has_too_many_strangers = permits.strangers.len() >= MOST_STRANGERS;
+                let has_too_many_strangers = permits.strangers.len() >= most_strangers;
                 if permits.taken < self.0.limit && !has_too_many_strangers {
+                    permits.evictions = match has_evicted {
+                        true => (permits.evictions + 1).min(2 * permits.strangers.len()),
+                        false => permits.evictions.saturating_sub(1),
+                    };
                     return self.take(&mut permits);
                 }
                 permits.expire_claims();
                 // Among a flood of strangers there is always one whose grace is about to end.
                 let is_flood =
                     has_too_many_strangers || permits.strangers.len() > permits.idle.len();
+                let short_grace = permits.grace_of_strangers();
                 let Permits { strangers, idle, .. } = &mut *permits;
-                let is_due = |(since, _): &Key| since.elapsed() >= GRACE;
-                let queue = if is_flood || strangers.keys().next().is_some_and(is_due) {
-                    strangers
+                let is_due = |(since, _): &Key| since.elapsed() >= short_grace;
+                let (queue, grace) = if is_flood || strangers.keys().next().is_some_and(is_due) {
+                    (strangers, short_grace)
                 } else {
-                    idle
+                    (idle, GRACE)
                 };
                 match queue.first_entry().filter(|_| !has_evicted) {
-                    Some(oldest) if is_due(oldest.key()) => {
+                    Some(oldest) if oldest.key().0.elapsed() >= grace => {
                         oldest.remove().cancel();
                         has_evicted = true;
                     }
-                    oldest => look_again = oldest.map(|oldest| oldest.key().0 + GRACE),
+                    oldest => look_again = oldest.map(|oldest| oldest.key().0 + grace),
                 }
             }
             _ = timeout_at(look_again.unwrap_or_else(|| Instant::now() + GRACE), changed).await;
@@ -173,7 +214,14 @@ impl ConnectionPermit {
         let is_renewal = permits.claims.get(&self.key).is_some_and(|(held, _)| held == scope);
         let own = permits.claimed_by.get(scope).map_or(1, |own| own + 1);
         let unclaimed = self.limiter.0.limit.saturating_sub(permits.claims.len() + 1);
-        if *scope != Scope::Admin && !is_renewal && own > MOST_OF_A_SCOPE.min(unclaimed) {
+        let is_crowded = unclaimed < self.limiter.0.limit / 8;
+        let has_room = own <= MOST_OF_A_SCOPE.min(unclaimed);
+        let spared = if has_room { MODEST_CONNECTIONS.max(2 * own) } else { 2 * own };
+        let is_allowed = *scope == Scope::Admin
+            || is_renewal
+            || (is_crowded && permits.displace_above(spared))
+            || has_room;
+        if !is_allowed {
             return Err(Error::overloaded(format!("there are too many connections for {scope}")));
         }
         permits.remove(self.key);
@@ -309,5 +357,63 @@ mod tests {
             staying += usize::from(may_stay);
         }
         assert_eq!(staying, MOST_IDLE);
+    }
+
+    /// Opens connections for `scope` until one is refused. Each lasts until it is evicted.
+    async fn claim_all(limiter: &ConnectionLimiter, scope: &Scope, most: usize) -> usize {
+        for claimed in 0..most {
+            let mut permit = limiter.acquire().await;
+            if permit.claim(scope, Duration::MAX).is_err() {
+                return claimed;
+            }
+            hold_idle(permit);
+        }
+        most
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hundred_floods_leave_room_for_a_tenants_four_connections() {
+        let limiter = ConnectionLimiter::new(1907);
+        let writing = |name: String| Scope::Write(name.parse().unwrap());
+        for flood in (0..100).chain(0..100) {
+            claim_all(&limiter, &writing(format!("t{flood}")), usize::MAX).await;
+        }
+        assert_eq!(claim_all(&limiter, &writing("calm".into()), 4).await, 4);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn strangers_get_half_of_a_port_that_memory_bounds() {
+        let limiter = ConnectionLimiter::new(1907);
+        for _ in 0..1907 {
+            hold_idle(limiter.acquire().await);
+        }
+        assert!(limiter.connections() <= 1907 / 2 + 1, "{}", limiter.connections());
+    }
+
+    /// How long the kernel's queue takes to drain into a small port, if it is full of strangers.
+    async fn time_to_drain_queue() -> Duration {
+        let limiter = ConnectionLimiter::new(512);
+        let drain = async || {
+            let start = Instant::now();
+            for count in 0..4096 {
+                // One in a hundred leaves by itself.
+                Some(limiter.acquire().await).filter(|_| count % 100 > 0).map(hold_idle);
+            }
+            start.elapsed()
+        };
+        drain().await;
+        drain().await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_newcomer_behind_a_flood_waits_no_longer_at_a_small_port_than_at_a_large_one() {
+        assert!(time_to_drain_queue().await < Duration::from_millis(1100));
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the queue overflows")]
+    async fn a_new_connection_of_the_controller_gets_past_ten_thousand_strangers_a_second() {
+        let per_second = 4096.0 / time_to_drain_queue().await.as_secs_f64();
+        assert!(per_second > 10_000.0, "the queue overflows above {per_second:.0} a second");
     }
 }

@@ -9,7 +9,7 @@ mod pace;
 mod rules;
 mod server_keys;
 
-pub use auth_middleware::{AuthMiddleware, forbidden};
+pub use auth_middleware::{AuthMiddleware, HTTP_CONNECTION_BYTES, forbidden};
 pub use budget::{Budget, Lease};
 pub use config::{AccessConfig, AccessError};
 pub use connection_limiter::{ConnectionLimiter, ConnectionPermit};

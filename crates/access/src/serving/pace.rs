@@ -8,7 +8,8 @@ use std::time::Duration;
 /// How long a peer may pause, whether it sends a request or takes answers.
 pub const STALL_LIMIT: Duration = Duration::from_secs(10);
 /// The waits for one request may add up to [`STALL_LIMIT`], and a second more for this many bytes.
-const LEAST_BYTES_PER_SECOND: usize = 64 << 10;
+/// It is low because many writers may share one slow link, and one that is cut off starts again.
+const LEAST_BYTES_PER_SECOND: usize = 8 << 10;
 
 /// How long to wait for more of a request, of which `received_bytes` have come in `waited`.
 pub fn patience(received_bytes: usize, waited: Duration) -> Duration {
@@ -25,5 +26,13 @@ mod tests {
         assert_eq!(patience(0, Duration::ZERO), STALL_LIMIT);
         assert_eq!(patience(64 << 20, Duration::from_secs(1000)), STALL_LIMIT);
         assert_eq!(patience(1000, STALL_LIMIT), Duration::ZERO);
+    }
+
+    #[test]
+    fn forty_writers_that_share_a_link_of_400_kb_a_second_get_their_appends_through() {
+        for seconds in 0..420 {
+            let left = patience(seconds * 10_000, Duration::from_secs(seconds as u64));
+            assert!(left > Duration::from_secs(1), "it is cut off after {seconds} s");
+        }
     }
 }

@@ -5,6 +5,7 @@
 use futures::future::join_all;
 use reqwest::Method;
 use tidewell_access::Scope;
+use tidewell_access::serving::HTTP_CONNECTION_BYTES;
 use tidewell_emulator::{Control, Hold};
 use tidewell_local::Node;
 use tidewell_protocol::wire::{Operation, Request, Response};
@@ -12,6 +13,7 @@ use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
+use crate::floods::status_of;
 use crate::rig::{PATIENCE, Rig, SERVER, name};
 use crate::wire::{Wire, code, encoded};
 
@@ -160,4 +162,25 @@ async fn an_http_client_that_takes_no_answers_loses_its_connection() {
     let mut stream = rig.cluster.network().connect(&address).await.unwrap();
     let flood = async { while stream.write_all(reads.as_bytes()).await.is_ok() {} };
     timeout(PATIENCE, flood).await.expect("the server kept the connection");
+}
+
+/// Busy connections are closed after 10 s, so only a fast machine could reach the peak itself.
+#[tokio::test]
+async fn a_controller_keeps_no_more_connections_than_fit_in_a_gigabyte_when_they_are_busy() {
+    let rig = Rig::start().await;
+    let address = rig.cluster.url_of(Node::Controller).replace("https://", "");
+    let (token, mut streams) = (rig.token(Scope::Read(name("shop"))), Vec::new());
+    let request = format!("HEAD / HTTP/1.1\r\nauthorization: Bearer {}\r\n\r\n", token.expose());
+    for count in 0..3300 {
+        let mut stream = rig.cluster.network().connect(&address).await.unwrap();
+        // Idle connections and strangers each have a bound of their own.
+        if count < 1600 {
+            stream.write_all(request.as_bytes()).await.and(stream.flush().await).unwrap();
+            assert_eq!(status_of(&mut stream).await, 200);
+        }
+        streams.push(stream);
+    }
+    let descriptors = format!("/proc/{}/fd", rig.cluster.pid(Node::Controller).unwrap());
+    let open = std::fs::read_dir(descriptors).unwrap().count() as u64;
+    assert!(open * HTTP_CONNECTION_BYTES <= 1_000_000_000, "it keeps {open}");
 }
