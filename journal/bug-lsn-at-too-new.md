@@ -36,3 +36,5 @@ after dating the root, nothing records when the commit landed. Dating it by the 
 tenant's last commit too new. `a_slow_commit_that_the_store_dated_too_early…` is expected to fail.
 
 An earlier version attached, read and committed on an index with a pending stamp, and gave no position that was too late.
+
+Three seeds of the simulation had broken the rule *Times* after a jump of a clock. On that same code, rounding the stamp up mends all three. Another 4,000 fresh seeds passed.

@@ -28,3 +28,7 @@ file store on a disk that keeps only what was synced, so they need no root. `its
 
 Under `up`, each PUT waits for two syncs, so a commit waits for four. A start syncs 512 directories. Tests and benchmarks
 run the emulator without the flag, as before. No format changed.
+
+## Attempts to break it
+
+An independent review read the order of the syncs and repeated both cuts on a loop device. Every row was there, and the bucket was sound.
