@@ -216,3 +216,53 @@ queued for the disk, and no wrong cached page. They never showed a flush that sk
 
 Every quota was met, but a seed checked 10 to 13 million pages, where one at `dcd28da` checked 23.5 million. We have not run both
 commits on one machine, so we do not know whether the machines or the code made that difference.
+
+## An independent check from outside, after the serving lease
+
+Somebody who wrote none of the code listed 96 promises at `b87f49a`, and wrote a second checker from the documents alone. It shares no code
+with the project. It runs each node as a process, records what clients send and get while faults overlap, and parses every index that the
+bucket takes. Another such person ran it again after the fixes, first unchanged and then extended. The builds were release builds, every
+seed was fresh, and no run was repeated. The machine had 32 cores and a load average of 100 to 260.
+
+| Check | Commit | Clusters | Seconds of faults | Faults | Pages checked | Appends acknowledged | Routes | Answers of `lsn-at` |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Unchanged | `8f21111` | 4 | 816 | 507 | 6,872,559 | 123,570 | 73,203 | 5,960 |
+| Extended | `8f21111` (8 clusters), `114423c` (4) | 12 | 2,242 | 1,531 | 6,826,626 | 320,368 | 97,003 | 45,396 |
+
+The unchanged check also has 19 directed cases, of which 15 passed. [The simulation](simulation.md) passed 2,130 fresh seeds at `8f21111`, and failed none.
+
+The extension adds the faults behind the bugs that had just been fixed:
+
+- a gateway's 404s, 200s and redirects, and short or empty pages of listings, throughout and in 40 spells;
+- 38 starts of a server with a wrong prefix, 36 indexes rolled back for some seconds, and 41 power cuts under an emulator that syncs;
+- 74 spells in which the store's clock, the servers' or all of them were ahead or behind, by 30 s to 40 days;
+- 114 owners that were cut off from the controllers while their tenants were moved by force;
+- 29,966 checked appends over HTTP, with garbled ones beside them, and 91 attacks by seven kinds of hostile client.
+
+### What held
+
+**No replaced owner answered.** Clients kept their old routes, and sent 245,281 requests after a higher generation had answered and 90,535
+after a deletion had been confirmed. No lower generation and no deleted tenant answered one. A directed case asks the old owner about every millisecond
+through a move, a deletion and a forced deletion, under five conditions, and passed in all three runs. The judge did find such an answer when one was forged.
+
+`lsn-at` never gave a position that was not durable by then, with no excuse for wrong clocks. No garbled append was taken, and no server with a
+wrong prefix wrote a tenant's data. No page was wrong and no durable log was lost, except after the four rollbacks below.
+
+### What broke
+
+| Violation | How often | Cause |
+|---|---|---|
+| **Lost data.** An index that had been rolled back was adopted. Durable fell, and its positions were written again with other bytes. | 4 of 36 rollbacks, with 1,817 wrong reports, reads and commits | [The floor's recorded limit](bug-rolled-back-index-adopted.md), which is wider than that page says. Three times the owner had ended and the records were lost or *set back*. Once the records were intact: an owner died with two commits unreported, and by the logs a later attach, which was held for 4.6 s, still went by the floor in its order although another owner had committed since. |
+| A confirmed route had a lower generation than one that had answered. The tenant was `corrupt`, so no page was served by it. | 124 lookups, in two events | **New.** On old records, a registration raises the generation and leaves the record attached. The attach fails on a damaged or old index, so the server does not list the tenant as unchecked, and its heartbeat confirms the route. A directed case showed it four times of four. |
+| Undurable log passed `--max-undurable-mb`. | 104% in a directed case | **New,** in code that had not changed. A tenant that holds nothing is admitted at any size while the budget is not yet exceeded. Two appends of 66 MB take a limit of 120 MB to 111%. |
+| `lsn-at` was too early by more than a tenth of the time's age, in runs with wrong clocks. | 3,842 answers, by up to 333 s | Partly [a recorded cost](bug-wrong-date-spoiled-lsn-at.md): a commit is dated by the later clock, or not at all. **New** is how long and how silently it lasts. After one clock was 10 minutes ahead for two commits, the next owner dates nothing until that time comes, and counts no undated commit. We sorted these answers by their clock faults, and did not trace each. |
+| The same, in runs with rollbacks. | 52 answers | Most were of tenants whose rollback was adopted. In the others the newest index had been put back, and an attach dates the last commit by the index's `Last-Modified`. |
+| A hung disk stopped reads and ingest while its server was `well`, and a server with no cache did not start on a full disk. | 3 directed cases | Known, and open at those commits. |
+| A packed page's base was a state in the middle of an entry. The page itself was exact. | 74,630 of 5.2 million packed pages | [Known](#after-packed-pages-layer-format-2-and-the-record-cache), and open at those commits. |
+| A read was refused with no fault on record. | 2 reads | etcd became slow on the busy machine, and no controller led for 12 s. A tenant that was being moved waited for the next leader, and then for the lease. That is [a recorded cost](serving-lease.md#what-it-costs). |
+| The same. | 1 read | An error of the check: the store had been throttled just after the read was sent. |
+| Log was saved after 17 s, where the limit was 6 s. | 4 appends of one tenant | A slow store that was not on record. The emulator synced to the machine's busy disk. Every server's commits nearly stopped for 12 s, and two servers logged an outage. |
+| A move was refused as overtaken by another request. | 3 moves | An error of the extension. Its own forced moves are not in the record, and one had overtaken each of these. |
+
+The check allows reads that are refused as `overloaded` while nothing has failed, and counted 508. Its load is too light to reach the known bugs
+in the memory budget, or those in which tenants starve each other.
