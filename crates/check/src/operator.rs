@@ -4,16 +4,19 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use fastrand::Rng;
+use futures::StreamExt;
+use futures::channel::mpsc::unbounded;
 use reqwest::Method;
 use tidewell_protocol::http::{Duty, Migrate};
-use tidewell_types::ServerId;
-use tokio::time::Instant;
+use tidewell_types::{SERVING_LEASE_WAIT, ServerId, TenantName};
+use tokio::time::{Instant, timeout};
 
 use crate::api::Api;
 use crate::stage::{PATIENCE, Stage, dawdle};
 
 /// How long after a fill got no answer it may yet land, and end the next drain by right.
 const DOUBT: Duration = Duration::from_secs(60);
+const MOVE_WAIT: Duration = Duration::from_secs(1);
 
 /// Works until the calm, and then fills every server.
 pub(crate) async fn operate(stage: &Stage, mut rng: Rng) {
@@ -29,21 +32,33 @@ pub(crate) async fn operate(stage: &Stage, mut rng: Rng) {
     }
 }
 
+/// Goes on to the next move after a second. A move's answer may take [`SERVING_LEASE_WAIT`] longer, if
+/// the former owner is slow to let go, and the move counts all the same.
 async fn move_tenants(stage: &Stage, mut rng: Rng) {
-    let client = stage.client(rng.u64(..), Duration::from_secs(1));
-    loop {
-        dawdle(&mut rng, 1000).await;
-        let Some(subject) = rng.choice(stage.subjects()) else { continue };
-        // A move empties a tenant's caches, and a hot one is there to fill them.
-        if subject.part.is_hot && rng.u8(..3) > 0 {
-            continue;
-        }
-        let migrate = Migrate { server: stage.any_server(&mut rng), force: rng.bool() };
-        if client.migrate(&subject.name, &migrate).await.is_ok() {
+    let client = stage.client(rng.u64(..), MOVE_WAIT + SERVING_LEASE_WAIT);
+    let make = async |name: TenantName, migrate: Migrate| {
+        if client.migrate(&name, &migrate).await.is_ok() {
             let kind = if migrate.force { "operator: forced move" } else { "operator: move" };
-            stage.injected(kind, format!("{} to server-{}", subject.name, migrate.server));
+            stage.injected(kind, format!("{name} to server-{}", migrate.server));
         }
-    }
+    };
+    let (slow, slow_moves) = unbounded();
+    let choose = async {
+        loop {
+            dawdle(&mut rng, 1000).await;
+            let Some(subject) = rng.choice(stage.subjects()) else { continue };
+            // A move empties a tenant's caches, and a hot one is there to fill them.
+            if subject.part.is_hot && rng.u8(..3) > 0 {
+                continue;
+            }
+            let migrate = Migrate { server: stage.any_server(&mut rng), force: rng.bool() };
+            let mut moving = Box::pin(make(subject.name.clone(), migrate));
+            if timeout(MOVE_WAIT, &mut moving).await.is_err() {
+                _ = slow.unbounded_send(moving);
+            }
+        }
+    };
+    tokio::join!(choose, slow_moves.for_each_concurrent(None, |moving| moving));
 }
 
 async fn drain_servers(stage: &Stage, mut rng: Rng) {
