@@ -15,8 +15,9 @@ bounded connections only by descriptors and that count.
 
 Both allow for 320 KiB. A controller takes 2,560 connections. Strangers get at most half of a port of over 1,024 places.
 
-The bounds of a server of 500 MB still add up to more than that, so several tenants' tokens together can pass it.
-`all_that_clients_can_keep_at_once_fits_in_the_least_budget`, in `server/src/config.rs`, shows that by failing.
+The bounds of a server of 500 MB still add up to more than that, so several tenants' tokens together may pass it. One token
+now reached 437 MB, and four did no better in a few tries.
+`all_that_clients_can_keep_at_once_fits_in_the_least_budget`, in `server/src/config.rs`, fails for that sum.
 
 ## The test
 

@@ -175,7 +175,7 @@ impl Config {
 mod tests {
     use super::*;
 
-    /// Each is bounded by itself, and several tenants' tokens can fill them all at once.
+    /// Each is bounded by itself, and nothing keeps several tenants from filling them all at once.
     #[test]
     #[should_panic(expected = "clients can keep")]
     fn all_that_clients_can_keep_at_once_fits_in_the_least_budget() {
