@@ -78,6 +78,9 @@ pub struct Faults {
     /// A batch delete reports each object that exists as one that may not be deleted.
     #[arg(long)]
     pub locked_objects: bool,
+    /// No reply has a request id.
+    #[arg(long)]
+    pub no_request_ids: bool,
     /// A write that would take the store past this size fails (0: no limit).
     #[arg(long, default_value_t = 0.0)]
     pub max_mb: f64,
@@ -107,6 +110,7 @@ impl Default for Faults {
             ignore_part_checksums: false,
             refuse_full_object: false,
             locked_objects: false,
+            no_request_ids: false,
             max_mb: 0.0,
         }
     }

@@ -42,7 +42,9 @@ pub async fn deliver(
         }
         _ => reply,
     };
-    reply.headers_mut().insert(REQUEST_ID, HeaderValue::from_static("emulator"));
+    if !call.faults.no_request_ids {
+        reply.headers_mut().insert(REQUEST_ID, HeaderValue::from_static("emulator"));
+    }
     call.request.progress.lock().status = Some(reply.status().as_u16());
     if length == 0 {
         return Ok(reply.map(axum::body::Body::new));

@@ -230,6 +230,11 @@ impl TestBucket {
     ) -> Result<T, Failure> {
         let injected = || Failure::Unsettled("an injected fault".into());
         let (faults, trap) = self.arrive(&request)?;
+        if faults.deny_deletes && request.kind == Kind::Delete
+            || faults.deny_aborts && request.kind == Kind::AbortUpload
+        {
+            return Err(Failure::Denied("its policy forbids that".into()));
+        }
         let travel = || async {
             match faults.latency.is_zero() {
                 true => tokio::task::yield_now().await,

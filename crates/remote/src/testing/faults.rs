@@ -34,6 +34,10 @@ pub struct Faults {
     pub ignore_part_checksums: bool,
     /// The store does not verify a signed payload.
     pub ignore_signed_payloads: bool,
+    /// The store denies every request to delete objects.
+    pub deny_deletes: bool,
+    /// The store denies every request to abort an upload.
+    pub deny_aborts: bool,
     /// Every request takes this long, half before its effect and half after.
     pub latency: Duration,
     /// Writes happen whether or not the key is absent when they ask for that.
