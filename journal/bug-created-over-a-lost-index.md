@@ -23,3 +23,7 @@ an incarnation above the tombstone, it refuses as `corrupt`. It first reads the 
 ## What it cost
 
 Each creation lists the name's objects. That is one request, or a few while an earlier tenant's objects have yet to be purged.
+
+## Attempts to break it
+
+An independent review found no way to create over the layers, but a lookup [still denied the tenant](bug-lost-index-denied-its-tenant.md).

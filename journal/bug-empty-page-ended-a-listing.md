@@ -22,3 +22,7 @@ The simulation and the history check both have short and empty pages.
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review read the fix and repeated the original cases, which held.

@@ -25,3 +25,7 @@ The simulation and the history check both have a gateway that answers 404.
 One more GET after a HEAD of a missing object. A proxy that replaces the store's error pages now makes missing objects
 `unavailable`, so no tenant can be created through it. A server whose endpoint answers only 404 waits and warns, where it
 used to exit.
+
+## Attempts to break it
+
+An independent review repeated the original cases, which held, and added `a_gateways_404_to_a_head_does_not_make_an_empty_object_missing`.

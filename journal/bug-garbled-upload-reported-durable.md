@@ -27,3 +27,7 @@ transit would.
 
 On a store that ignores checksums, each attempt at an upload is hashed with SHA-256. A store that verifies nothing, such as
 moto, now needs the flag. On S3 and the emulator, only the probe's extra requests.
+
+## Attempts to break it
+
+An independent review read the fix and repeated the original cases, which held.

@@ -23,3 +23,7 @@ other calls that list. The purge deletes each page as it gets it.
 ## What it cost
 
 The controller may wait for up to 600 s for a server that hangs in a forced deletion and still seems well.
+
+## Attempts to break it
+
+An independent review read the fix and repeated the original cases, which held.

@@ -23,3 +23,8 @@ and a server refuses one that was ordered earlier. `scrub` counts the object as 
 ## What it cost
 
 On a store that reports no checksums, damage to just the version in a layer's footer is `unavailable` to a reader and no longer `corrupt`. `scrub --deep` still finds it.
+
+## Attempts to break it
+
+An independent review found that such a tenant held up a drain for ever, since its former owner was told to let go only after an attach had succeeded or
+had found damage. A later format now counts as damage does there (`a_tenant_of_a_later_format_holds_up_no_drain`).

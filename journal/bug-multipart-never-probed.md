@@ -22,3 +22,8 @@ server aborts the uploads that earlier probes left unfinished.
 ## What it cost
 
 A start takes four round trips to the store instead of two, and seven more requests. The bucket has one more key.
+
+## Attempts to break it
+
+An independent review had eight servers probe one store at once, with and without verified checksums, and all passed (`servers_that_probe_at_once_all_pass`).
+The probe has still not met S3 or MinIO themselves. MinIO's maintainers say that it lists unfinished uploads only by their whole key, so no sweep would find those there.

@@ -22,3 +22,8 @@ to the sweep, which does not count them as removed. A purge deletes all else, an
 ## What it cost
 
 An object that is refused four times by chance stays until the next sweep.
+
+## Attempts to break it
+
+An independent review showed that a denial of a whole batch, or of an abort, was still retried for ever, and that one such abort kept a sweep or a purge from deleting
+anything. Both now count as refusals (`a_batch_that_is_denied_as_a_whole…`, `an_upload_that_cannot_be_aborted…`).

@@ -18,7 +18,7 @@ written. Reads are judged too, so a maintenance page is not taken for a damaged 
 The probe begins with a listing, whose body shows whose it is. Without that, the history check found a server that started
 behind such a gateway, took its 200 for a store that ignores conditions, and exited.
 
-On a store that sends neither header, a gateway's own 200 with an ETag still cannot be told from the store's.
+On a store that sends neither header, a listing must show the ETag that the reply to a PUT or a HEAD gave.
 
 ## The test
 
@@ -29,3 +29,9 @@ On a store that sends neither header, a gateway's own 200 with an ETag still can
 ## What it cost
 
 If a store or a proxy stops sending one of those headers, running servers cannot use it until they are restarted.
+On a store that never sends them, each PUT and each HEAD is followed by a listing.
+
+## Attempts to break it
+
+An independent review showed that on a store without those headers a gateway's 200 still confirmed a write. That led to the check by a listing, and to
+`a_gateways_page_is_not_believed_although…`. Parts need no such check, since a completion with a gateway's ETag fails.

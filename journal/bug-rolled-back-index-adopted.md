@@ -34,3 +34,13 @@ before it has reported any of the undone commits, which takes about 0.2 s while 
 - Protocol and records: a new report from servers, a field in the order to attach and in each tenant's record, and the request `accept-rollback`.
 - A server that is committing sends up to five reports a second. The leader writes up to 50 more records a second, and its other answers wait for those saves.
 - A deliberate restore needs one command for each tenant.
+
+## Attempts to break it
+
+An independent review found that a leader without records dropped the floors that were reported before its census, and could order an attach before the next
+report. It now keeps them (`a_floor_that_is_reported_before_its_name_is_found…`). With every floor lost, [the names of the layers](bug-lost-index-denied-its-tenant.md) now show a
+rollback past an attachment that wrote any.
+
+Two cases are still open, and are expected to fail in `promises/rollback.rs`: `a_rollback_within_one_generation…` and `a_rollback_of_commits_that_were_never_reported…`.
+In both, the bucket and every surviving process are exactly as they would be after a crash between an upload and its commit, where the attach must succeed.
+A second copy of the floor in the bucket would be restored along with the index, and one on the server's disk may be wiped.

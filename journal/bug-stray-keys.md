@@ -21,3 +21,7 @@ that fails.
 ## What it cost
 
 `scrub` lists stray keys page by page, where it used to jump over them.
+
+## Attempts to break it
+
+An independent review read the fix and repeated the original cases, which held.

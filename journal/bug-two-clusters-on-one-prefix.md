@@ -35,3 +35,9 @@ stopped. The second is then in every visible way the first one after a total los
 
 One conditional PUT when a server is admitted with a controller's URL that the label lacks. An unnamed cluster that loses its records,
 restarts every server and changes all its controllers' URLs at once needs an operator to delete the label.
+
+## Attempts to break it
+
+An independent review found no evidence that would tell two unnamed clusters with equal URLs apart. An id that a cluster makes up for itself can be kept only in its records,
+on its disks or in the bucket. The first two may be lost together, and both clusters read the third. The case is still open, and
+`a_second_cluster_is_refused_although_neither_has_a_name…` is expected to fail.

@@ -38,3 +38,15 @@ cluster's, and the history check on a mistyped prefix.
 - A server reads the label as it starts, beside the probe.
 - A leader with no bucket on record and no `--store` admits a server that has just started only after 2 s, or after 3 s if its bucket is empty.
 - Moving a cluster to a copy of its bucket needs `--store` on the controllers.
+
+## Attempts to break it
+
+An independent review found two gaps. The 3 s ran from the start of the leader's term, so among servers that all started later, a mistyped one won by
+coming first. They now run from the first server's request, which delays a new cluster's first server by up to 3 s if its controller has no `--store`
+(`a_mistyped_server_does_not_decide_by_starting_first…`). And a serving server never read the label again, so it was refused for ever if a lost label
+had been replaced while it was cut off (`a_server_that_was_cut_off_while…`).
+
+Two cases after lost records are still open, and are expected to fail. A mistyped server that is alone for 3 s is admitted, because a new cluster's first server
+looks the same (`after_lost_records_a_mistyped_server_is_refused_even_if…`). Only making `--store` mandatory would close that, and existing clusters would then not start.
+With `--store`, a server whose endpoint leads to an empty bucket of the same name is admitted if it comes first (`after_lost_records_an_empty_bucket_of_the_right_name…`).
+A wait would narrow that, but not close it, and would delay the first start of every `tidewell up`.

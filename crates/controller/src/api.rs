@@ -171,11 +171,12 @@ async fn routes(
     let missed = query.map_err(Error::invalid)?.servers()?;
     let located = api.lifecycle.ledger.with(|placement| {
         placement.note_misses(&missed, &names, Instant::now());
-        let locate = |name| match placement.knows(&name) {
-            true => placement.answer(&name).map(Located::At),
-            false => {
-                let corrupt = placement.index_damage(&name).map(|damage| damage.message.clone());
-                Some(Located::Undecided { undecided: name, corrupt })
+        let locate = |name| {
+            let corrupt = placement.index_damage(&name).map(|damage| damage.message.clone());
+            // Only an attach confirms a route, so a client would wait for a damaged tenant's for ever.
+            match placement.knows(&name) && (corrupt.is_none() || placement.is_confirmed(&name)) {
+                true => placement.answer(&name).map(Located::At),
+                false => Some(Located::Undecided { undecided: name, corrupt }),
             }
         };
         names.into_iter().filter_map(locate).collect::<Vec<_>>()

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
-use crate::placement::{Action, Call};
+use crate::placement::{Action, Call, is_later_format};
 use crate::servers::Servers;
 
 /// How often to look for servers that have fallen silent or come back.
@@ -125,9 +125,9 @@ impl Converger {
                 let Call { tenant, action, run, .. } = &call;
                 tracing::warn!(%tenant, ?action, server = %run.server, "{why}; trying until it works");
             }
-            let is_damage = why.code == ErrorCode::Corrupt;
+            let is_lasting = why.code == ErrorCode::Corrupt || is_later_format(&why);
             self.ledger.with(|placement| placement.failed(&call, why)).await?;
-            if is_damage {
+            if is_lasting {
                 self.ledger.wake(&call.tenant);
             }
             sleep(pause).await;

@@ -100,10 +100,9 @@ impl Mover {
         if self.ledger.with(|placement| placement.make(planned, Instant::now())).await? {
             self.metrics.balanced.inc();
             let deadline = Instant::now() + self.timing.operation;
-            // The next round waits for this one, and a damaged index may never be attached.
+            // The next round waits for this one, and an unreadable index may never be attached.
             let has_ended = |it: &mut Placement| {
-                let is_damaged = it.index_damage(tenant).is_some();
-                Ok((is_damaged || it.served_route(tenant)?.is_some()).then_some(()))
+                Ok((it.is_unattachable(tenant) || it.served_route(tenant)?.is_some()).then_some(()))
             };
             self.ledger.wait_for(tenant, deadline, has_ended).await?;
         }

@@ -35,6 +35,7 @@ use self::bucket::BucketRule;
 pub(crate) use self::calls::{Action, Call};
 pub(crate) use self::deletion::Deletion;
 use self::floors::FloorKeeping;
+pub(crate) use self::rebuild::is_later_format;
 use crate::config::Timing;
 use crate::health::Probed;
 use crate::records::{Life, Records, TenantRecord};

@@ -73,7 +73,10 @@ impl Servers {
                 post(PURGE_PATH).json(&Subject { tenant }).timeout(LISTING_LIMIT)
             }
             Action::Inspect { fence } => {
-                post(INSPECT_PATH).json(&Inspect { tenant, fence: fence.then_some(generation) })
+                let (fence, is_accepted) = (fence.then_some(generation), floor.is_none());
+                post(INSPECT_PATH)
+                    .json(&Inspect { tenant, fence, is_accepted })
+                    .timeout(LISTING_LIMIT)
             }
         };
         let outcome = self.send(server, request).await?;

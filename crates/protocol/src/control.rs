@@ -326,6 +326,10 @@ pub struct Inspect {
     /// the server first puts a tombstone of that generation in the creation's way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fence: Option<Generation>,
+    /// Whether an operator has accepted a rollback, so that objects which are newer than the index
+    /// do not count.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_accepted: bool,
 }
 
 /// Names the tenant that a request is about.
@@ -335,7 +339,7 @@ pub struct Subject {
     pub tenant: TenantName,
 }
 
-/// Every name that has an index in the bucket.
+/// Every name that has an index or an object in the bucket.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Census {
     /// Those that are tenants.

@@ -1,31 +1,46 @@
 //! Tells from the bucket alone which tenants there are, for a controller that cannot trust its records.
 
+use std::collections::BTreeMap;
+
 use tidewell_types::{Generation, Incarnation, TenantName};
 
 use crate::index::{Decoded, encode_tombstone};
 use crate::keys;
 use crate::store::{Failure, Store, Tries};
 use crate::stored::{Corruption, Found, IndexKey};
+use crate::tombstone::newest_object;
 
-/// Every name that has an index, and whether that is a tombstone. It reads no index.
+/// Every name that has an index or an object, and whether its index is a tombstone. It reads no index.
 pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
-    let listed = store.list(None, keys::INDEXES, Tries::Many).await;
-    let listed = listed.inspect_err(|why| tracing::warn!(%why, "cannot list the indexes"))?;
-    let names = listed.into_iter().filter_map(|object| {
+    let listed = tokio::try_join!(
+        store.list(None, keys::INDEXES, Tries::Many),
+        store.list_folders(keys::OBJECTS, Tries::Many),
+    );
+    let (indexes, folders) =
+        listed.inspect_err(|why| tracing::warn!(%why, "cannot list the indexes"))?;
+    let mut names = BTreeMap::from_iter(indexes.into_iter().filter_map(|object| {
         let tenant = keys::parse_index(&object.key)?;
         // A root's nonce alone is longer than the longest generation.
         let largest_tombstone = encode_tombstone(&tenant, Generation(u64::MAX)).len() as u64;
         Some((tenant, object.bytes <= largest_tombstone))
-    });
-    Ok(names.collect())
+    }));
+    for tenant in folders.iter().filter_map(|folder| folder.parse().ok()) {
+        // A folder may hold only stray keys.
+        if !names.contains_key(&tenant)
+            && newest_object(IndexKey { store, tenant: &tenant }).await.is_some()
+        {
+            names.insert(tenant, false);
+        }
+    }
+    Ok(names.into_iter().collect())
 }
 
-/// What a name's index says of its tenant.
+/// What the bucket says of a name's tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Identity {
-    /// The tenant that has the name, unless the index is a tombstone or missing.
+    /// The tenant that has the name, unless it is free.
     pub incarnation: Option<Incarnation>,
-    /// The generation in the index, or 0 if the index is missing.
+    /// A generation that the index has reached, or 0 if the name has never been used.
     pub generation: Generation,
 }
 
@@ -41,4 +56,20 @@ pub async fn identify(store: &Store, tenant: &TenantName) -> Result<Identity, Co
         Decoded::Tombstone { .. } => None,
     };
     Ok(Identity { incarnation, generation: decoded.generation() })
+}
+
+/// As [`identify`], but it goes by the name's objects if they are newer than its index. An attachment
+/// writes objects only after its index, so that index is then lost or has gone back.
+pub async fn identify_with_objects(
+    store: &Store,
+    tenant: &TenantName,
+) -> Result<Identity, Corruption> {
+    let newest = async { Ok(newest_object(IndexKey { store, tenant }).await) };
+    let (indexed, newest) = tokio::try_join!(identify(store, tenant), newest)?;
+    // Every incarnation that a tombstone has ended is below its generation.
+    let least = indexed.incarnation.unwrap_or(Incarnation(indexed.generation.0));
+    Ok(match newest.filter(|&newest| newest > (least, indexed.generation)) {
+        Some((later, generation)) => Identity { incarnation: Some(later), generation },
+        None => indexed,
+    })
 }

@@ -31,7 +31,7 @@ mod tombstone;
 mod upload;
 
 pub use attach::{AttachError, Expect, attach};
-pub use census::{Identity, census, identify};
+pub use census::{Identity, census, identify, identify_with_objects};
 pub use clock::Dating;
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
 pub use deleter::{Deleter, Deletion};

@@ -88,8 +88,9 @@ impl Sweeper {
         uploads.retain(|u| keys::parse_object(&u.key).is_some_and(|n| !needs.may_be_added(&n)));
         drop(needs);
 
+        let mut aborted = 0;
         for upload in &uploads {
-            store.abort_upload(tenant, upload).await;
+            aborted += u64::from(store.abort_upload(tenant, upload).await);
         }
         let keys: Vec<_> = orphans.iter().map(|orphan| orphan.key.clone()).collect();
         let refused = HashSet::from_iter(store.delete(Some(tenant), &keys).await);
@@ -97,7 +98,7 @@ impl Sweeper {
         Ok(Swept {
             objects: deleted.clone().count() as u64,
             bytes: deleted.map(|orphan| orphan.bytes).sum(),
-            uploads: uploads.len() as u64,
+            uploads: aborted,
         })
     }
 }

@@ -201,16 +201,20 @@ pub async fn fence_creations(store: &Store, tenant: &TenantName, generation: Gen
 /// however long that takes. A write that lands later is left to the next purge or sweep of the name.
 pub async fn purge(store: &Store, tombstone: &Tombstone) {
     let (tenant, prefix) = (&tombstone.tenant, keys::objects_of(&tombstone.tenant));
-    // Uploads go first, so that none can complete after the objects have been listed.
-    let uploads = insist(store, || store.list_uploads(Some(tenant), &prefix, Tries::ForEver)).await;
-    for upload in uploads {
-        if tombstone.covers(&upload.key) {
-            store.abort_upload(tenant, &upload).await;
+    loop {
+        // Uploads go first, so that none can complete after the objects have been listed.
+        let list = || store.list_uploads(Some(tenant), &prefix, Tries::ForEver);
+        let mut is_whole = true;
+        for upload in insist(store, list).await {
+            if tombstone.covers(&upload.key) {
+                is_whole &= store.abort_upload(tenant, &upload).await;
+            }
         }
-    }
-    while !(purge_prefix(store, tombstone, &prefix).await
-        & purge_prefix(store, tombstone, &keys::heat_of(tenant)).await)
-    {
+        is_whole &= purge_prefix(store, tombstone, &prefix).await;
+        is_whole &= purge_prefix(store, tombstone, &keys::heat_of(tenant)).await;
+        if is_whole {
+            return;
+        }
         tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
     }
 }

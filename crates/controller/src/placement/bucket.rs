@@ -25,11 +25,14 @@ pub(super) struct BucketRule {
     /// The bucket that the operator has named.
     named: Option<String>,
     leading_since: Instant,
+    /// When the first server asked to be admitted. Servers that start together may do so long after
+    /// the leader.
+    first_asked: Option<Instant>,
 }
 
 impl BucketRule {
     pub(super) fn new(now: Instant) -> BucketRule {
-        BucketRule { named: None, leading_since: now }
+        BucketRule { named: None, leading_since: now, first_asked: None }
     }
 }
 
@@ -44,6 +47,7 @@ impl Placement {
         Registration { run, bucket }: &Registration,
         now: Instant,
     ) -> Result<Admission, Error> {
+        self.bucket_rule.first_asked.get_or_insert(now);
         let bucket = match bucket.as_ref().map(|report| self.judge_bucket(report, now)) {
             Some(Err(objection)) => return Ok(Admission::Withheld(objection)),
             Some(Ok(bucket)) => Some(bucket),
@@ -61,8 +65,9 @@ impl Placement {
         if let Some(right) = named.or(known.map(|known| &known.url)).filter(|&right| right != url) {
             return wrong(&format!("is not the cluster's bucket, which is {right}"));
         }
-        let wait = match (known, evidence) {
-            (Some(known), _) if id.as_ref() == Some(&known.id) => Duration::ZERO,
+        let BucketRule { leading_since, first_asked, .. } = self.bucket_rule;
+        let due = match (known, evidence) {
+            (Some(known), _) if id.as_ref() == Some(&known.id) => now,
             (Some(known), Evidence::InUse | Evidence::Admitted)
                 if id.is_none() && known.url == *url =>
             {
@@ -82,12 +87,12 @@ impl Placement {
             (None, Evidence::Empty) if self.has_had_tenants() => {
                 return wrong("has none of the cluster's tenants");
             }
-            (None, _) if named.is_some() => Duration::ZERO,
-            (None, Evidence::Admitted) => Duration::ZERO,
-            (None, Evidence::Empty) => WAIT_FOR_USED,
-            (None, _) => WAIT_FOR_SERVING,
+            (None, _) if named.is_some() => now,
+            (None, Evidence::Admitted) => now,
+            (None, Evidence::Empty) => first_asked.unwrap_or(now) + WAIT_FOR_USED,
+            (None, _) => leading_since + WAIT_FOR_SERVING,
         };
-        if now < self.bucket_rule.leading_since + wait {
+        if now < due {
             return Err(Objection::Early);
         }
         let id = id.clone().ok_or(Objection::Unlabelled { id: None })?;

@@ -82,9 +82,9 @@ impl Placement {
             call(action, server, record.generation)
         };
         let former = record.former.iter().find(|(id, _)| self.roster.may_take_calls(*id, now));
-        // No attach of a damaged index may ever succeed, and a drain waits for the detach.
-        let is_due = matches!(record.life, Life::Attached(_) | Life::Deleted)
-            || self.index_damage(name).is_some();
+        // No attach of an unreadable index may ever succeed, and a drain waits for the detach.
+        let is_due =
+            matches!(record.life, Life::Attached(_) | Life::Deleted) || self.is_unattachable(name);
         if let Some(&(server, generation)) = former.filter(|_| is_due) {
             return call(Action::Detach, server, generation);
         }
@@ -166,6 +166,8 @@ impl Placement {
         }
         release(record);
         record.life = Life::Attaching(found);
+        // The name's objects may have shown a generation that its index no longer has.
+        record.floor = record.floor.max((stored, 0).into());
         // A creation that a restart interrupted still has the pin that its user chose.
         let pinned = self.roster.takers(now).find(|&id| Some(id) == record.pin);
         record.server = pinned.or_else(|| self.roster.first_owner(now)).unwrap_or(record.server);

@@ -3,7 +3,7 @@
 //! A floor that is old or lost refuses too little and never too much. So it takes effect at once, and
 //! is saved at a pace that the storage can bear. A new leader is told the floors again.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use tidewell_protocol::control::FloorReport;
@@ -26,6 +26,8 @@ pub(super) struct FloorKeeping {
     paid_until: Option<Instant>,
     /// For each rollback that has been accepted, the first generation that may attach the old index.
     accepted: HashMap<TenantName, Generation>,
+    /// The floors of names that have no record, until the census. Attaches follow that at once.
+    early: BTreeMap<TenantName, Floor>,
 }
 
 impl Placement {
@@ -37,19 +39,30 @@ impl Placement {
         }
         let mut is_whole = true;
         for (name, floor) in &report.floors {
-            let Some(record) = self.tenants.get_mut(name) else {
-                is_whole &= self.has_census;
-                continue;
-            };
-            if *floor > record.floor {
-                record.floor = *floor;
-                if self.floors.queued.insert(name.clone()) {
-                    self.floors.queue.push_back(name.clone());
-                }
+            if self.tenants.contains_key(name) {
+                self.raise_floor(name, *floor);
+            } else if !self.has_census {
+                let early = self.floors.early.entry(name.clone()).or_default();
+                (*early, is_whole) = ((*early).max(*floor), false);
             }
         }
         self.save_floors(now);
         is_whole
+    }
+
+    pub(super) fn note_early_floors(&mut self) {
+        for (name, floor) in std::mem::take(&mut self.floors.early) {
+            self.raise_floor(&name, floor);
+        }
+    }
+
+    fn raise_floor(&mut self, name: &TenantName, floor: Floor) {
+        if let Some(record) = self.tenants.get_mut(name).filter(|record| floor > record.floor) {
+            record.floor = floor;
+            if self.floors.queued.insert(name.clone()) {
+                self.floors.queue.push_back(name.clone());
+            }
+        }
     }
 
     pub(crate) fn save_floors(&mut self, now: Instant) {

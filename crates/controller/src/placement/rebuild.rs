@@ -11,10 +11,15 @@ use std::collections::HashSet;
 
 use tidewell_protocol::control::{Census, Held};
 use tidewell_protocol::http::RouteAnswer;
-use tidewell_types::{Error, ErrorCode, ServerId, TenantName};
+use tidewell_types::{Error, ErrorCode, Malformed, ServerId, TenantName};
 
 use super::{Placement, release};
 use crate::records::{Life, TenantRecord};
+
+/// That refusal is `unavailable` like any passing one, so only its words tell it.
+pub(crate) fn is_later_format(failure: &Error) -> bool {
+    failure.message.contains(Malformed::LATER_FORMAT.0)
+}
 
 impl Placement {
     /// Whether the record, or the lack of one, can be trusted to say if the tenant exists.
@@ -29,6 +34,12 @@ impl Placement {
     /// Why the name's index cannot be read, if that is what stopped the last call for it.
     pub(crate) fn index_damage(&self, name: &TenantName) -> Option<&Error> {
         self.unfinished.get(name)?.as_ref().filter(|failure| failure.code == ErrorCode::Corrupt)
+    }
+
+    /// Whether the last call for the name failed for a reason that only an operator can remove.
+    pub(crate) fn is_unattachable(&self, name: &TenantName) -> bool {
+        let failure = self.unfinished.get(name).and_then(Option::as_ref);
+        self.index_damage(name).is_some() || failure.is_some_and(is_later_format)
     }
 
     /// Takes a server's word for a tenant, unless the record is as new.
@@ -100,5 +111,6 @@ impl Placement {
             self.put(name, TenantRecord { life: Life::Unknown, pin: None, ..record });
         }
         self.has_census = true;
+        self.note_early_floors();
     }
 }

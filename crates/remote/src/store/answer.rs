@@ -2,7 +2,8 @@
 //!
 //! A gateway, a maintenance page and the credential service all speak HTTP, so a status proves
 //! nothing. A refusal counts only if it has S3's code for it. A success counts only if it was not
-//! redirected, and has the headers that the store's successes have had so far.
+//! redirected, and has the headers that the store's successes have had so far. If they have had
+//! none, a listing must bear it out.
 
 use std::error::Error as _;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -64,9 +65,13 @@ pub(super) fn unsettled(why: impl ToString) -> Failure {
 pub(super) struct ExpectedHeader(AtomicBool);
 
 impl ExpectedHeader {
+    pub(super) fn was_seen(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+
     /// Notes whether a successful reply has the header, and says whether to believe that reply.
     pub(super) fn accepts(&self, is_present: bool) -> bool {
-        let was_seen = self.0.load(Ordering::Relaxed);
+        let was_seen = self.was_seen();
         if is_present && !was_seen {
             self.0.store(true, Ordering::Relaxed);
         }

@@ -1,6 +1,6 @@
 //! The few requests that Tidewell makes of an object store.
 //!
-//! Each call is exactly one request. Retries, timeouts and limits all live above this trait.
+//! No call repeats a request. Retries, timeouts and limits all live above this trait.
 //! `object_store`'s own trait would not do: it cannot send one part of an upload again, list
 //! unfinished uploads or tell the store's time, and it reports a 409 as a failed condition.
 
@@ -127,6 +127,19 @@ pub trait Bucket: Send + Sync + 'static {
     /// Deletes up to 1,000 objects, and returns the keys that the store refused to delete. An object
     /// that does not exist is no error.
     async fn delete(&self, keys: &[String]) -> Result<Vec<String>, Failure>;
+
+    /// One page of the folders under `prefix`, which are the texts between it and a key's next `/`.
+    /// The token is as for [`Bucket::list`].
+    async fn list_folders(
+        &self,
+        prefix: &str,
+        token: Option<&str>,
+    ) -> Result<(Vec<String>, Option<String>), Failure> {
+        // This is for buckets in memory. S3 is asked with a delimiter, and skips a folder's keys.
+        let (page, next) = self.list(prefix, None, token).await?;
+        let folder = |key: &str| Some(key.strip_prefix(prefix)?.split_once('/')?.0.to_owned());
+        Ok((page.iter().filter_map(|object| folder(&object.key)).collect(), next))
+    }
 
     /// One page of the objects under `prefix` that follow `after`, from where `token` says.
     ///

@@ -7,7 +7,7 @@
 use serde::Deserialize;
 
 use super::answer::unsettled;
-use super::bucket::{Failure, Listed, UnfinishedUpload};
+use super::bucket::{Failure, Listed, UnfinishedUpload, Version};
 
 #[derive(Deserialize)]
 enum Document {
@@ -20,6 +20,8 @@ enum Document {
 struct ObjectsPage {
     #[serde(default)]
     contents: Vec<ObjectEntry>,
+    #[serde(default)]
+    common_prefixes: Vec<FolderEntry>,
     is_truncated: bool,
     #[serde(default)]
     next_continuation_token: String,
@@ -30,6 +32,14 @@ struct ObjectsPage {
 struct ObjectEntry {
     key: String,
     size: u64,
+    #[serde(default)]
+    e_tag: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct FolderEntry {
+    prefix: String,
 }
 
 #[derive(Deserialize)]
@@ -55,15 +65,39 @@ fn decode(body: &[u8]) -> Result<Document, Failure> {
     quick_xml::de::from_reader(body).map_err(|why| unsettled(format!("it is no listing: {why}")))
 }
 
-/// A page of objects, with `prefix` taken off their keys, and the token for the next page.
-pub(super) fn objects(body: &[u8], prefix: &str) -> Result<(Vec<Listed>, Option<String>), Failure> {
+fn decode_objects(body: &[u8]) -> Result<ObjectsPage, Failure> {
     let Document::ListBucketResult(page) = decode(body)? else {
         return Err(unsettled("it is no listing of objects"));
     };
     if page.is_truncated && page.next_continuation_token.is_empty() {
         return Err(unsettled("a listing does not say where it goes on"));
     }
-    let objects = page.contents.into_iter().filter_map(|ObjectEntry { key, size }| {
+    Ok(page)
+}
+
+/// Whether a page shows `key` in this version.
+pub(super) fn shows(body: &[u8], key: &str, Version(tag): &Version) -> Result<bool, Failure> {
+    // Stores differ in whether they quote an ETag, and a proxy that compresses makes it weak.
+    let bare = |tag: &str| tag.trim_start_matches("W/").trim_matches('"').to_owned();
+    Ok(decode_objects(body)?
+        .contents
+        .iter()
+        .any(|it| it.key == key && bare(&it.e_tag) == bare(tag)))
+}
+
+/// A page of the folders under `prefix`, and the token for the next page.
+pub(super) fn folders(body: &[u8], prefix: &str) -> Result<(Vec<String>, Option<String>), Failure> {
+    let page = decode_objects(body)?;
+    let folders = page.common_prefixes.iter().filter_map(|folder| {
+        Some(folder.prefix.strip_prefix(prefix)?.strip_suffix('/')?.to_owned())
+    });
+    Ok((folders.collect(), page.is_truncated.then_some(page.next_continuation_token)))
+}
+
+/// A page of objects, with `prefix` taken off their keys, and the token for the next page.
+pub(super) fn objects(body: &[u8], prefix: &str) -> Result<(Vec<Listed>, Option<String>), Failure> {
+    let page = decode_objects(body)?;
+    let objects = page.contents.into_iter().filter_map(|ObjectEntry { key, size, .. }| {
         Some(Listed { key: key.strip_prefix(prefix)?.to_owned(), bytes: size })
     });
     Ok((objects.collect(), page.is_truncated.then_some(page.next_continuation_token)))

@@ -120,17 +120,50 @@ impl Store {
     }
 
     async fn delete_batch(&self, tenant: Option<&TenantName>, batch: &[String]) -> Vec<String> {
-        let request = Request::chore(Operation::Delete, tenant, &batch[0], Tries::ForEver);
+        let request = Request::chore(Operation::Delete, tenant, &batch[0], Tries::UntilDenied);
         // The store does a piece of work for each key, so a batch is given time like a transfer.
         let request = Request { bytes: 4096 * batch.len() as u64, ..request };
-        self.insist(request, || self.bucket().delete(batch)).await
+        self.send(request, || self.bucket().delete(batch)).await.unwrap_or_else(|_| batch.to_vec())
     }
 
-    /// Discards an unfinished upload, however long that takes.
-    pub(crate) async fn abort_upload(&self, tenant: &TenantName, upload: &UnfinishedUpload) {
-        let request = Request::chore(Operation::Delete, Some(tenant), &upload.key, Tries::ForEver);
-        // The only failure that ends the retries is that the upload is gone already.
-        let _ = self.send(request, || self.bucket().abort_upload(upload)).await;
+    /// Discards an unfinished upload, however long the store takes to answer. False if it refuses.
+    pub(crate) async fn abort_upload(
+        &self,
+        tenant: &TenantName,
+        upload: &UnfinishedUpload,
+    ) -> bool {
+        let key = &upload.key;
+        let request = Request::chore(Operation::Delete, Some(tenant), key, Tries::UntilDenied);
+        match self.send(request, || self.bucket().abort_upload(upload)).await {
+            Ok(()) | Err(Failure::Missing) => true,
+            Err(failure) => {
+                tracing::warn!(key, %failure, "the store refuses to abort an upload");
+                false
+            }
+        }
+    }
+
+    /// Every folder under `prefix`.
+    pub(crate) async fn list_folders(
+        &self,
+        prefix: &str,
+        tries: Tries,
+    ) -> Result<BTreeSet<String>, Failure> {
+        let request = Request::chore(Operation::List, None, prefix, tries);
+        let (mut all, mut token) = (BTreeSet::new(), None);
+        loop {
+            let list = || async {
+                let (page, next) =
+                    self.bucket().list_folders(prefix, Option::as_deref(&token)).await?;
+                if next.is_some() && next == token { Err(stuck()) } else { Ok((page, next)) }
+            };
+            let (page, next) = self.send(request, list).await?;
+            all.extend(page);
+            if next.is_none() {
+                return Ok(all);
+            }
+            token = next;
+        }
     }
 
     /// Every object under `prefix`, in the order of their keys.

@@ -143,6 +143,46 @@ impl S3Bucket {
         Err(unsettled("the reply to a write does not repeat its checksum"))
     }
 
+    /// One page of a listing of objects, not yet decoded. `prefix` includes the bucket's own.
+    async fn list_page(
+        &self,
+        prefix: &str,
+        mut options: PaginatedListOptions,
+    ) -> Result<Bytes, Failure> {
+        options.extensions.insert(Listing::default());
+        let page = self.s3.list_paginated(Some(prefix), options).await.map_err(classify)?;
+        Ok(Listing::body(&page.result.extensions))
+    }
+
+    /// Hands `version` back if it is the store's word. Where no header tells the store's replies
+    /// from a gateway's, a listing must show that version.
+    async fn vouch(&self, path: &Path, version: Version) -> Result<Version, Failure> {
+        if self.connector.request_id.was_seen() {
+            return Ok(version);
+        }
+        let mut page_token = None;
+        loop {
+            // The key itself is the first that begins with it, but a page may be empty.
+            let options = PaginatedListOptions {
+                max_keys: Some(1),
+                page_token: page_token.clone(),
+                ..PaginatedListOptions::default()
+            };
+            let page = self.list_page(path.as_ref(), options).await?;
+            if listing::shows(&page, path.as_ref(), &version)? {
+                return Ok(version);
+            }
+            match listing::objects(&page, "")? {
+                (objects, Some(next))
+                    if objects.is_empty() && page_token.as_ref() != Some(&next) =>
+                {
+                    page_token = Some(next);
+                }
+                _ => return Err(unsettled("a listing does not bear out the reply")),
+            }
+        }
+    }
+
     fn path(&self, key: &str) -> Result<Path, Failure> {
         Path::parse(format!("{}{key}", self.prefix)).map_err(|why| Failure::Denied(why.to_string()))
     }
@@ -184,7 +224,7 @@ impl Bucket for S3Bucket {
             reply => reply.map_err(classify)?,
         };
         Ok(ObjectInfo {
-            version: version(reply.meta.e_tag)?,
+            version: self.vouch(&path, version(reply.meta.e_tag)?).await?,
             bytes: reply.meta.size,
             checksum: reply.extensions.get().map(|&ReportedChecksum(checksum)| checksum),
         })
@@ -212,7 +252,8 @@ impl Bucket for S3Bucket {
             if exists { Failure::ConditionFailed } else { classify(error) }
         });
         match self.write(&payload, &self.put_echo, put).await {
-            Ok(reply) => version(reply.e_tag),
+            Ok(reply) if self.put_echo.was_seen() => version(reply.e_tag),
+            Ok(reply) => self.vouch(&path, version(reply.e_tag)?).await,
             Err(Failure::Missing) if conditional => Err(Failure::ConditionFailed),
             Err(Failure::Missing) => Err(Failure::Denied("the bucket does not exist".into())),
             Err(failure) => Err(failure),
@@ -232,10 +273,22 @@ impl Bucket for S3Bucket {
                     tracing::debug!(key, %error, "the store refused a deletion");
                     refused.push(key.clone());
                 }
+                Err(error) if status_of(&error) == Some(403) => return Err(classify(error)),
                 Err(error) => return Err(unsettled(error)),
             }
         }
         Ok(refused)
+    }
+
+    async fn list_folders(
+        &self,
+        prefix: &str,
+        token: Option<&str>,
+    ) -> Result<(Vec<String>, Option<String>), Failure> {
+        let (delimiter, page_token) = (Some("/".into()), token.map(str::to_owned));
+        let options = PaginatedListOptions { delimiter, page_token, ..Default::default() };
+        let prefix = format!("{}{prefix}", self.prefix);
+        listing::folders(&self.list_page(&prefix, options).await?, &prefix)
     }
 
     async fn list(
@@ -244,15 +297,13 @@ impl Bucket for S3Bucket {
         after: Option<&str>,
         token: Option<&str>,
     ) -> Result<(Vec<Listed>, Option<String>), Failure> {
-        let mut options = PaginatedListOptions {
+        let options = PaginatedListOptions {
             offset: after.map(|key| format!("{}{key}", self.prefix)),
             page_token: token.map(str::to_owned),
             ..PaginatedListOptions::default()
         };
-        options.extensions.insert(Listing::default());
-        let prefix = format!("{}{prefix}", self.prefix);
-        let page = self.s3.list_paginated(Some(&prefix), options).await.map_err(classify)?;
-        listing::objects(Listing::body(&page.result.extensions), &self.prefix)
+        let page = self.list_page(&format!("{}{prefix}", self.prefix), options).await?;
+        listing::objects(&page, &self.prefix)
     }
 
     async fn begin_upload(&self, key: &str) -> Result<UnfinishedUpload, Failure> {
@@ -303,7 +354,7 @@ impl Bucket for S3Bucket {
             query.push(("key-marker", self.prefix.clone() + &after.key));
             query.extend((!after.id.is_empty()).then(|| ("upload-id-marker", after.id.clone())));
         }
-        listing::uploads(Listing::body(self.query_bucket(query).await?.extensions()), &self.prefix)
+        listing::uploads(&Listing::body(self.query_bucket(query).await?.extensions()), &self.prefix)
     }
 
     fn sign_payloads(&self) {
@@ -322,8 +373,8 @@ impl Bucket for S3Bucket {
 struct Listing(Bytes);
 
 impl Listing {
-    fn body(extensions: &http::Extensions) -> &[u8] {
-        extensions.get().map_or(&[], |Listing(body)| body)
+    fn body(extensions: &http::Extensions) -> Bytes {
+        extensions.get().map(|Listing(body)| body.clone()).unwrap_or_default()
     }
 
     async fn set_aside(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
@@ -379,6 +430,7 @@ struct Connector {
     /// That of the last client. The others ask for credentials, often on this very machine.
     date: Arc<Mutex<LatestDate>>,
     latest: Arc<Mutex<Option<HttpClient>>>,
+    request_id: Arc<ExpectedHeader>,
 }
 
 impl HttpConnector for Connector {
@@ -387,7 +439,7 @@ impl HttpConnector for Connector {
         let date = LatestDate::default();
         *self.date.lock() = date.clone();
         let client =
-            HttpClient::new(Interceptor { inner, date, request_id: ExpectedHeader::default() });
+            HttpClient::new(Interceptor { inner, date, request_id: self.request_id.clone() });
         *self.latest.lock() = Some(client.clone());
         Ok(client)
     }
@@ -399,7 +451,7 @@ impl HttpConnector for Connector {
 struct Interceptor {
     inner: HttpClient,
     date: LatestDate,
-    request_id: ExpectedHeader,
+    request_id: Arc<ExpectedHeader>,
 }
 
 impl Interceptor {

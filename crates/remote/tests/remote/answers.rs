@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewell_emulator::Faults;
+use tidewell_emulator::{Faults, aws_variables};
 use tidewell_remote::testing::{self, TestBucket};
 use tidewell_remote::{
     Bucket, Checksums, Condition, Failure, IndexError, Payload, ProbeError, S3Bucket, ScrubOptions,
@@ -26,6 +26,23 @@ fn assert_unsettled<T>(result: Result<T, Failure>) {
 
 async fn audit(store: &Store) -> ScrubReport {
     scrub(store, &ScrubOptions::default(), |_, _| {}).await.unwrap()
+}
+
+/// Starts a service that has one reply, and gives its URL.
+async fn answer_always(status: &str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let reply = format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            let mut lines = BufReader::new(&mut socket).lines();
+            while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
+            socket.write_all(reply.as_bytes()).await.unwrap();
+            // Closing a socket that has unread bytes would reset the connection.
+            _ = tokio::io::copy(&mut socket, &mut tokio::io::sink()).await;
+        }
+    });
+    url
 }
 
 /// Makes every kind of request while a gateway answers in the store's place.
@@ -65,6 +82,58 @@ async fn a_gateways_own_page_is_neither_an_object_nor_a_receipt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_gateways_page_is_not_believed_although_the_stores_replies_have_no_mark() {
+    let bare = Faults { no_request_ids: true, ignore_checksums: true, ..Faults::default() };
+    let s3 = S3::start(bare).await;
+    let (bucket, body) = (s3.bucket(BUCKET), || Payload::from(noise(100)));
+    let owner = Owner::attach(s3.store(BUCKET), 1).await;
+    assert_eq!(owner.store.probe().await, Ok(Checksums::Ignored));
+    let version = bucket.put("key", body(), Condition::None).await.unwrap();
+    assert_eq!(bucket.head("key").await.unwrap().version, version);
+
+    s3.control.set_faults(&Faults { foreign_200: 1.0, ..bare }).await.unwrap();
+    assert_unsettled(bucket.put("key", body(), Condition::Matches(version)).await);
+    let index = read_index(&owner.store, &tenant()).await;
+    assert!(matches!(index, Err(IndexError::Unavailable(_))), "{index:?}");
+
+    // The store may be back at once, and has an earlier version under the key.
+    s3.control.set_faults(&Faults { foreign_200: 0.5, ..bare }).await.unwrap();
+    for bytes in 1..60 {
+        if bucket.put("key", noise(bytes).into(), Condition::None).await.is_ok() {
+            assert_eq!(s3.control.get("key").await.unwrap(), Some(noise(bytes)));
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateways_404_to_a_head_does_not_make_an_empty_object_missing() {
+    let s3 = S3::start(Faults { foreign_404: 0.5, ..Faults::default() }).await;
+    s3.control.put("empty", "").await.unwrap();
+    let bucket = s3.bucket(BUCKET);
+    for _ in 0..60 {
+        assert_ne!(bucket.head("empty").await, Err(Failure::Missing));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn servers_that_probe_at_once_all_pass() {
+    for ignore_checksums in [false, true] {
+        let no_request_ids = ignore_checksums;
+        let s3 = S3::start(Faults { ignore_checksums, no_request_ids, ..Faults::default() }).await;
+        let stores = [(); 8].map(|()| s3.store(BUCKET));
+        futures::future::try_join_all(stores.iter().map(Store::probe)).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deletion_that_is_forbidden_as_a_whole_is_denied() {
+    let endpoint = answer_always("403 Forbidden").await;
+    let variables = aws_variables(&endpoint, "any").into_iter().map(|(name, it)| (name.into(), it));
+    let deleted = S3Bucket::open(BUCKET, variables, 1).unwrap().delete(&["key".into()]).await;
+    assert!(matches!(deleted, Err(Failure::Denied(_))), "{deleted:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_gateways_page_does_not_make_a_good_store_look_bad() {
     let s3 = S3::start(Faults { foreign_200: 0.5, ..Faults::default() }).await;
     for _ in 0..30 {
@@ -80,16 +149,7 @@ async fn a_redirected_request_settles_nothing() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_404_of_the_credential_service_says_nothing_about_an_object() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let metadata = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(async move {
-        while let Ok((mut socket, _)) = listener.accept().await {
-            let mut lines = BufReader::new(&mut socket).lines();
-            while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
-            let reply = "HTTP/1.1 404 Not Found\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
-            socket.write_all(reply.as_bytes()).await.unwrap();
-        }
-    });
+    let metadata = answer_always("404 Not Found").await;
     let s3 = S3::start(Faults::default()).await;
     let variables = [("AWS_ENDPOINT_URL", s3.url.clone()), ("AWS_METADATA_ENDPOINT", metadata)];
     let bucket = S3Bucket::open(BUCKET, variables.map(|(name, it)| (name.into(), it)), 1).unwrap();
@@ -219,4 +279,18 @@ async fn a_stray_key_that_is_no_path_fails_no_listing() {
     }
     assert_eq!(census(&owner.store).await.unwrap(), [(tenant(), false)]);
     assert_eq!(owner.committer.sweeper().sweep().await.unwrap().objects, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_census_finds_the_names_that_have_objects_and_no_index() {
+    let s3 = S3::start(Faults { short_page: 0.9, ..Faults::default() }).await;
+    let names = Vec::from_iter((10..30).map(|number| format!("t{number}")));
+    for key in names.iter().flat_map(|name| [0, 1].map(|it| format!("objects/{name}/1/1-{it}"))) {
+        s3.control.put(&format!("prod/{key}"), "its index is lost").await.unwrap();
+    }
+    for key in ["prod/objects/notes/todo.txt", "prod/objects/t15.txt", "prod/objects//t"] {
+        s3.control.put(key, "stray").await.unwrap();
+    }
+    let living = Vec::from_iter(names.iter().map(|name| (name.parse().unwrap(), false)));
+    assert_eq!(census(&s3.store("s3://tidewell/prod")).await.unwrap(), living);
 }

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use tidewell_remote::testing::{Faults, Kind, TestBucket};
-use tidewell_remote::{DeleteError, delete_tenant, delete_unreadable, purge};
+use tidewell_remote::{Bucket, DeleteError, delete_tenant, delete_unreadable, purge};
 use tidewell_types::{Generation, Incarnation};
 use tokio::time::timeout;
 
@@ -93,4 +93,39 @@ async fn an_upload_ends_however_slow_the_link_is() {
     bucket.set_faults(Faults { latency: Duration::from_secs(1000), ..Faults::default() });
     let uploading = upload(&owner.store, owner.committer.names().next(), &body);
     timeout(24 * AN_HOUR, uploading).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_cannot_be_aborted_holds_up_neither_a_sweep_nor_a_purge() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await;
+    let owner = Owner::attach(bucket.store(), 2).await;
+    bucket.begin_upload("objects/t/1/1-9").await.unwrap();
+    bucket.set_faults(Faults { deny_aborts: true, ..Faults::default() });
+    plant_layers(&bucket, 1, 5);
+    let swept = timeout(AN_HOUR, owner.committer.sweeper().sweep()).await.unwrap().unwrap();
+    assert_eq!((swept.objects, swept.uploads), (5, 0));
+
+    plant_layers(&bucket, 1, 5);
+    let tombstone = delete_tenant(&owner.store, &tenant(), Incarnation(1), Generation(3)).await;
+    let tombstone = tombstone.unwrap();
+    let mut purging = pin!(purge(&owner.store, &tombstone));
+    assert!(timeout(AN_HOUR, &mut purging).await.is_err());
+    assert_eq!(bucket.orphans(), ["objects/t/1/1-9"]);
+    bucket.set_faults(Faults::default());
+    purging.await;
+    assert!(bucket.orphans().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_denied_as_a_whole_is_left_to_the_sweep() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    owner.flush(2).await;
+    bucket.set_faults(Faults { deny_deletes: true, ..Faults::default() });
+    let deletion = deleter.enqueue(owner.merge(0, 20).await, |_| {});
+    timeout(AN_HOUR, deletion.done()).await.unwrap();
+    bucket.set_faults(Faults::default());
+    assert_eq!(owner.committer.sweeper().sweep().await.unwrap().objects, 2);
 }

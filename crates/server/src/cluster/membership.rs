@@ -22,6 +22,8 @@ const MOST_RETRIES: u32 = 2;
 const REFUSAL_PAUSE: Duration = Duration::from_secs(2);
 const MOST_CONTROLLERS: usize = 16;
 const CONNECT_LIMIT: Duration = Duration::from_secs(1);
+/// A server that is serving must not depend on the store to register.
+const LOOK_LIMIT: Duration = Duration::from_secs(1);
 const LISTING_RETRY: Duration = Duration::from_secs(1);
 
 /// The leader will not have this server, for the reason given.
@@ -56,10 +58,12 @@ impl Membership {
     pub fn admitted(&mut self) {
         (self.report.evidence, self.refusals) = (Evidence::Admitted, 0);
         if !std::mem::replace(&mut self.is_signed, true) {
-            let server = self.server.clone();
+            let (server, id) = (self.server.clone(), self.report.id.clone());
             let signing = async move {
                 let Server { store, config, .. } = &*server;
-                let blank = Label::new(store, normal_url(&config.store));
+                let new = Label::new(store, normal_url(&config.store));
+                // If the label has just been lost, the leader still knows it by this id.
+                let blank = Label { id: id.unwrap_or(new.id), ..new };
                 revise_label(store, |label| signed(label.unwrap_or(blank.clone()), config)).await
             };
             self.signing = Some(AbortOnDropHandle::new(tokio::spawn(signing)));
@@ -80,6 +84,10 @@ impl Membership {
             Objection::Wrong { why } if is_serving => {
                 if std::mem::replace(&mut self.refusals, 1) == 0 {
                     tracing::error!("{}", WrongBucket(why));
+                }
+                // A lost label may have been replaced since it was read.
+                if let Ok(Some(label)) = timeout(LOOK_LIMIT, read_label(store)).await {
+                    self.report.id = Some(label.id);
                 }
                 return Ok(());
             }

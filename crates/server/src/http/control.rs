@@ -14,7 +14,7 @@ use tidewell_protocol::control::{
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_remote::{
     DeleteError, Identity, Tombstone, delete_tenant, delete_unreadable, fence_creations, identify,
-    purge_dead,
+    identify_with_objects, purge_dead,
 };
 use tidewell_tenant::{AttachFailure, Loss};
 use tidewell_types::{Error, ErrorCode, Generation};
@@ -152,13 +152,16 @@ pub async fn purge(State(server): Shared, body: Body) -> Result<Json<()>, Refusa
 }
 
 pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
-    let Inspect { tenant, fence } = parse_body(body, SMALL_BODY_BYTES).await?;
+    let Inspect { tenant, fence, is_accepted } = parse_body(body, SMALL_BODY_BYTES).await?;
     server.wait_until_registered(START_LIMIT).await?;
     if let Some(generation) = fence {
         fence_creations(&server.store, &tenant, generation).await;
     }
-    let Identity { incarnation, generation: stored } =
-        identify(&server.store, &tenant).await.map_err(|why| why.refusal())?;
+    let identity = match is_accepted {
+        true => identify(&server.store, &tenant).await,
+        false => identify_with_objects(&server.store, &tenant).await,
+    };
+    let Identity { incarnation, generation: stored } = identity.map_err(|why| why.refusal())?;
     Ok(Json(match incarnation {
         Some(incarnation) => Outcome::Found { incarnation, stored },
         None => Outcome::Deleted { stored },

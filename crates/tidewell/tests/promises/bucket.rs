@@ -1,8 +1,10 @@
 //! A cluster has one bucket, and a bucket has one cluster.
 
 use std::fs;
+use std::sync::Arc;
 
 use tidewell_local::{Cluster, LaunchError, Node, Options, Store};
+use tidewell_remote::{Label, S3Bucket, StoreOptions, revise_label};
 use tokio::time::timeout;
 
 use crate::rig::{PATIENCE, Rig, Subject, TIDEWELL, eventually, scratch};
@@ -121,4 +123,50 @@ async fn a_bucket_without_a_label_is_given_one_whether_or_not_the_records_knew_i
         eventually("the bucket was labelled", is_labelled).await;
         timeout(PATIENCE, shop.assert_exact()).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_server_that_was_cut_off_while_its_bucket_got_a_new_label_is_admitted_again() {
+    let (rig, shop) = scene().await;
+    rig.cluster.pause(Node::Server(0)).await.unwrap();
+    assert!(rig.store().delete("cluster").await.unwrap());
+    rig.wipe(Node::Controller).await;
+    rig.restart(SPARE).await;
+    rig.cluster.resume(Node::Server(0)).unwrap();
+    let are_both_listed = async || rig.client.servers().await.unwrap().len() == 2;
+    eventually("the server was admitted", are_both_listed).await;
+    shop.assert_exact().await;
+}
+
+/// Still open: the leader sees exactly what it sees in a new cluster.
+#[tokio::test]
+#[should_panic(expected = "it was admitted")]
+async fn after_lost_records_a_mistyped_server_is_refused_even_if_no_other_runs() {
+    let (rig, _shop) = scene().await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.wipe(Node::Controller).await;
+    rig.cluster.start_on(SPARE, "s3://tidewell/typo").await.unwrap();
+    last_words(&rig, SPARE).await;
+}
+
+/// Still open: the second cluster is in every visible way the first one after a total loss.
+#[tokio::test]
+#[should_panic(expected = "it was admitted")]
+async fn a_second_cluster_is_refused_although_neither_has_a_name_and_their_urls_are_equal() {
+    let (rig, _shop) = scene().await;
+    let (dir, url) = (scratch(), rig.cluster.store_url());
+    let mut options = neighbour(&rig, dir.path(), "s3://tidewell/other");
+    options.controller.env.push(("TIDEWELL_STORE".into(), String::new()));
+    let second = Cluster::launch(options).await.unwrap();
+    second.kill(Node::Server(0)).await;
+    second.wipe(Node::Controller).await.unwrap();
+    second.start(Node::Controller).await.unwrap();
+
+    // One machine cannot give two controllers one URL, so the label is made to say that it had.
+    let bucket = S3Bucket::open(&url, rig.cluster.store_env("test"), 1).unwrap();
+    let store = tidewell_remote::Store::new(Arc::new(bucket), StoreOptions::new(1));
+    let controllers = || vec![second.url()];
+    revise_label(&store, |label| Label { controllers: controllers(), ..label.unwrap() }).await;
+    second.start_on(Node::Server(0), &url).await.unwrap();
+    assert!(second.wait_ready(Node::Server(0)).await.is_err(), "it was admitted");
 }

@@ -1,11 +1,12 @@
 //! An index that has gone back, or has gone, is an error, and what it no longer names is kept.
 
 use bytes::Bytes;
+use tidewell_client::WriterOptions;
 use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::{Error, ErrorCode, Lsn};
 
-use crate::rig::{Rig, Subject, durable, eventually};
+use crate::rig::{Rig, Subject, durable, eventually, refusal};
 
 const INDEX: &str = "indexes/shop";
 
@@ -119,4 +120,90 @@ async fn a_name_whose_index_and_records_are_lost_is_not_created_over_its_layers(
     let mut next = rig.create("shop", 0).await;
     next.save(10).await;
     next.assert_exact().await;
+}
+
+/// Loses every process's state, and changes the index while they are down. `None` removes it.
+async fn lose_all_and_restore(rig: &Rig, index: Option<Bytes>) {
+    rig.cluster.wipe(Node::Server(0)).await.unwrap();
+    rig.wipe(Node::Controller).await;
+    match index {
+        Some(index) => rig.store().put(INDEX, index).await.map(drop).unwrap(),
+        None => assert!(rig.store().delete(INDEX).await.unwrap()),
+    }
+    rig.restart(Node::Server(0)).await;
+}
+
+#[tokio::test]
+async fn a_tenant_whose_index_and_records_are_lost_is_corrupt_until_the_index_is_put_back() {
+    let (rig, shop, _) = scene(1).await;
+    let newest = index(&rig).await;
+    lose_all_and_restore(&rig, None).await;
+    let fresh = rig.new_client().tenant(shop.tenant.name());
+    assert_refused(fresh.state().await, "is missing");
+
+    rig.store().put(INDEX, newest).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn the_layers_of_a_later_generation_show_a_rollback_although_every_floor_is_lost() {
+    let (rig, mut shop, _) = scene(1).await;
+    let (first, earlier) = (shop.tip, index(&rig).await);
+    rig.restart(Node::Server(0)).await;
+    shop.save(20).await;
+    let before = layers(&rig).await;
+    lose_all_and_restore(&rig, Some(earlier)).await;
+    let (client, name) = (rig.new_client(), shop.tenant.name());
+    assert_refused(client.tenant(name).state().await, "has gone back");
+    assert_eq!(layers(&rig).await, before);
+
+    // The new generation is above those that have written objects, and so overwrites none.
+    client.accept_rollback(name).await.unwrap();
+    let state = client.tenant(name).state().await.unwrap();
+    assert_eq!((durable(&state), state.generation.0), (first, 4));
+}
+
+#[tokio::test]
+async fn a_tombstone_that_is_put_back_denies_no_later_tenant_until_that_is_accepted() {
+    let (rig, first, _) = scene(1).await;
+    let name = first.tenant.name();
+    rig.client.delete_tenant(name).await.unwrap();
+    let tombstone = index(&rig).await;
+    rig.create("shop", 0).await.save(20).await;
+    lose_all_and_restore(&rig, Some(tombstone)).await;
+    let client = rig.new_client();
+    assert_refused(client.tenant(name).state().await, "has gone back");
+
+    assert_eq!(refusal(client.accept_rollback(name).await), ErrorCode::NoSuchTenant);
+    let mut next = rig.create("shop", 0).await;
+    next.save(10).await;
+    next.assert_exact().await;
+}
+
+/// Still open: the bucket then looks as it does after a crash between an upload and its commit.
+#[tokio::test]
+#[should_panic(expected = "it was served")]
+async fn a_rollback_within_one_generation_is_refused_although_every_floor_is_lost() {
+    let (rig, shop, earlier) = scene(1).await;
+    lose_all_and_restore(&rig, Some(earlier)).await;
+    assert_refused(rig.new_client().tenant(shop.tenant.name()).state().await, "has gone back");
+}
+
+/// Still open: a commit cannot wait for its report, since durability goes on without a controller.
+#[tokio::test]
+#[should_panic(expected = "it was served")]
+async fn a_rollback_of_commits_that_were_never_reported_is_refused() {
+    let (rig, mut shop, _) = scene(1).await;
+    let earlier = index(&rig).await;
+    let writer = shop.tenant.open_writer(WriterOptions::default()).await.unwrap();
+    rig.cluster.kill(Node::Controller).await;
+    writer.append_all(&shop.compose(20)).await.unwrap();
+    writer.flush().await.unwrap();
+    drop(writer);
+    rig.cluster.wipe(Node::Server(0)).await.unwrap();
+    rig.store().put(INDEX, earlier).await.unwrap();
+    rig.restart(Node::Controller).await;
+    rig.restart(Node::Server(0)).await;
+    assert_refused(rig.new_client().tenant(shop.tenant.name()).state().await, "has gone back");
 }

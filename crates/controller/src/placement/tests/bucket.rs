@@ -68,3 +68,27 @@ fn an_operator_who_names_a_copy_moves_the_cluster_there_and_nowhere_else() {
     world.placement.name_bucket(None);
     assert!(world.is_refused("s3://old", Some("1"), Evidence::InUse));
 }
+
+#[test]
+fn a_mistyped_server_does_not_decide_by_starting_first_long_after_the_leader() {
+    let mut world = World::new(0);
+    world.now += HOUR;
+    assert_eq!(world.offer("s3://b/prd", None, Evidence::Empty), Some(Objection::Early));
+    world.now += 2 * SECOND;
+    assert_eq!(world.offer("s3://b/prd", None, Evidence::Empty), Some(Objection::Early));
+    assert_eq!(world.offer("s3://b/prod", Some("1"), Evidence::InUse), None);
+    assert!(world.is_refused("s3://b/prd", None, Evidence::Empty));
+}
+
+/// Still open: only a wait at the first start of every new cluster would give the other server time.
+#[test]
+#[should_panic(expected = "it was admitted")]
+fn after_lost_records_an_empty_bucket_of_the_right_name_in_another_store_does_not_decide() {
+    let mut world = World::new(0);
+    world.placement.name_bucket(Some("s3://b"));
+    assert_eq!(
+        world.offer("s3://b", None, Evidence::Empty),
+        Some(Objection::Early),
+        "it was admitted"
+    );
+}

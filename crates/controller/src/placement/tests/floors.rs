@@ -39,3 +39,15 @@ fn an_accepted_rollback_waives_the_floor_for_one_attach_above_it() {
         assert_eq!(world.placement.floor(&names[0]), ordered);
     }
 }
+
+#[test]
+fn a_floor_that_is_reported_before_its_name_is_found_holds_for_the_first_attach() {
+    let (mut world, floor) = (World::new(0), (Generation(1), 5).into());
+    world.placement = Placement::new(Records::default(), TIMING, world.now);
+    world.boots.push(0);
+    world.register(0, 100).unwrap();
+    world.placement.note_floors(&report(&[name("a")], floor), world.now);
+    let census = Census { living: vec![name("a")], deleted: Vec::new() };
+    world.placement.accept_census(&census, ServerId(0));
+    assert_eq!(world.placement.floor(&name("a")), Some(floor));
+}
