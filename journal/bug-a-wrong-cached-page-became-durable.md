@@ -32,6 +32,16 @@ Speed. A tenant whose pages are all in memory reads its deltas back to compact t
 a file. Images are no longer left off a busy disk. The metrics `tidewell_images_from_cache_total` and `tidewell_diskless_images_total`
 are gone.
 
+The commit was measured alone against `b87f49a`, in turns, three runs each, on 32 AMD cores:
+
+| Workload | Before | After |
+|---|---|---|
+| `alone.toml`: one tenant with 300,000 reads a second and 250 MB/s of log | No read failed. The p99 was 95 to 422 ms, which misses its bound. | **2.2 to 2.3 million of 9 million reads failed.** The p99 of ingest's lag was 4.2 to 5.4 s, against 0.2 to 0.5 s. |
+| `chains.toml` | Passed, with a late p99 of 1.02 to 1.15 ms | Passed, with a late p99 of 0.77 to 1.26 ms |
+
+So one tenant can no longer take 250 MB/s of log on that machine. That is what [the scan gave before snapshots](images-from-memory.md), when one core
+could not compact as fast. `peak.toml` and `sustained.toml` have not been measured since.
+
 Availability. If a kept page's base is only in the store, and the store is down, its chain cannot be cut. After 512 records in one memtable its reads need
 the store too, and are refused until that is back. Such a chain stays long until a merge cuts it.
 

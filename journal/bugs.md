@@ -121,6 +121,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### Memory
 
+- [Log still counted as undurable after it had been reported durable](bug-durable-log-counted-as-undurable.md)
 - [A wrong page in the cache became a durable image](bug-a-wrong-cached-page-became-durable.md)
 
 ### The local disk

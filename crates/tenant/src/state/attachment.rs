@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use tidewell_cache::{self as cache, Provisional};
 use tidewell_layer::{Layer, Namespace};
-use tidewell_memory::Meter;
+use tidewell_memory::{Charge, Meter};
 use tidewell_remote::{
     CommitError, Committer, Edit, Names, Ownership, Priority, ReadError, Sweeper, check_owner,
 };
@@ -213,14 +213,16 @@ impl Attachment {
     }
 
     pub async fn commit(&self, edit: Edit) -> Result<(), Error> {
-        self.commit_with(&mut *self.committer.lock().await, edit).await
+        self.commit_with(&mut *self.committer.lock().await, edit, Vec::new()).await
     }
 
     /// Commits `edit`, then shows it to readers, then reports it, then deletes what it dropped.
+    /// The log that it saves counts as `undurable` until just before that report.
     pub async fn commit_with(
         &self,
         committer: &mut Committer,
         mut edit: Edit,
+        undurable: Vec<Charge>,
     ) -> Result<(), Error> {
         self.check_live()?;
         edit.horizon = edit.horizon.max(Some(self.retained_from(committer, &edit)));
@@ -231,6 +233,7 @@ impl Attachment {
             Err(error) => return Err(self.abandon(&error)),
         };
         let index = committed.index().clone();
+        drop(undurable);
         self.lag.record_durable(index.durable().lsn);
         self.view.rcu(|view| view.with_index(&index));
         self.progress.send_modify(|progress| {

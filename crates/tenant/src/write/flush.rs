@@ -182,7 +182,7 @@ async fn commit_ready(attachment: &Attachment) -> Result<(), Error> {
     for Ready { stratum, uploaded, undurable } in ready {
         edit.add.push(stratum);
         edit.uploaded.extend(uploaded);
-        undurable_until_committed.push(undurable);
+        undurable_until_committed.extend(undurable);
     }
-    attachment.commit_with(&mut committer, edit).await
+    attachment.commit_with(&mut committer, edit, undurable_until_committed).await
 }

@@ -1,10 +1,14 @@
 //! When log is flushed, when ingest is held back, and that no limit or neighbour stops a tenant.
 
+use std::pin::pin;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Wake};
 use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_cache::EXTENT_BYTES;
 use tidewell_remote::Expect;
+use tidewell_tenant::Tenant;
 use tidewell_types::{ErrorCode, Generation, Lsn, TenantSettings};
 use tokio::time::{Instant, sleep};
 
@@ -261,5 +265,44 @@ fn a_tenant_that_asks_for_tiny_layers_gets_a_bounded_number_of_them_in_a_stratum
         checked.flush().await;
         let widest = checked.tenant.index().map().iter().map(|it| it.tiles().len()).max();
         assert_eq!(widest, Some(4097));
+    });
+}
+
+#[test]
+fn log_no_longer_counts_as_undurable_at_the_moment_when_it_is_reported_durable() {
+    /// Looks at the count from within the report, as a watcher on another thread might.
+    struct Watcher(Tenant, OnceLock<u64>);
+    impl Wake for Watcher {
+        fn wake(self: Arc<Self>) {
+            self.1.get_or_init(|| self.0.undurable_bytes());
+        }
+    }
+    simulate(async {
+        let server = Server::new(patient());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..4).await;
+        let watcher = Arc::new(Watcher(checked.tenant.clone(), OnceLock::new()));
+        let watch = pin!(checked.tenant.watch(Lsn(0), WAIT));
+        assert!(watch.poll(&mut Context::from_waker(&watcher.clone().into())).is_pending());
+        checked.flush().await;
+        assert_eq!(watcher.1.get(), Some(&0));
+    });
+}
+
+/// A known issue: any room admits an append of any size.
+#[test]
+#[should_panic(expected = "undurable log passed its limit")]
+fn large_appends_in_an_outage_keep_undurable_log_within_its_limit() {
+    const LIMIT_BYTES: u64 = 1_000_000;
+    simulate(async {
+        let server = Server::new(patient().with(|config| config.max_undurable_bytes = LIMIT_BYTES));
+        let _outage = server.bucket.hold(is_layer_write);
+        for name in ["a", "b"] {
+            let mut checked = Checked::create(&server, name).await;
+            let entries = checked.images(0..70);
+            drop(checked.try_append(entries, SECOND).await);
+        }
+        let bytes = server.host.usage().undurable_bytes;
+        assert!(bytes <= LIMIT_BYTES, "undurable log passed its limit: {bytes} bytes");
     });
 }
