@@ -22,3 +22,9 @@ In `tidewell/tests/python.rs`: `a_read_that_follows_an_interrupted_one…`, `an_
 ## What the fix cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review found two faults in `in_doubt`. It outlasted a flush, so a new append of equal changes was confirmed and never applied. And an invalid
+entry whose refusal was lost stayed at the head of the log, so every later append was refused. The next call now settles the doubt first
+(`an_append_that_follows_a_flush…`, `an_invalid_append_whose_refusal…`).

@@ -230,9 +230,11 @@ class Writer:
     def append(self, *changes):
         """Adds an entry, and returns its position once it can be read. It is not saved yet.
 
-        If this raises and leaves `in_doubt` set, the entry may have been applied, and any later call
-        sends it again. An append of the same changes is then taken for a repeat, and adds nothing.
+        If this raises and leaves `in_doubt` set, those changes may have been applied, and the next
+        call sends them again first. If that is an append of the same changes, it is taken for a repeat.
         """
+        if changes != self.in_doubt:
+            self._settle()
         may_have_arrived = changes == self.in_doubt
         if not may_have_arrived:
             last = self._last()
@@ -265,7 +267,12 @@ class Writer:
                 self._send()
                 self._ask(FLUSH, struct.pack("<QQ", *self._last()))
 
+        self._settle()
         self.tenant.retry(attempt)
+
+    def _settle(self):
+        if self.in_doubt is not None:
+            self.append(*self.in_doubt)
 
     def _last(self):
         return self.unsaved[-1][0] if self.unsaved else self.durable

@@ -213,6 +213,30 @@ assert reader.read(reader.marks().durable.lsn, 0)[0][0] == 3
 }
 
 #[tokio::test]
+async fn an_append_that_follows_a_flush_is_not_taken_for_a_repeat() {
+    let script = r#"
+writer.tenant.fault = KeyboardInterrupt()
+raises(KeyboardInterrupt, writer.append, add(0, 0, 1))
+writer.flush()
+assert reader.read(reader.marks().durable.lsn, 0)[0][0] == 1
+assert reader.read(writer.append(add(0, 0, 1)), 0)[0][0] == 2
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn an_invalid_append_whose_refusal_was_lost_does_not_block_the_log() {
+    let script = r#"
+writer.tenant.fault = KeyboardInterrupt()
+raises(KeyboardInterrupt, writer.append, patch(0, 8192, b"past the end"))
+raises(Refused, writer.append, add(0, 0, 1))
+assert reader.read(writer.append(add(0, 0, 1)), 0)[0][0] == 1
+writer.flush()
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn an_append_that_was_refused_is_not_sent_with_the_next() {
     let script = r#"
 writer.tenant._exchange = lambda *_: (REFUSED, b"\x09\x00the token has expired")
