@@ -27,3 +27,9 @@ tell, the command says that the entries may or may not be saved. The state is as
 ## What the fix cost
 
 Such an entry has two more records, of 42 bytes in all. A command that loses a race now fails, and must be repeated.
+
+## Attempts to break it
+
+An independent review made 130 random appends to one page, and read every position after a compaction, an eviction and a restart. The two additions
+never showed. It found that `unauthorized` and `corrupt` were reported as plain failures although the entry could be saved. The command now says that it may
+be (`an_append_that_is_refused_after…`).

@@ -22,3 +22,8 @@ that is waiting when the refusal comes still returns it, so that nobody hangs on
 
 A refused writer holds its memory, and sends a few requests a second until it is dropped. An entry whose wait returned such a
 refusal may still be saved, as after a timeout. So a SQLite commit that was reported as in doubt for that reason now takes effect when the token is renewed.
+
+## Attempts to break it
+
+An independent review checked by reading that a writer sends nothing onto an index that has gone back. It found that `tidewell append` did not say that
+such a refusal leaves its entries in doubt, and [mended that](bug-append-took-a-rivals-entry-for-its-own.md).

@@ -66,6 +66,10 @@ pub async fn run(args: Args) -> Result<()> {
     match saved {
         Ok(_) => {}
         Err(rival) if rival.code == ErrorCode::Conflict => settle(&tenant, end, rival).await?,
+        // The writer would have gone on, and the server saves what it has taken unasked.
+        Err(error) if matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt) => {
+            return Err(anyhow!(error).context("the entries may or may not be saved"));
+        }
         Err(error) => return Err(error.into()),
     }
     let text = format!("{} is durable up to position {}", args.tenant, end.lsn);

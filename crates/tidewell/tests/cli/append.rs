@@ -105,3 +105,28 @@ async fn an_append_succeeds_if_another_writer_built_on_it_while_its_answer_was_l
     assert!(first.status.success(), "{}", String::from_utf8_lossy(&first.stderr));
     assert_eq!(site.shell.bytes("get a 7").await[0], 2);
 }
+
+#[tokio::test]
+async fn an_append_that_is_refused_after_its_entry_was_taken_does_not_say_that_it_was_not_saved() {
+    let site = Site::new(1).await;
+    site.shell.text("tenant create a").await;
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = door.local_addr().unwrap().to_string();
+    let shell = misled(&site, |route| Route { address, ..route }).await;
+    let store = Control::new(&site.cluster.url_of(Node::Emulator)).unwrap();
+    let commits = store.hold(Hold::after(Method::Put, "indexes/").first(1)).await.unwrap();
+    let server = site.cluster.address_of(Node::Server(0)).unwrap();
+
+    // The commit lands, and its server dies before it can say so. The next run finds no sound index.
+    let append = shell.spawn("append a --page 7 --add 1 --timeout 2m");
+    relaying(&door, &server, store.wait_until_held(commits, 1)).await.unwrap();
+    site.cluster.kill(Node::Server(0)).await;
+    store.release(commits).await.unwrap();
+    store.put("indexes/a", vec![7; 500]).await.unwrap();
+    site.cluster.start(Node::Server(0)).await.unwrap();
+    site.cluster.wait_ready(Node::Server(0)).await.unwrap();
+    let server = site.cluster.address_of(Node::Server(0)).unwrap();
+    let told = relaying(&door, &server, append.wait_with_output()).await.unwrap().stderr;
+    let told = String::from_utf8_lossy(&told);
+    assert!(told.contains("corrupt") && told.contains("may or may not be saved"), "{told}");
+}
