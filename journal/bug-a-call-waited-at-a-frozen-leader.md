@@ -19,3 +19,7 @@ It also checks whenever the call has been redirected to another controller than 
 ## What the fix cost
 
 Such a call sends two probes a second while it waits.
+
+## Attempts to break it
+
+An independent review read the fix, and ran the original case again together with the later changes. It found no gap.

@@ -26,3 +26,8 @@ The history check and the simulation still send plain appends, to try that form.
 ## What the fix cost
 
 The protocol has one more optional field, which an older server refuses as `invalid`.
+
+## Attempts to break it
+
+An independent review agrees that a server can only refuse every plain append, or none. `http::a_plain_append_that_was_garbled_is_not_saved`
+shows what remains, and is expected to fail.

@@ -15,8 +15,8 @@ Such a request deletes nothing. The controller redirects it to one that names th
 follows no redirect, and the second request is safe however late it comes. A sender that still waits deletes a tenant that existed during its call.
 The library and the command line name the incarnation themselves, and the Python example and the console delete nothing.
 
-One case is left. A forced deletion of a tenant whose index is unreadable and whose incarnation nobody knows names 0. If it is
-delayed, it can delete a later tenant of the name, but only one whose index is unreadable too.
+Nobody may know the incarnation of a tenant whose index is unreadable. So a forced deletion that names 0, or finds no confirmed route, is
+redirected to one with a ticket. The ticket is a hash of the leader's term and of the name's last tombstone, and one that is out of date is only redirected again.
 
 ## The test
 
@@ -25,3 +25,9 @@ delayed, it can delete a later tenant of the name, but only one whose index is u
 ## What the fix cost
 
 One more round trip, and a change of the protocol: a caller that neither names the incarnation nor follows redirects gets 307, and deletes nothing.
+A caller that uses force must follow redirects in any case.
+
+## Attempts to break it
+
+The first fix left one case: a delayed `incarnation=0&force=true` deleted a later tenant whose index was unreadable too. An independent review added
+the ticket, and `operator::a_forced_deletion_that_comes_late…`, which also loses the records in between.

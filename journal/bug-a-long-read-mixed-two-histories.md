@@ -21,3 +21,7 @@ generation than another, is read again until none is left. A durable part is the
 ## What the fix cost
 
 A long read above durable that spans a change of owner reads some parts twice.
+
+## Attempts to break it
+
+An independent review went through the orders of durable and undurable parts, generations and incarnations by reading, and found no gap.

@@ -23,3 +23,7 @@ server holds has reached the index, and the one on record may not have.
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review read the fix, and ran the original case again together with the later changes. It found no gap.

@@ -22,5 +22,10 @@ run has lasted so long. It is failed over by the usual rules and given no new te
 
 ## What it cost
 
-If one tenant causes the crash, it now reaches the other servers, as it would from a server that stayed down. A server
+If one tenant causes the crash, it now reaches two more servers, and another two after each 10 minutes. A server
 that is restarted four times in quick succession may lose its tenants.
+
+## Attempts to break it
+
+An independent review gave a cluster a tenant that crashes its server. It went round for ever, and took each server down in turn. A tenant that has left
+two crash loops now stays in the third for 10 minutes (`a_tenant_that_crashes_each_of_its_servers…`). So do any that have come the same way.

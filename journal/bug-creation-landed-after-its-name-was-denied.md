@@ -18,9 +18,10 @@ This is rule D7 of [the index protocol](../docs/index-protocol.md#deletion-and-c
 generation written before it denies the name. Either the tombstone or the creation wins, and a creation that wins is
 adopted. No tombstone is written for a name that has objects and no index.
 
-A leader whose records were lost or set back does not know that a creation was ordered. It could rule one out only by
-writing a tombstone for every name that it is asked about, so that a mistyped name would change the bucket for ever.
-There the earlier rule still applies: only a creation or a deletion that succeeds keeps a late creation out.
+A leader whose records were lost or set back does not know that a creation was ordered. So a deletion that finds no
+tenant has a new tombstone written too, once in each term. A lookup could rule a creation out only in the same way, and
+every mistyped name in a read would then change the bucket for ever. That case stays open, and
+`a_creation_that_the_records_lack_cannot_land_once_a_lookup…` is expected to fail.
 
 ## The test
 
@@ -31,3 +32,9 @@ There the earlier rule still applies: only a creation or a deletion that succeed
 
 One listing and one PUT for each creation that a change of leader interrupts, and a tombstone that stays. The order to
 inspect has a new optional field. A server that is not upgraded yet ignores it, and behaves as before.
+The first deletion of a free name in a term needs a server and the store, waits 2.1 s or 4.2 s for leases, and leaves a tombstone.
+
+## Attempts to break it
+
+An independent review added the fence to deletions (`operator::a_creation_that_lost_records_forgot…`, and `placement::tests::deletion` for backups).
+It found by reading no way for a fence to cost a tenant whose index is lost any durable data, since such data is in objects.

@@ -22,3 +22,7 @@ the server that was chosen.
 ## What it cost
 
 A creation that names a failed server is answered from another one. The answer says which.
+
+## Attempts to break it
+
+An independent review read the fix, and ran the original case again together with the later changes. It found no gap.

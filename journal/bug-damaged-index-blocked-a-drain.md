@@ -23,3 +23,7 @@ before its next round of moves.
 
 A client that still read such a tenant at its former owner is now sent on, and gets `corrupt` as every other client
 does.
+
+## Attempts to break it
+
+An independent review read the fix, and ran the original case again together with the later changes. It found no gap.

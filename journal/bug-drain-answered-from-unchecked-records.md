@@ -22,3 +22,7 @@ waited for, as before.
 
 Just after a change of leader, a drain or a removal waits for the server's registration, or for the 3 s after which it
 counts as silent.
+
+## Attempts to break it
+
+An independent review read the fix, and ran the original case again together with the later changes. It found no gap.

@@ -23,3 +23,7 @@ been set back by more than the time since the first, the second is as it was bef
 ## What it cost
 
 After such a deletion, the name's generations and incarnations have 13 digits. No format changes.
+
+## Attempts to break it
+
+An independent review read the fix, and ran the original case again together with the later changes. It found no gap.

@@ -22,3 +22,7 @@ ever.
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review read the fix, and ran the original case again together with the later changes. It found no gap.

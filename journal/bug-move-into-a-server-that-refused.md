@@ -29,3 +29,7 @@ Other failures to warm still do not stop a move, since warming is only an attemp
 A new internal path. A server that is not upgraded yet checks the token and then answers `invalid`, which counts as an
 answer. A server that alone refuses the leader's token is now failed over after 9 s, although it may still be serving
 its clients.
+
+## Attempts to break it
+
+An independent review read the fix, and ran the original case again together with the later changes. It found no gap.

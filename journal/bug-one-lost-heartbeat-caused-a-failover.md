@@ -23,3 +23,7 @@ clock.
 ## What it cost
 
 A heartbeat that is late is sent once more for each controller. A server with one controller sends nothing more.
+
+## Attempts to break it
+
+An independent review read the fix, and ran the original case again together with the later changes. It found no gap.

@@ -16,8 +16,8 @@ server shows a run from before the removal. The leader notes it among the server
 a removal. This needs no clock. It applies only if the server had not registered with the leader that removed it, since
 the record is otherwise known to be right.
 
-A run that was frozen in the moment between a refused heartbeat and its registration sends no further heartbeat first,
-and still looks like a new one.
+A registration that says that its run has been admitted before shows the same. A run that no leader has ever admitted is
+still starting, and counts as new.
 
 ## The test
 
@@ -26,3 +26,8 @@ and still looks like a new one.
 ## What it cost
 
 A server's record has a new optional field, `was_removed_unseen`, which earlier versions ignore.
+
+## Attempts to break it
+
+The first fix missed a run that was frozen between a refused heartbeat and its registration. An independent review closed that with what a registration
+already says of its bucket (`a_removed_run_that_old_records…` in `placement::tests::bucket`).

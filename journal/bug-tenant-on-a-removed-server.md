@@ -21,3 +21,7 @@ records that are in this state already.
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review read the fix, and ran the original case again together with the later changes. It found no gap.

@@ -85,8 +85,7 @@ impl Client {
     ///
     /// Each request names the incarnation, so none that comes late deletes the name's next tenant.
     /// After a retryable error the tenant may or may not be deleted, so repeat the call.
-    /// Success means that a tombstone is in the store. After `no_such_tenant` there may be none, so
-    /// a creation that was never answered may still take effect if the controller's records were lost.
+    /// After success, and after `no_such_tenant` too, no earlier creation can still take effect.
     pub async fn delete_tenant(&self, name: &TenantName) -> Result<(), Error> {
         self.delete(name, false).await
     }
@@ -123,8 +122,7 @@ impl Client {
         };
         let deadline = Instant::now() + self.context.work_deadline;
         match backoff.retry(&router.controllers.name, deadline, attempt).await {
-            // An earlier attempt may have succeeded and lost its answer. But only a tenant that
-            // was seen to exist has left a tombstone, which keeps an unanswered creation out.
+            // An earlier attempt may have succeeded and lost its answer, if there was a tenant.
             Err(error)
                 if error.code == ErrorCode::NoSuchTenant
                     && attempts.into_inner() > 1

@@ -1,8 +1,7 @@
 //! The operator's calls on one tenant, over HTTP.
 //!
 //! They go straight to the owner by the cached route, naming incarnation and generation as the
-//! controller's redirect would, so a handle that has been used makes them while the controller is
-//! down. Each is safe to repeat.
+//! controller's redirect would, so they work while the controller is down. Each is safe to repeat.
 
 use std::sync::Arc;
 

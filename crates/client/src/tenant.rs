@@ -5,7 +5,7 @@
 //! first hears of one at first hand, and never follows the name to a later tenant.
 //!
 //! A cached route may lead to a server that still serves a deleted tenant of the name. A position
-//! with a generation rules that server out, and for any other first request only the controller can.
+//! with a generation rules that server out, and any other first request asks the controller.
 //! The route may also lead to a replaced owner, so a refusal that rests on the server's own log is
 //! final only once the controller has confirmed that route.
 
@@ -69,8 +69,8 @@ impl Context {
 ///
 /// Once it has reached a tenant it stays with that one: if the tenant is deleted, the handle gets
 /// `no_such_tenant` even after the name has been used again. Its first call asks the controller
-/// which tenant that is, unless the call is a read at a position that names a generation. While idle
-/// it costs no wake-ups.
+/// which tenant that is, unless the call is a read at a position that names a generation. If none
+/// answers, any call but a read goes by the client's cached route. While idle it costs no wake-ups.
 #[derive(Clone, Debug)]
 pub struct Tenant {
     pub(crate) context: Context,
@@ -154,6 +154,21 @@ impl Tenant {
         let attempt = || async {
             let (owner, is_confirmed) = self.ask_for_owner().await?;
             if is_confirmed { Ok(owner) } else { Err(self.unsure()) }
+        };
+        backoff.retry(&router.controllers.name, deadline, attempt).await
+    }
+
+    /// The same, but if no controller answers, a cached route that one has confirmed will do. The
+    /// serving lease keeps a server from answering for a tenant that has been deleted since.
+    async fn confirm_if_possible(&self, deadline: Instant) -> Result<(), Error> {
+        let Context { router, backoff, .. } = &self.context;
+        let has_route = || matches!(self.whereabouts.last_answer(), (Some(_), true));
+        let attempt = || async {
+            match self.ask_for_owner().await {
+                Ok((_, false)) => Err(self.unsure()),
+                Err(error) if !(error.code.is_retryable() && has_route()) => Err(error),
+                _ => Ok(()),
+            }
         };
         backoff.retry(&router.controllers.name, deadline, attempt).await
     }
@@ -321,7 +336,7 @@ impl Tenant {
         // A read has a position that names a generation, or has had the incarnation confirmed.
         if retries == Retries::Unbudgeted
             && self.binding.incarnation.get().is_none()
-            && let Err(error) = Box::pin(self.confirmed_owner(deadline)).await
+            && let Err(error) = Box::pin(self.confirm_if_possible(deadline)).await
         {
             return (Err(error), 0);
         }

@@ -199,6 +199,7 @@ async fn create(api: Shared, Named(name): Named, body: Body) -> Answer<TenantSta
 
 /// A request that names no incarnation may have been delayed past the tenant that its sender meant.
 /// It is redirected to the present one, so it deletes that only if the sender is still waiting.
+/// Nobody may know the incarnation of a tenant whose index is unreadable, so there a ticket does that.
 async fn delete(
     api: Shared,
     Named(name): Named,
@@ -207,8 +208,15 @@ async fn delete(
 ) -> Result<Response, Refusal> {
     let Query(meant) = Query::<DeleteQuery>::try_from_uri(&uri).map_err(Error::invalid)?;
     let force = meant.force == Some(true);
-    if meant.incarnation.is_none() {
-        let present = api.lifecycle.incarnation_to_delete(&name).await?;
+    let present = match meant.incarnation {
+        Some(incarnation) => incarnation,
+        None => api.lifecycle.incarnation_to_delete(&name).await?,
+    };
+    let ticket = match force {
+        true => api.lifecycle.ledger.with(|it| it.ticket_to_force(&name, present)).await??,
+        false => None,
+    };
+    if meant.incarnation.is_none() || ticket.is_some() && ticket != meant.ticket {
         // The sender has reached this host, and sends its token to no other.
         let host = headers.get(HOST).and_then(|host| host.to_str().ok());
         let base = match api.url.split_once("://").zip(host) {
@@ -216,7 +224,8 @@ async fn delete(
             None => api.url.clone(),
         };
         let force = if force { "&force=true" } else { "" };
-        return Ok(moved_to(format!("{base}{}?incarnation={present}{force}", uri.path())));
+        let ticket = ticket.map(|ticket| format!("&ticket={ticket}")).unwrap_or_default();
+        return Ok(moved_to(format!("{base}{}?incarnation={present}{force}{ticket}", uri.path())));
     }
     api.lifecycle.delete(&name, meant.incarnation, force).await?;
     Ok(Json(Deleted { tenant: name, deleted: true }).into_response())

@@ -34,6 +34,7 @@ pub(crate) use self::balance::{Balancer, Move};
 use self::bucket::BucketRule;
 pub(crate) use self::calls::{Action, Call};
 pub(crate) use self::deletion::Deletion;
+use self::deletion::Fence;
 use self::floors::FloorKeeping;
 pub(crate) use self::rebuild::is_later_format;
 use crate::config::Timing;
@@ -67,6 +68,12 @@ pub(crate) struct Placement {
     unfenced: HashSet<TenantName>,
     /// The names that an earlier leader's order may still create, until their index has been read.
     interrupted: HashSet<TenantName>,
+    /// How far this leader has got in keeping earlier creations from the names that it was to delete.
+    fences: HashMap<TenantName, Fence>,
+    /// The boot and the attempt of the first registration with this leader, which no other has had.
+    term: Option<(u64, u64)>,
+    /// How many crash loops each tenant has been taken out of lately, and when it left the last.
+    crash_loops_left: HashMap<TenantName, (u8, Instant)>,
 }
 
 impl Placement {
@@ -87,6 +94,9 @@ impl Placement {
             unconfirmed: saved.tenants.iter().map(|(name, _)| name.clone()).collect(),
             unfenced: HashSet::new(),
             interrupted: HashSet::new(),
+            fences: HashMap::new(),
+            term: None,
+            crash_loops_left: HashMap::new(),
         };
         for (name, mut record) in saved.tenants {
             if record.life == Life::Unknown && record.generation > record.seen {
@@ -162,6 +172,7 @@ impl Placement {
     /// Gives a new run of a server a new generation of everything that the server has.
     pub(crate) fn register(&mut self, run: &Register, now: Instant) -> Result<Assignments, Error> {
         let is_new = self.roster.register(run, now)?;
+        self.term.get_or_insert((run.boot, run.attempt));
         let held: HashMap<_, _> =
             run.holding.iter().map(|it| (&it.tenant, it.generation)).collect();
         run.holding.iter().for_each(|held| self.believe(run.server, held));
@@ -342,6 +353,9 @@ impl Placement {
         }
         if record.life != Life::Unknown {
             self.interrupted.remove(name);
+            if self.fences.get(name).is_some_and(|&fence| fence != Fence::Written) {
+                self.fences.remove(name);
+            }
         }
         let is_settled = matches!(record.life, Life::Attached(_) | Life::Deleted);
         if is_settled && record.former.is_empty() && !self.needs_purge(name, &record) {

@@ -144,19 +144,26 @@ impl Roster {
                 server.status = heartbeat.status.clone();
                 server.registration == Some(heartbeat.attempt)
             }
-            // A run sends heartbeats only once it has registered, and a registration after the removal
-            // would have ended that. So this run is older than the removal, and the records lack it.
-            Some(Server { record, .. }) if record.was_removed_unseen => {
-                if !record.replaced_boots.contains(&heartbeat.boot) {
-                    record.replaced_boots.push(heartbeat.boot);
-                    record
-                        .replaced_boots
-                        .drain(..record.replaced_boots.len().saturating_sub(REPLACED_BOOTS_KEPT));
-                    self.unsaved.insert(heartbeat.server);
-                }
+            // A run sends heartbeats only once it has registered.
+            _ => {
+                self.note_earlier_registration(heartbeat.server, heartbeat.boot);
                 false
             }
-            _ => false,
+        }
+    }
+
+    /// Notes that a run has registered with some leader. If its server is removed, the run is older
+    /// than the removal, which a later registration would have ended. The records may lack it.
+    pub(crate) fn note_earlier_registration(&mut self, id: ServerId, boot: u64) {
+        if let Some(Server { record, .. }) = self.servers.get_mut(&id)
+            && record.was_removed_unseen
+            && record.boot != boot
+            && !record.replaced_boots.contains(&boot)
+        {
+            let boots = &mut record.replaced_boots;
+            boots.push(boot);
+            boots.drain(..boots.len().saturating_sub(REPLACED_BOOTS_KEPT));
+            self.unsaved.insert(id);
         }
     }
 
@@ -314,6 +321,10 @@ impl Roster {
     pub(crate) fn may_take_calls(&self, id: ServerId, now: Instant) -> bool {
         let is_back = |it: &Server| it.signs.is_in_crash_loop(now) && it.signs.is_heard(now);
         self.is_in_touch(id, now) || self.servers.get(&id).is_some_and(is_back)
+    }
+
+    pub(crate) fn is_in_crash_loop(&self, id: ServerId, now: Instant) -> bool {
+        self.servers.get(&id).is_some_and(|server| server.signs.is_in_crash_loop(now))
     }
 
     pub(crate) fn is_well(&self, id: ServerId, now: Instant) -> bool {

@@ -313,9 +313,11 @@ impl Link {
         !self.state.lock().calls.is_empty()
     }
 
-    /// How long the requests that are unanswered may take to reach the server.
+    /// How long the next of the unanswered requests may take to reach the server. Its answer is a
+    /// sign of life, so the times of those behind it are not added.
     pub fn transfer_time(&self) -> Duration {
-        self.state.lock().calls.iter().map(|(_, call)| call.transfer_time).sum()
+        let state = self.state.lock();
+        state.calls.iter().map(|(_, call)| call.transfer_time).max().unwrap_or_default()
     }
 
     /// Fails the calls whose deadline has passed, and tells the callers whose reminder has.
@@ -410,5 +412,26 @@ impl Drop for Ticket<'_> {
         if let Some(key) = self.key {
             self.link.state.lock().remove_call(key);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewell_protocol::wire::{Operation, Target};
+    use tidewell_types::Mark;
+
+    use super::*;
+
+    #[test]
+    fn the_appends_of_many_writers_put_a_ping_off_no_longer_than_one_does() {
+        let (tenant, (incarnation, generation)) = ("t".parse().unwrap(), Default::default());
+        let entries = vec![0; 64 << 10].into();
+        let operation = Operation::Append { previous: Mark::default(), end_digest: None, entries };
+        let (of_one, target) =
+            (transfer_time(&operation), Target { tenant, incarnation, generation });
+        let (request, link) = (Request::Tenant { target, wait_ms: 0, operation }, Link::new("a:1"));
+        let submit = |()| link.submit(&request, Instant::now() + of_one, None).unwrap().unwrap();
+        let _unanswered = [(); 3].map(submit);
+        assert_eq!(link.transfer_time(), of_one);
     }
 }

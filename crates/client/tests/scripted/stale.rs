@@ -38,6 +38,18 @@ async fn a_new_handle_asks_the_controller_before_it_asks_for_marks() {
 }
 
 #[tokio::test]
+async fn a_new_handle_goes_by_its_clients_route_while_the_controller_is_down() {
+    let mut scene = Scene::new().await;
+    scene.tenant.route().await.unwrap();
+    scene.controller.directory.send_modify(|directory| directory.is_down = true);
+    let handle = scene.client.tenant(&name("t"));
+    tokio::select! {
+        told = soon(handle.marks()) => assert_eq!(told, Ok(marks(1, LATER, LATER))),
+        _ = repeat(&mut scene.server, || Response::Marks(marks(1, LATER, LATER))) => {}
+    }
+}
+
+#[tokio::test]
 async fn a_conflict_from_a_replaced_owner_is_put_to_the_present_one() {
     let mut scene = Scene::new().await;
     scene.tenant.route().await.unwrap();

@@ -48,6 +48,9 @@ impl Placement {
         now: Instant,
     ) -> Result<Admission, Error> {
         self.bucket_rule.first_asked.get_or_insert(now);
+        if bucket.as_ref().is_some_and(|report| report.evidence == Evidence::Admitted) {
+            self.roster.note_earlier_registration(run.server, run.boot);
+        }
         let bucket = match bucket.as_ref().map(|report| self.judge_bucket(report, now)) {
             Some(Err(objection)) => return Ok(Admission::Withheld(objection)),
             Some(Ok(bucket)) => Some(bucket),

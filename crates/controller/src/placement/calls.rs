@@ -6,7 +6,7 @@ use tidewell_protocol::control::{Intent, Outcome};
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::time::Instant;
 
-use super::{Placement, after, intent, reissue, release};
+use super::{Fence, Placement, after, intent, reissue, release};
 use crate::records::{Life, TenantRecord};
 use crate::roster::Run;
 
@@ -135,6 +135,13 @@ impl Placement {
             | (Action::ForceDelete(_), Life::ForceDeleting(_), Some(outcome))
             | (Action::Inspect { .. }, Life::Unknown, Some(outcome)) => match outcome {
                 Outcome::Deleted { stored } => {
+                    match (call.action, self.fences.get(&call.tenant)) {
+                        (Action::Inspect { .. }, Some(Fence::Reading)) => {
+                            return self.write_fence(&call.tenant, record, stored);
+                        }
+                        (Action::Inspect { .. }, None) => {}
+                        _ => _ = self.fences.insert(call.tenant.clone(), Fence::Written),
+                    }
                     release(&mut record);
                     (record.life, record.purges) = (Life::Deleted, PURGES);
                     record.generation = record.generation.max(stored);

@@ -3,8 +3,12 @@
 //! The order goes to the confirmed owner and names its attachment. If the order fails, the tenant is
 //! attached again, and its route stays unconfirmed until then. So once a route has been confirmed
 //! after a deletion was ordered, that deletion has happened or never will.
+//!
+//! The records may lack a creation that an earlier leader ordered. So even a deletion that finds no
+//! tenant is answered only once the name has a tombstone that was written in this leader's term.
 
 use tidewell_types::{Error, Generation, Incarnation, TenantName};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Placement, after, no_such_tenant, release};
 use crate::records::{Life, TenantRecord};
@@ -25,7 +29,58 @@ impl Deletion {
     }
 }
 
+/// The steps by which a name that has no tenant is given a new tombstone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Fence {
+    /// The record may be behind the tombstone that the name has, so that is read first.
+    Reading,
+    Writing,
+    Written,
+}
+
 impl Placement {
+    /// What a forced deletion must carry, if the incarnation that it names cannot show which tenant
+    /// it means. The ticket changes with the leader, and with each tombstone of the name.
+    pub(crate) fn ticket_to_force(
+        &self,
+        name: &TenantName,
+        meant: Incarnation,
+    ) -> Result<Option<u64>, Error> {
+        if meant.0 > 0 && self.answer(name).is_some_and(|answer| !answer.unconfirmed) {
+            return Ok(None);
+        }
+        let (boot, attempt) = self.term.ok_or_else(no_server)?;
+        let seen = self.record(name).map_or(0, |record| record.seen.0);
+        Ok(Some(xxh3_64([boot, attempt, seen].map(u64::to_le_bytes).as_flattened())))
+    }
+
+    /// Refuses the deletion of a name that has no tenant, or else takes the next step towards that.
+    fn deny_once_fenced(&mut self, name: &TenantName) -> Result<(), Error> {
+        if !self.knows(name) {
+            return Ok(());
+        }
+        if self.fences.get(name) == Some(&Fence::Written) {
+            return Err(no_such_tenant(name));
+        }
+        if let Some(record) = self.record(name).cloned() {
+            self.fences.insert(name.clone(), Fence::Reading);
+            self.put(name, TenantRecord { life: Life::Unknown, pin: None, ..record });
+        } else {
+            // The census found no index.
+            let server = self.roster.runs().first().ok_or_else(no_server)?.server;
+            self.write_fence(name, TenantRecord::blank(server), Generation(0));
+        }
+        Ok(())
+    }
+
+    /// Wants a tombstone above `stored`, which the index has had in this term.
+    pub(super) fn write_fence(&mut self, name: &TenantName, old: TenantRecord, stored: Generation) {
+        let (generation, seen) = (after(old.generation.max(stored)), old.seen.max(stored));
+        self.fences.insert(name.clone(), Fence::Writing);
+        self.interrupted.insert(name.clone());
+        self.put(name, TenantRecord { life: Life::Unknown, generation, seen, ..old });
+    }
+
     /// What a deletion must name to delete the present tenant: 0 for one whose index is unreadable
     /// and that has no confirmed route. `None` while the request must wait for the record to change.
     pub(crate) fn incarnation_to_delete(
@@ -34,7 +89,7 @@ impl Placement {
     ) -> Result<Option<Incarnation>, Error> {
         let record = self.record(name).filter(|record| record.life != Life::Deleted).cloned();
         let Some(record) = record else {
-            return if self.knows(name) { Err(no_such_tenant(name)) } else { Ok(None) };
+            return self.deny_once_fenced(name).map(|()| None);
         };
         Ok(match record.life {
             Life::Attaching(it) | Life::Attached(it) if self.is_confirmed(name) => Some(it),
@@ -58,9 +113,9 @@ impl Placement {
     ) -> Result<bool, Error> {
         let record = self.record(name).filter(|record| record.life != Life::Deleted).cloned();
         let Some(record) = record else {
-            return match (self.knows(name), request.ordered_in) {
-                (true, None) => Err(no_such_tenant(name)),
-                (is_known, _) => Ok(is_known),
+            return match request.ordered_in {
+                None => self.deny_once_fenced(name).map(|()| false),
+                Some(_) => Ok(self.knows(name)),
             };
         };
         if request.ordered_in.is_some_and(|generation| record.seen > generation) {
@@ -123,4 +178,8 @@ impl Placement {
         }
         Ok(false)
     }
+}
+
+fn no_server() -> Error {
+    Error::unavailable("no server has registered with this controller yet")
 }

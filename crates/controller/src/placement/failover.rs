@@ -6,9 +6,13 @@
 //!
 //! No survivor takes more than about twice an even share, however light it is. Taking over costs far
 //! more than serving, so an empty server that got them all would be the slowest way to end the wait.
+//!
+//! A tenant may be what crashes its server. One that has left two crash loops lately stays in the
+//! third, or it would go round the cluster for ever and take each server down in turn.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
@@ -16,13 +20,21 @@ use super::Placement;
 use crate::weight::Weight;
 
 const BATCH: usize = 1024;
+const MOST_CRASH_LOOPS_LEFT: u8 = 2;
+/// After this long a tenant may try other servers again, since it may only have had bad company.
+const CRASH_LOOP_MEMORY: Duration = Duration::from_secs(600);
 
 impl Placement {
     /// Moves one batch, and says how many tenants that was.
     pub(crate) fn fail_over(&mut self, now: Instant) -> usize {
         let failed = self.roster.failed(now);
+        self.crash_loops_left.retain(|_, &mut (_, at)| now - at < CRASH_LOOP_MEMORY);
         let mut stranded: Vec<_> =
             failed.keys().filter_map(|id| self.owned.get(id)).flatten().collect();
+        stranded.retain(|&(name, _)| {
+            self.crash_loops_left.get(name).is_none_or(|&(left, _)| left < MOST_CRASH_LOOPS_LEFT)
+                || !self.roster.is_in_crash_loop(self.tenants[name].server, now)
+        });
         stranded.sort_by_key(|&(_, &weight)| Reverse(weight));
         let batch = stranded.into_iter().take(BATCH).map(|(name, &weight)| (name.clone(), weight));
         let batch: Vec<_> = batch.collect();
@@ -39,6 +51,10 @@ impl Placement {
                 break;
             };
             taken.entry(survivor).and_modify(|taken| *taken += weight);
+            if self.roster.is_in_crash_loop(self.tenants[&name].server, now) {
+                let (left, at) = self.crash_loops_left.entry(name.clone()).or_insert((0, now));
+                (*left, *at) = (*left + 1, now);
+            }
             self.transfer(&name, self.tenants[&name].clone(), survivor);
             moved += 1;
         }

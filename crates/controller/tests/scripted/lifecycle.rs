@@ -74,7 +74,13 @@ async fn a_delete_is_answered_at_the_tombstone_and_its_purge_survives_a_restart(
     rig.restart().await;
     server.expect(PURGE_PATH, None).await.answer(Value::Null);
     rig.converged().await;
-    assert_eq!(rig.ask("DELETE", TENANT, Value::Null).await.status, 404);
+    assert_eq!(rig.get(TENANT).await.status, 404);
+
+    // This leader cannot tell that its records are new, so it renews the tombstone.
+    let deleting = rig.start("DELETE", TENANT, Value::Null);
+    server.inspects(None, 2).await;
+    server.inspects(Some(3), 3).await;
+    assert_eq!(deleting.await.unwrap().status, 404);
 }
 
 #[tokio::test]

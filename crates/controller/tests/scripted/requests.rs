@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
-use tidewell_protocol::control::{HEARTBEAT_PATH, REGISTER_PATH};
+use tidewell_protocol::control::{HEARTBEAT_PATH, PURGE_PATH, REGISTER_PATH};
 
 use super::rig::{BRIEF, Rig, TIMELESS};
 
@@ -78,12 +78,31 @@ async fn bad_input_gets_a_json_error_and_changes_nothing() {
         ("POST", "/v1/tenants/b/migrate", json!({"server": 0}), 404),
         ("GET", "/v1/tenants/b/pages/0?lsn=0", Value::Null, 404),
         ("GET", "/v1/tenants/b/route", Value::Null, 404),
-        ("DELETE", "/v1/tenants/b", Value::Null, 404),
     ] {
         let reply = rig.ask(method, path, body).await;
         assert_eq!((reply.status, &reply.body["retryable"]), (status, &json!(false)), "{path}");
     }
     assert_eq!(rig.metric("commits_total").await, commits);
+}
+
+#[tokio::test]
+async fn a_deletion_of_a_free_name_is_refused_once_that_has_a_tombstone_and_then_changes_nothing() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    let routes = rig.get("/v1/tenants").await.body;
+    let deleting = rig.start("DELETE", "/v1/tenants/b", Value::Null);
+    server.inspects(Some(1), 1).await;
+    let first = deleting.await.unwrap();
+    // The purge is left unanswered, so that it changes no record.
+    let _purge = server.expect(PURGE_PATH, None).await;
+
+    let commits = rig.metric("commits_total").await;
+    for reply in [first, rig.ask("DELETE", "/v1/tenants/b", Value::Null).await] {
+        assert_eq!((reply.status, &reply.body["retryable"]), (404, &json!(false)));
+    }
+    assert_eq!(rig.metric("commits_total").await, commits);
+    assert_eq!(rig.get("/v1/tenants").await.body, routes);
 }
 
 /// The controller cannot tell a mistyped number from a server that is cut off and that lost records

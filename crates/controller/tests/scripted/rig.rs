@@ -13,7 +13,9 @@ use serde_json::{Value, json};
 use tidewell_access::serving::ServerKeys;
 use tidewell_controller::{Records, RunError, Standing, Storage, StorageError, Timing, serve};
 use tidewell_net::Network;
-use tidewell_protocol::control::{ATTACH_PATH, CENSUS_PATH, Census, PROBE_PATH, REGISTER_PATH};
+use tidewell_protocol::control::{
+    ATTACH_PATH, CENSUS_PATH, Census, INSPECT_PATH, PROBE_PATH, REGISTER_PATH,
+};
 use tokio::net::TcpListener;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -237,6 +239,13 @@ impl Server {
 
     pub async fn attaches(&mut self, generation: u64, incarnation: u64) {
         self.expect(ATTACH_PATH, Some(generation)).await.answer(attached(incarnation));
+    }
+
+    /// Is asked to read a free name's index after this fence, and finds a tombstone of `stored`.
+    pub async fn inspects(&mut self, fence: Option<u64>, stored: u64) {
+        let request = self.expect(INSPECT_PATH, None).await;
+        assert_eq!(request.body["fence"].as_u64(), fence);
+        request.answer(json!({"outcome": "deleted", "stored": stored}));
     }
 
     pub async fn tells_state(&mut self, generation: u64) {

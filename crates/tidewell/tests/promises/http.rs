@@ -264,6 +264,17 @@ async fn a_checked_append_that_was_garbled_is_ingested_in_no_part() {
     curl.assert_page(10, "hello").await;
 }
 
+/// The garbled request is one that another sender could have meant, so no server can tell.
+#[tokio::test]
+#[should_panic(expected = "a garbled plain append was saved")]
+async fn a_plain_append_that_was_garbled_is_not_saved() {
+    let curl = Curl::start(1).await;
+    curl.ok("PUT /v1/tenants/shop", "").await;
+    curl.json("POST /v1/tenants/shop/log", &FIRST.replace("aGVsbG8=", "aGVsbH8=")).await;
+    let state = curl.ok("POST /v1/tenants/shop/flush", "").await;
+    assert!(state["durable_lsn"] == 0, "a garbled plain append was saved");
+}
+
 #[tokio::test]
 async fn a_deletion_that_names_no_incarnation_and_comes_late_spares_the_next_tenant() {
     let curl = Curl::with_shop(1).await;

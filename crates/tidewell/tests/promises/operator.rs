@@ -1,6 +1,7 @@
 //! What an operator is told of a creation, a move or a drain stays true, whatever fails meanwhile.
 
 use reqwest::StatusCode;
+use reqwest::redirect::Policy;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
@@ -95,4 +96,53 @@ async fn a_damaged_index_is_corrupt_through_a_controller_that_has_lost_its_recor
         let answer = reqwest::get(url(&rig, path)).await.unwrap().text().await.unwrap();
         assert!(answer.contains(r#""code":"corrupt""#), "{path}: {answer}");
     }
+}
+
+#[tokio::test]
+async fn a_forced_deletion_that_comes_late_spares_a_later_tenant_whose_index_is_damaged_too() {
+    let (rig, name): (_, TenantName) = (Rig::start(1).await, "shop".parse().unwrap());
+    // Whoever sent a delayed request has gone, so nobody acts on its answer.
+    let gone = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build().unwrap();
+    let mut late = vec![url(&rig, "/v1/tenants/shop?incarnation=0&force=true")];
+    // Without records, the third tenant looks just as the first did.
+    for loses_records in [true, false, true] {
+        rig.create("shop", 0).await.save(10).await;
+        rig.store().put("indexes/shop", vec![7; 500]).await.unwrap();
+        if loses_records {
+            rig.cluster.kill(Node::Server(0)).await;
+            rig.wipe(Node::Controller).await;
+            rig.restart(Node::Server(0)).await;
+        }
+        assert_eq!(refusal(rig.client.delete_tenant(&name).await), ErrorCode::Corrupt);
+        for request in &late {
+            gone.delete(request).send().await.unwrap();
+            assert_eq!(refusal(rig.client.delete_tenant(&name).await), ErrorCode::Corrupt);
+        }
+        // The request that a redirect leads to may be delayed too.
+        let redirect = gone.delete(url(&rig, "/v1/tenants/shop?force=true")).send().await.unwrap();
+        late.push(redirect.headers()["location"].to_str().unwrap().to_owned());
+        rig.client.force_delete_tenant(&name).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_creation_that_lost_records_forgot_cannot_land_once_a_deletion_has_found_no_tenant() {
+    let (rig, name): (_, TenantName) = (Rig::start(1).await, "shop".parse().unwrap());
+    let (store, create) = (rig.store(), CreateTenant::default());
+    let late = store.hold(Hold::before(Method::Put, "indexes/shop").first(1)).await.unwrap();
+    tokio::select! {
+        _ = rig.client.create_tenant(&name, &create) => panic!("it was answered without an index"),
+        held = store.wait_until_held(late, 1) => drop(held.unwrap()),
+    }
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.wipe(Node::Controller).await;
+    rig.restart(Node::Server(0)).await;
+    // It finds a tenant only if the machine was so slow that the PUT was sent again before the kill.
+    if let Err(refused) = rig.client.delete_tenant(&name).await {
+        assert_eq!(refused.code, ErrorCode::NoSuchTenant);
+    }
+
+    store.release(late).await.unwrap();
+    rig.restart(Node::Controller).await;
+    assert_eq!(refusal(rig.new_client().tenant(&name).route().await), ErrorCode::NoSuchTenant);
 }

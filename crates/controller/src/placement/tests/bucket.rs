@@ -92,3 +92,27 @@ fn after_lost_records_an_empty_bucket_of_the_right_name_in_another_store_does_no
         "it was admitted"
     );
 }
+
+#[test]
+fn a_removed_run_that_old_records_never_knew_stays_out_though_it_sends_no_heartbeat_first() {
+    let (url, mut world) = ("s3://a", World::new(0));
+    let server = ServerId(url.len() as u32);
+    let offer = |world: &mut World, boot, evidence| {
+        let (address, holding) = <_>::default();
+        let run = Register { server, boot, attempt: 1, address, url: "http://a".into(), holding };
+        let bucket = Some(BucketReport { url: url.into(), id: Some("1".into()), evidence });
+        let admission = world.placement.admit(&Registration { run, bucket }, world.now);
+        assert!(matches!(admission, Ok(Admission::Admitted(_))));
+        world.placement.roster.duty(server).is_some()
+    };
+    assert!(offer(&mut world, 100, Evidence::Admitted));
+    let backup = world.placement.take_changed();
+    assert!(offer(&mut world, 101, Evidence::InUse));
+    world.restore(backup);
+    world.now += SILENCE;
+    world.placement.dismiss(server).unwrap();
+    assert_eq!(world.placement.remove_if_drained(server, world.now), Ok(true));
+
+    assert!(!offer(&mut world, 101, Evidence::Admitted), "it joined without a restart");
+    assert!(offer(&mut world, 102, Evidence::InUse));
+}

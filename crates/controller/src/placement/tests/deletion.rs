@@ -94,3 +94,80 @@ fn a_creation_that_a_restart_interrupted_keeps_its_server_if_it_had_landed() {
     world.converge(&mut bucket);
     assert_eq!(world.placement.route(&tenant).unwrap().server, ServerId(1));
 }
+
+/// A leader whose records lack a creation that an earlier one ordered, and that order. With a
+/// `backup`, the name has that many tombstones on record and one more in the bucket.
+fn with_a_forgotten_creation(backup: Option<u32>) -> (World, Bucket, Call) {
+    let (mut world, mut bucket, tenant) = (World::new(1), Bucket::default(), name("a"));
+    let mut records = Records::default();
+    if let Some(deletions) = backup {
+        for _ in 0..deletions {
+            world.create(&tenant, None);
+            world.converge(&mut bucket);
+            world.delete(&tenant).unwrap();
+            world.converge(&mut bucket);
+        }
+        records = world.placement.take_changed();
+        // As the fence against an interrupted creation would.
+        bucket.generation = after(bucket.generation);
+        let record = world.placement.tenants.entry(name("a"));
+        let record = record.or_insert(TenantRecord::blank(ServerId(0)));
+        (record.generation, record.seen) = (bucket.generation, bucket.generation);
+    }
+    world.create(&tenant, None);
+    let late = world.next_call(&tenant).unwrap();
+    world.restore(records);
+    world.register(0, 100).unwrap();
+    let deleted = backup.map(|_| name("a")).into_iter().collect();
+    world.placement.accept_census(&Census { living: Vec::new(), deleted }, ServerId(0));
+    world.converge(&mut bucket);
+    (world, bucket, late)
+}
+
+#[test]
+fn a_creation_that_the_records_lack_cannot_land_once_a_deletion_has_found_no_tenant() {
+    for backup in [None, Some(0), Some(1)] {
+        for names_incarnation in [false, true] {
+            let ((mut world, mut bucket, late), a) = (with_a_forgotten_creation(backup), name("a"));
+            let mut request = Deletion::new(Some(Incarnation(0)), false);
+            let mut ask = |world: &mut World| match names_incarnation {
+                true => world.placement.delete(&a, &mut request).err(),
+                false => world.placement.incarnation_to_delete(&a).err(),
+            };
+            ask(&mut world);
+            world.converge(&mut bucket);
+            assert_eq!(ask(&mut world).unwrap().code, ErrorCode::NoSuchTenant);
+            bucket.run(&late);
+            assert_eq!(bucket.tenant, None, "{backup:?}");
+
+            // One tombstone is enough for a term, and the name can still be used.
+            assert_eq!(world.next_call(&a), None);
+            assert!(world.create(&a, None));
+            world.converge(&mut bucket);
+            assert!(world.placement.served_route(&a).unwrap().is_some());
+        }
+    }
+}
+
+/// Only a write to the bucket for each name that is asked about could rule this out.
+#[test]
+#[should_panic(expected = "a name that was denied became a tenant")]
+fn a_creation_that_the_records_lack_cannot_land_once_a_lookup_has_found_no_tenant() {
+    let (world, mut bucket, late) = with_a_forgotten_creation(None);
+    let is_denied =
+        world.placement.knows(&name("a")) && world.placement.route(&name("a")).is_none();
+    bucket.run(&late);
+    assert!(!is_denied || bucket.tenant.is_none(), "a name that was denied became a tenant");
+}
+
+#[test]
+fn a_deletion_that_names_no_incarnation_waits_for_a_creation_and_frees_it_from_its_server() {
+    let (mut world, mut bucket, tenant) = (World::new(2), Bucket::default(), name("a"));
+    world.create(&tenant, Some(0));
+    world.now += SILENCE;
+    world.heartbeat(1, 100, vec![]);
+    assert_eq!(world.placement.incarnation_to_delete(&tenant), Ok(None));
+    assert_eq!(world.next_call(&tenant).unwrap().run.server, ServerId(1));
+    world.converge(&mut bucket);
+    assert_eq!(world.placement.incarnation_to_delete(&tenant), Ok(bucket.tenant));
+}

@@ -325,3 +325,22 @@ fn a_server_that_serves_between_its_restarts_keeps_its_tenants() {
     }
     assert_eq!(world.counts(), [2, 2]);
 }
+
+#[test]
+fn a_tenant_that_crashes_each_of_its_servers_does_not_go_round_the_cluster_for_ever() {
+    let (mut world, culprit) = (World::with_tenants(&[4, 4, 4], false), name("0-0"));
+    world.pass(10, &[Well; 3]);
+    let mut owners = Vec::new();
+    for boot in 200..500 {
+        owners.push(world.placement.tenants[&culprit].server);
+        world.register(owners[owners.len() - 1].0, boot).unwrap();
+        world.pass(1, &[Well; 3]);
+    }
+    owners.dedup();
+    assert_eq!(owners.len(), 3, "{owners:?}");
+    // That protects nobody from a server that is dead.
+    let mut seems = [Well; 3];
+    seems[owners[2].0 as usize] = Dead;
+    world.pass(10, &seems);
+    assert_ne!(world.placement.tenants[&culprit].server, owners[2]);
+}
