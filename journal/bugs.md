@@ -41,6 +41,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A server that crashed at every start kept its tenants](bug-crash-loop-kept-its-tenants.md)
 - [A removal that was refused for taking long did not go on](bug-refused-removal-did-not-go-on.md)
 - [A damaged index was `unavailable` through a controller without records](bug-damaged-index-was-unavailable.md)
+- [A failed attach confirmed a route from old records](bug-failed-attach-confirmed-an-old-route.md)
 - [One lost heartbeat had a healthy server failed over](bug-one-lost-heartbeat-caused-a-failover.md)
 - [A name's generation fell after a forced deletion](bug-generation-fell-after-a-forced-deletion.md)
 - [A removed server joined again without being restarted](bug-removed-server-joined-again.md)
@@ -95,6 +96,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One wrong clock erased history for good](bug-wrong-clock-erased-history.md)
 - [A wrong `Date` spoiled `lsn-at` for all earlier history](bug-wrong-date-spoiled-lsn-at.md)
 - [`lsn-at` gave a position that was not durable by then](bug-lsn-at-too-new.md)
+- [A new owner dates nothing after a clock was briefly ahead](bug-new-owner-dates-nothing.md) (open)
 - [A time's offset from UTC was dropped](bug-utc-offset-dropped.md)
 - [Log that was sent again waited a whole new period to be saved](bug-resent-log-was-saved-late.md)
 

@@ -171,12 +171,11 @@ async fn routes(
     let missed = query.map_err(Error::invalid)?.servers()?;
     let located = api.lifecycle.ledger.with(|placement| {
         placement.note_misses(&missed, &names, Instant::now());
-        let locate = |name| {
-            let corrupt = placement.index_damage(&name).map(|damage| damage.message.clone());
-            // Only an attach confirms a route, so a client would wait for a damaged tenant's for ever.
-            match placement.knows(&name) && (corrupt.is_none() || placement.is_confirmed(&name)) {
-                true => placement.answer(&name).map(Located::At),
-                false => Some(Located::Undecided { undecided: name, corrupt }),
+        let locate = |name| match placement.can_locate(&name) {
+            true => placement.answer(&name).map(Located::At),
+            false => {
+                let corrupt = placement.index_damage(&name).map(|damage| damage.message.clone());
+                Some(Located::Undecided { undecided: name, corrupt })
             }
         };
         names.into_iter().filter_map(locate).collect::<Vec<_>>()
@@ -187,7 +186,7 @@ async fn routes(
 async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {
     let Lifecycle { ledger, timing, .. } = &*api.lifecycle;
     let route = ledger.wait_for(&name, Instant::now() + timing.hold, |placement| {
-        Ok(placement.knows(&name).then(|| placement.answer(&name)))
+        Ok(placement.can_locate(&name).then(|| placement.answer(&name)))
     });
     let route = route.await?;
     Ok(Json(route.ok_or_else(|| no_such_tenant(&name))?))

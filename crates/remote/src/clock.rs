@@ -140,7 +140,8 @@ impl Tenure {
 
     /// Whether a missing [`Tenure::stamp_time`] means a wrong clock, and not just a little skew.
     pub(crate) fn meets_a_wrong_clock(&self, store: &Store) -> bool {
-        let is_close = |time: StampTime| time.seconds + MOST_SKEW_SECONDS >= self.floor_seconds;
+        let skew_seconds = LEAST_EXCURSION_MS as u64 / 1000;
+        let is_close = |time: StampTime| time.seconds + skew_seconds >= self.floor_seconds;
         !store.read_clocks().stamp.is_some_and(is_close)
     }
 

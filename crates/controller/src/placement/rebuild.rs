@@ -31,6 +31,12 @@ impl Placement {
         }
     }
 
+    /// Whether a lookup can be given a route, or told that there is none. The route to a damaged index
+    /// may never be confirmed, so a client is told of the damage and does not wait for that.
+    pub(crate) fn can_locate(&self, name: &TenantName) -> bool {
+        self.knows(name) && (self.is_confirmed(name) || self.index_damage(name).is_none())
+    }
+
     /// Why the name's index cannot be read, if that is what stopped the last call for it.
     pub(crate) fn index_damage(&self, name: &TenantName) -> Option<&Error> {
         self.unfinished.get(name)?.as_ref().filter(|failure| failure.code == ErrorCode::Corrupt)

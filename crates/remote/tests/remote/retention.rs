@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
+use prometheus_client::encoding::text::encode;
+use prometheus_client::registry::Registry;
 use tidewell_remote::testing::{Logged, TestBucket};
 use tidewell_remote::{Edit, Store, StoreOptions};
 use tidewell_types::{Retention, TenantSettings};
@@ -59,6 +61,19 @@ impl Clocked {
             tenant.wait_for_day(day).await;
             tenant.owner.flush(1).await;
         }
+        tenant
+    }
+
+    /// Commits while the store's clock is so far ahead, and again a moment later under a new owner.
+    async fn moved_after_a_clock_was_ahead(seconds: u64) -> Clocked {
+        let mut tenant = Clocked::written_for(1).await;
+        tenant.clocks.bucket.set_clock(tenant.clocks.now() + seconds);
+        tenant.owner.flush(1).await;
+        tenant.owner.flush(1).await;
+        tenant.skew_by_days(0, 0);
+        tenant.restart().await;
+        pass(5).await;
+        tenant.owner.flush(1).await;
         tenant
     }
 
@@ -181,6 +196,17 @@ async fn stamps_that_an_earlier_process_left_in_the_future_go_only_if_the_operat
             .restart_with(StoreOptions { drops_future_stamps, ..tenant.clocks.bucket.options() })
             .await;
         assert_eq!([2, 3].map(|day| tenant.at_noon_of(day)), [20, found].map(Some));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_an_inherited_stamp_keeps_undated_for_minutes_is_counted() {
+    for (ahead_seconds, count) in [(30, 0), (600, 1)] {
+        let tenant = Clocked::moved_after_a_clock_was_ahead(ahead_seconds).await;
+        let (mut registry, mut text) = (Registry::default(), String::new());
+        tenant.owner.store.register_metrics(&mut registry);
+        encode(&mut text, &registry).unwrap();
+        assert!(text.contains(&format!("undated_commits_total {count}\n")), "{text}");
     }
 }
 

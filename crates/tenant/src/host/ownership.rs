@@ -12,7 +12,7 @@ use tidewell_types::{Error, Generation, Incarnation, SERVING_LEASE, TenantName};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{AttachFailure, Host, Slot};
+use super::{AttachFailure, Host, Loss, Slot};
 use crate::state::lease::SHORTEST_RENEWAL_WAIT;
 use crate::tenant::Tenant;
 
@@ -55,7 +55,7 @@ impl Host {
         unchecked.map(|(name, _)| name.clone()).collect()
     }
 
-    /// Reads indexes, and resolves once no tenant that is here now is [unchecked](Host::unchecked).
+    /// Reads indexes, and resolves once each tenant that is here now has been checked, or has a loss.
     pub fn confirm_every_owner(self: &Arc<Self>) -> impl Future<Output = ()> + use<> {
         // A check that fails goes to the back of the queue, so no index holds up the others for long.
         let turns = Arc::new(Semaphore::new(CONCURRENT_OWNER_CHECKS));
@@ -65,11 +65,17 @@ impl Host {
                 (self.clone(), name.clone(), slot.clone(), turns.clone());
             async move {
                 while host.slots().get(&name).is_some_and(|it| Arc::ptr_eq(it, &slot)) {
-                    if let Ok(tenant) = slot.outcome.wait().await
-                        && !slot.is_checked_in(registration)
-                    {
-                        let _turn = turns.acquire().await;
-                        _ = tenant.0.check_owner().await;
+                    match slot.outcome.wait().await {
+                        Ok(tenant) if !slot.is_checked_in(registration) => {
+                            let _turn = turns.acquire().await;
+                            _ = tenant.0.check_owner().await;
+                        }
+                        // An index that was refused has not shown that this generation is the last.
+                        Err(AttachFailure::Failed(_)) if !slot.ended.is_cancelled() => {
+                            let (generation, stored) = (slot.generation, slot.generation);
+                            return host.record_loss(Loss { tenant: name, generation, stored });
+                        }
+                        _ => {}
                     }
                     if slot.is_checked_in(registration) {
                         return;
@@ -130,13 +136,8 @@ impl Host {
 }
 
 impl Slot {
-    /// An attach that has failed serves nothing, and tells its clients why.
     fn is_checked_in(&self, registration: u64) -> bool {
-        match self.outcome.get() {
-            Some(Ok(tenant)) => tenant.0.lease.is_checked_in(registration),
-            Some(Err(AttachFailure::Failed(_))) => true,
-            Some(Err(_)) | None => false,
-        }
+        matches!(self.outcome.get(), Some(Ok(tenant)) if tenant.0.lease.is_checked_in(registration))
     }
 }
 

@@ -10,7 +10,7 @@ use tidewell_protocol::http::{Migrate, RouteAnswer};
 use tidewell_types::{ErrorCode, Lsn, PageNo, SERVING_LEASE, ServerId};
 use tokio::time::sleep;
 
-use crate::backup::confirmed_route;
+use crate::backup::{back_up, confirmed_route, restore};
 use crate::rig::{A_MOMENT, Rig, Subject, eventually, outage, refusal};
 
 /// In the first the old owner is told, and in the second it is not.
@@ -124,4 +124,35 @@ async fn an_index_that_the_store_does_not_answer_for_keeps_only_its_own_route_un
     confirmed_route(&rig).await;
     let hung = format!("{}/v1/tenants/hung/route", rig.cluster.url_of(Node::Controller));
     assert!(reqwest::get(hung).await.unwrap().json::<RouteAnswer>().await.unwrap().unconfirmed);
+}
+
+#[tokio::test]
+async fn an_attach_that_finds_damage_confirms_no_route_from_old_records() {
+    let rig = Rig::start(2).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save(10).await;
+    back_up(&rig).await;
+    for server in [1, 0, 1, 0] {
+        rig.migrate(&shop, server, false).await;
+    }
+    let (name, answered) = (shop.tenant.name(), shop.state().await.generation);
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().put("indexes/shop", vec![7; 500]).await.unwrap();
+    restore(&rig).await;
+    rig.restart(Node::Server(0)).await;
+
+    let url = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
+    eventually("the lookup tells of the damage", async || {
+        let answer = reqwest::get(&url).await.unwrap().text().await.unwrap();
+        if let Ok(RouteAnswer { route, unconfirmed }) = serde_json::from_str(&answer) {
+            assert!(unconfirmed || route.generation >= answered, "{route:?} after {answered}");
+        }
+        answer.contains(r#""code":"corrupt""#)
+    })
+    .await;
+    let read = rig.new_client().tenant(name).read_page(Lsn(0), PageNo(0)).await;
+    assert_eq!(refusal(read), ErrorCode::Corrupt);
+    rig.client.drain(ServerId(0)).await.unwrap();
+    assert_eq!(refusal(rig.client.delete_tenant(name).await), ErrorCode::Corrupt);
+    rig.client.force_delete_tenant(name).await.unwrap();
 }

@@ -62,3 +62,12 @@ async fn history_expires_although_no_attachment_lasts_an_hour() {
     }
     assert!(tenant.horizon() > 0, "nothing has expired");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "lsn-at is too early")]
+async fn a_new_owners_commits_are_found_by_time_once_a_clock_that_was_minutes_ahead_is_right() {
+    let tenant = Clocked::moved_after_a_clock_was_ahead(600).await;
+    pass(5).await;
+    let durable = tenant.owner.durable();
+    assert_eq!(tenant.lsn_at(tenant.clocks.now() - 1), Some(durable), "lsn-at is too early");
+}
