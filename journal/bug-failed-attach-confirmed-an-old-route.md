@@ -19,13 +19,19 @@ unchecked until then. The controller orders the attach again and so learns of th
 after an attach has succeeded. Meanwhile a lookup is told of the damage in place of the unconfirmed route, so that clients
 get `corrupt` and do not wait for a confirmation.
 
+A forced deletion had a like fault. It waives the floor and attaches an index that has gone back, and did so in a generation
+from the old records. It now takes one above the floor.
+
 ## The test
 
 `replaced_owners::an_attach_that_finds_damage_confirms_no_route_from_old_records`, on real processes. It also demands
-`corrupt` for a new client, a drain of the server, and a forced deletion.
+`corrupt` for a new client, a drain of the server, and a forced deletion. The second fault has
+`a_forced_deletion_attaches_an_index_that_has_gone_back_only_above_its_floor` (`controller`).
 
 ## What it cost
 
 Each registration takes one more generation of a tenant whose attach has failed. An HTTP request for that tenant through the
 controller is held for `--hold-ms` before it is refused as `corrupt`, which used to begin only after 30 s. No format changes.
+If the index has gone back and the route is unconfirmed, a forced deletion over HTTP first gets a `conflict` that says to delete again.
+The library does that by itself.
 Servers of an earlier version still vouch for such a tenant.

@@ -155,7 +155,9 @@ impl Placement {
                 self.waive_floor(name);
                 let mut record = record;
                 release(&mut record);
-                let (life, generation) = (Life::ForceDeleting(meant), after(record.generation));
+                // The records may be old, and a waived floor no longer keeps the attach above it.
+                let generation = after(record.generation.max(record.floor.generation));
+                let life = Life::ForceDeleting(meant);
                 self.put(name, TenantRecord { life, generation, pin: None, ..record });
             }
             (Life::Attached(present), None) if is_confirmed => {

@@ -51,3 +51,20 @@ fn a_floor_that_is_reported_before_its_name_is_found_holds_for_the_first_attach(
     world.placement.accept_census(&census, ServerId(0));
     assert_eq!(world.placement.floor(&name("a")), Some(floor));
 }
+
+#[test]
+fn a_forced_deletion_attaches_an_index_that_has_gone_back_only_above_its_floor() {
+    let (mut world, names) = (World::new(1), [name("a")]);
+    world.create(&names[0], None);
+    world.attach(&names[0]);
+    assert!(world.placement.note_floors(&report(&names, (Generation(9), 5).into()), world.now));
+    let lost = Lost { tenant: name("a"), generation: Generation(1), stored: Generation(1) };
+    world.heartbeat(0, 100, vec![lost]);
+    let refused = world.next_call(&names[0]).unwrap();
+    world.placement.failed(&refused, Error::corrupt("the index has gone back"));
+    assert_eq!(world.placement.delete(&names[0], &mut Deletion::new(None, true)), Ok(false));
+    let (generation, tenant) = (Generation(1), Some(Incarnation(1)));
+    world.converge(&mut Bucket { generation, tenant, ..Bucket::default() });
+    let route = world.placement.served_route(&names[0]).unwrap().unwrap();
+    assert!(route.generation > Generation(9), "{route:?}");
+}
