@@ -195,9 +195,10 @@ async fn a_rollback_within_one_generation_is_refused_although_every_floor_is_los
 #[should_panic(expected = "it was served")]
 async fn a_rollback_of_commits_that_were_never_reported_is_refused() {
     let (rig, mut shop, _) = scene(1).await;
-    let earlier = index(&rig).await;
     let writer = shop.tenant.open_writer(WriterOptions::default()).await.unwrap();
     rig.cluster.kill(Node::Controller).await;
+    // Only now is it certain that the controller has heard of no later commit.
+    let earlier = index(&rig).await;
     writer.append_all(&shop.compose(20)).await.unwrap();
     writer.flush().await.unwrap();
     drop(writer);
