@@ -27,3 +27,8 @@ loopback in the clear.
 
 Four system calls for each connection. `up --secure` without `--store` needs a kernel with socket diagnostics. The
 emulator still speaks without TLS, on loopback.
+
+## Attempts to break it
+
+An independent review ran the README's examples as a user who is not root, with and without `--secure`, and killed the emulator among
+them. All worked. With socket diagnostics denied, `up --secure` ended at once with "cannot tell which user a connection is from".

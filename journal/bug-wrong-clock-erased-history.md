@@ -62,6 +62,9 @@ What remains has tests that are expected to fail, in `remote/tests/remote/retent
 - **Both clocks are ahead at a start, and for over a day.** A process cannot tell that from a long time without an owner. Retention could be made
   safe by counting only time that owners have measured, and storing that count. That needs a new format, and has not been done. The same count
   would let history expire when no attachment lasts an hour.
+- **Both clocks are ahead at one start, and a day further ahead at the next.** The second step looks like a day without an owner, during which
+  the first has lasted, so history expires after an hour. The owner waited a day here until it learnt to believe the time before the gaps. That
+  count would close this too.
 - **Both clocks are behind at a start.** Every input is that of a right clock at an earlier time, so no server can give `lsn-at` the true one.
 - **Both clocks are ahead at a start, and are then put right.** Every input is that of right clocks that then go wrong, so one of the two cases must
   get a wrong time. This one gets a position that is too early, since a position that is too late also expires history.

@@ -12,6 +12,20 @@ async fn clocks_that_are_ahead_from_a_start_and_for_over_a_day_erase_nothing() {
     assert_eq!(tenant.horizon(), 0, "history expired early");
 }
 
+/// The second step looks like two days without an owner, during which the first has lasted.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "history expired early")]
+async fn clocks_that_are_further_ahead_at_each_of_two_starts_erase_nothing_within_hours() {
+    let mut tenant = Clocked::written_for(3).await;
+    for days in [40, 42] {
+        tenant.skew_by_days(days, days);
+        tenant.restart().await;
+        tenant.owner.flush(1).await;
+    }
+    pass(2 * HOUR).await;
+    assert_eq!(tenant.horizon(), 0, "history expired early");
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "lsn-at is too late")]
 async fn clocks_that_are_behind_from_a_start_date_no_commit_too_early() {
