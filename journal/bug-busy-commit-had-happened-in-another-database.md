@@ -20,14 +20,15 @@ the exclusive locks, before any sync, and turns every later failure into an I/O 
 
 In the second phase SQLite overwrites the header of a plain file's journal, if it keeps that journal (`journal_mode=PERSIST`,
 or exclusive mode). A copy-on-write file system can be too full for that. So beside a plain file, even the last tenant commits in
-the second phase. One case is still open: if the file comes after the tenant, SQLite says "full" when the tenant has committed. It
-calls the tenant's VFS at no later moment.
+the second phase. If the file comes after the tenant, SQLite calls the tenant's VFS at no later moment. So a tenant that has
+committed wraps the next write to that journal, and turns "full" into an I/O error. That is done only for SQLite's own `unix` VFSs,
+whose files are known to bear it, and from SQLite 3.39, which can list a connection's databases. The other cases are still open.
 
 ## The test
 
-`attached::a_busy_commit_has_happened_in_no_tenant…`, `a_commit_that_is_too_large_for_one_tenant…` and
-`a_commit_that_has_happened_in…`, in `crates/tidewell/tests/sqlite`. `a_commit_that_cannot_clear_a_later_files_journal…` shows
-the open case, and is expected to fail.
+`attached::a_busy_commit_has_happened_in_no_tenant…`, `a_commit_that_is_too_large_for_one_tenant…`,
+`a_commit_that_has_happened_in…` and `a_commit_that_cannot_clear…`, in `crates/tidewell/tests/sqlite`. `a_later_file_of_a_foreign_vfs…` shows
+an open case, and is expected to fail.
 
 ## What it cost
 
@@ -37,4 +38,5 @@ before.
 ## Attempts to break it
 
 An independent review's random transactions found that "busy" still came after a plain file in WAL mode had committed, so that the
-retry applied its part twice. That is fixed as above. They also found the open case.
+retry applied its part twice. That is fixed as above. They also found the journal that cannot be cleared, which
+the first version of the extension called "full" too.

@@ -42,3 +42,6 @@ other hook there. A process that needs this of two VFSs with different `xDelete`
 An independent review ran random transactions over up to five tenants and plain files, on SQLite 3.40 and 3.55, with full disks,
 rivals and crashes of the server in the middle of `COMMIT`. No database was ever malformed. But under a super-journal the first
 fix still committed a tenant at its sync and let SQLite undo it, so readers saw commits that had failed. The wrapper replaced that.
+
+A second review used the wrapper from sixteen threads, over four VFSs, with and without tenants. It had closed the connection that
+loaded the extension, closed others in the midst of transactions, and forked. Every count was right, and no super-journal was left.

@@ -265,7 +265,9 @@ unsafe extern "C" fn file_control(
             SQLITE_FCNTL_SYNC if is_recovering(file) => SQLITE_OK,
             SQLITE_FCNTL_SYNC => on_sync(file, argument.cast()),
             SQLITE_FCNTL_COMMIT_PHASETWO => {
-                with(file, SQLITE_IOERR_FSYNC, |it| it.end_commit().map(ok))
+                let code = with(file, SQLITE_IOERR_FSYNC, |it| it.end_commit().map(ok));
+                schema(file).filter(|_| code == SQLITE_OK).inspect(Schema::doubt_later_files);
+                code
             }
             SQLITE_FCNTL_PRAGMA => on_pragma(file, &mut *argument.cast()),
             SQLITE_FCNTL_PDB => {

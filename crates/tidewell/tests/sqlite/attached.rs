@@ -9,6 +9,8 @@ use crate::rig::Rig;
 use crate::shell::{BUSY, Shell, extension};
 
 const IO_ERROR: &str = "disk I/O error";
+const FILE: &str = "file:file.db?vfs=unix";
+const SHOP: &str = "file:shop?vfs=tidewell";
 const ORDERS: &str = "CREATE TABLE orders(id INTEGER PRIMARY KEY, item);";
 const COUNT: &str = "SELECT count(item) FROM orders;";
 /// This shrinks the file of the database that has the orders.
@@ -208,7 +210,8 @@ async fn a_tenant_whose_journal_names_a_super_journal_is_rolled_back_with_the_fi
 }
 
 /// Commits to a tenant and a file, in the given order, and cannot clear the file's journal.
-async fn commit_without_clearing_the_journal(main: &str, attached: &str) {
+/// Returns what `COMMIT` said, and how many rows the tenant has.
+async fn commit_without_clearing_the_journal(main: &str, attached: &str) -> (String, u64) {
     let rig = Rig::for_sqlite(1).await;
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", include_str!("clears_no_journal.py")]).arg(extension());
@@ -216,20 +219,51 @@ async fn commit_without_clearing_the_journal(main: &str, attached: &str) {
     python.current_dir(rig.dir.path()).env("TIDEWELL_URL", rig.cluster.url());
     let output = python.output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
-    assert_eq!(output.stdout, b"database or disk is full\n");
     let rows = rig.open("shop").await.number("SELECT count(*) FROM t;").await;
-    assert_eq!(rows, 0, "the commit was called full, and had happened in the tenant");
+    (String::from_utf8_lossy(&output.stdout).trim().to_owned(), rows)
 }
 
 #[tokio::test]
 async fn a_commit_that_cannot_clear_an_earlier_files_journal_leaves_no_trace_in_the_tenant() {
-    commit_without_clearing_the_journal("file:file.db?vfs=unix", "file:shop?vfs=tidewell").await;
+    let outcome = commit_without_clearing_the_journal(FILE, SHOP).await;
+    assert_eq!(outcome, ("database or disk is full".to_owned(), 0));
 }
 
 #[tokio::test]
+async fn a_commit_that_cannot_clear_a_later_files_journal_is_not_called_full() {
+    assert_eq!(commit_without_clearing_the_journal(SHOP, FILE).await, (IO_ERROR.to_owned(), 1));
+}
+
+/// Still open: the extension cannot know whether another VFS's files would bear its wrapper.
+#[tokio::test]
 #[should_panic(expected = "the commit was called full, and had happened in the tenant")]
-async fn a_commit_that_cannot_clear_a_later_files_journal_leaves_no_trace_in_the_tenant() {
-    commit_without_clearing_the_journal("file:shop?vfs=tidewell", "file:file.db?vfs=unix").await;
+async fn a_later_file_of_a_foreign_vfs_does_not_call_a_tenants_commit_full() {
+    let (said, rows) = commit_without_clearing_the_journal(SHOP, "file:file.db?vfs=foreign").await;
+    let is_true = !said.contains("full") || rows == 0;
+    assert!(is_true, "the commit was called full, and had happened in the tenant");
+}
+
+#[tokio::test]
+async fn a_later_file_commits_and_rolls_back_beside_a_tenant_in_every_journal_mode() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok("CREATE TABLE t(x);").await;
+    for mode in ["memory", "delete", "truncate", "persist", "wal"] {
+        for locking in ["normal", "exclusive"] {
+            let name = format!("{mode}_{locking}");
+            let path = rig.dir.path().join(&name);
+            shell.ok(&format!("ATTACH 'file:{}?vfs=unix' AS f;", path.display())).await;
+            shell.ok(&format!("PRAGMA f.journal_mode={mode}; CREATE TABLE f.u(x);")).await;
+            shell.ok(&format!("PRAGMA f.locking_mode={locking};")).await;
+            for end in ["COMMIT", "ROLLBACK", "COMMIT", "COMMIT"] {
+                let rows = "INSERT INTO t VALUES (1); INSERT INTO u VALUES (1);";
+                shell.ok(&format!("BEGIN; {rows} {end};")).await;
+            }
+            shell.ok("DETACH f;").await;
+            assert_eq!(rig.local(&name).await.number("SELECT count(*) FROM u;").await, 3, "{name}");
+        }
+    }
+    assert_eq!(rig.open("shop").await.number("SELECT count(*) FROM t;").await, 30);
 }
 
 #[tokio::test]
