@@ -39,3 +39,6 @@ In an independent review the test of the frozen server passed 108 times in 108, 
 
 `tenant/src/host/leftovers.rs` now waits for an ended attachment's reads and downloads, and then evicts the layers that no later attachment names. A
 read that needs the disk or the store is counted for that. Each case has a test in `leaks.rs`.
+
+A second review replaced an attachment, or detached it and attached again, at six moments of a flush whose upload was held. Only the
+files of durable layers stayed, and none after the last detach.
