@@ -266,3 +266,37 @@ wrong prefix wrote a tenant's data. No page was wrong and no durable log was los
 
 The check allows reads that are refused as `overloaded` while nothing has failed, and counted 508. Its load is too light to reach the known bugs
 in the memory budget, or those in which tenants starve each other.
+
+## The same check, after the later fixes
+
+Somebody who wrote none of the code repeated both forms of the check at `2a408b6`, on a release build. Every seed was fresh, and no run was repeated.
+The two forms ran side by side on 32 cores, with a load average of 40 to 80 when it was looked at. **They found no new bug.**
+
+| Check | Seeds | Seconds of faults | Faults | Pages checked | Appends acknowledged | Routes | Answers of `lsn-at` |
+|---|---|--:|--:|--:|--:|--:|--:|
+| Unchanged | 1511483650, 2144513646, 1743783289, 572351795 | 786 | 509 | 9,165,685 | 142,434 | 85,788 | 5,768 |
+| Extended | 1926240886, 1999250391, 2004236861, 158893628 | 628 | 417 | 2,735,215 | 108,194 | 30,751 | 15,222 |
+
+In those eight clusters no page was wrong, no durable log was lost, no confirmed route went back, and `lsn-at` was never too new. No replaced owner or
+deleted tenant answered any of the 81,004 requests that followed a higher generation's answer, or of the 25,138 that followed a deletion.
+None of 9 rollbacks was adopted, which is too few to show that adoption has become rarer. The directed case of a route that a failed attach confirmed now passes.
+Of the unchanged check's 19 directed cases, 16 passed.
+
+Each of the eight clusters broke at least one promise:
+
+| Violation | How often | Cause |
+|---|---|---|
+| **Lost data.** A rolled-back index was adopted, and durable fell from 20 to 10. | 1 directed case | Known and open: the owner restarted and the records were lost, so [no floor survived](bug-rolled-back-index-adopted.md). |
+| A hung disk stopped reads and ingest while its server was `well`, and a server with no cache did not start on a full disk. | 3 directed cases | Known and open. |
+| A read failed after 10 s, although the store was well. | 3 reads | The same bug. Their server's disk had been frozen for about 25 s when they were sent. |
+| A packed page's base was a state in the middle of an entry. The page itself was exact. | 77,387 of 4.4 million packed pages, in every cluster | Known and open. |
+| Undurable log reached 111% of `--max-undurable-mb`. | 1 directed case, with appends of 66 MB | Known and open. The unchanged check's outage reached 99% this time. |
+| `lsn-at` was too early by more than a tenth of the time's age, in runs with wrong clocks. | 1,159 answers, by up to 199 s, and 1 directed case | Known and open, and partly [a recorded cost](bug-wrong-date-spoiled-lsn-at.md). Each missed commit was made during or after a fault of a clock; we did not trace them further. The new owner of the directed case now counts its undated commits. |
+| The same, with right clocks, in the run with rollbacks. | 4 answers of two tenants, by up to 10 s | A cost of [dating an inherited commit by `Last-Modified`](bug-lsn-at-too-new.md). Each missed commit was the last before a rollback, and putting its index back gave that index a later date. |
+
+The check allows two things that it saw. It counted 896 reads that were refused as `overloaded` while nothing had failed, apart from local disks.
+And two servers exited 28 times at their start while the store refused their clocks as too far off, which is documented.
+
+The cases that first showed 52 of the bugs were run again too: all that lost data or gave a wrong answer, all of the controller, the clients and SQLite, and five
+of hostile clients. 51 passed. The other shows the two open differences between a tenant and a plain SQLite file: a restore over a tenant, and a transaction that writes
+two attached files. SQLite's 16 cases were repeated at `5102aec`, after one more fix to the extension, with the same results.
