@@ -156,6 +156,12 @@ impl TestBucket {
         let _ = self.shared.contents.lock().put(key.to_owned(), body.into(), &Condition::None);
     }
 
+    /// Renews an object's `Last-Modified`, as copying it back from a backup does.
+    pub fn touch(&self, key: &str) {
+        let now = self.seconds();
+        self.shared.contents.lock().modified.insert(key.to_owned(), now);
+    }
+
     /// Loses an object behind everybody's back.
     pub fn lose(&self, key: &str) {
         self.shared.contents.lock().objects.remove(key);

@@ -85,3 +85,16 @@ async fn a_new_owners_commits_are_found_by_time_once_a_clock_that_was_minutes_ah
     let durable = tenant.owner.durable();
     assert_eq!(tenant.lsn_at(tenant.clocks.now() - 1), Some(durable), "lsn-at is too early");
 }
+
+/// The last commit is dated by the index's `Last-Modified`, which a copy renews.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "lsn-at is too early")]
+async fn the_last_commit_is_found_by_time_after_its_index_was_copied_back() {
+    let mut tenant = Clocked::written_for(2).await;
+    tenant.wait_for_day(9).await;
+    let bucket = tenant.clocks.bucket.clone();
+    let key = bucket.keys().into_iter().find(|key| key.starts_with("indexes/")).unwrap();
+    bucket.touch(&key);
+    tenant.restart().await;
+    assert_eq!(tenant.at_noon_of(8), Some(20), "lsn-at is too early");
+}
