@@ -16,7 +16,7 @@ follows no redirect, and the second request is safe however late it comes. A sen
 The library and the command line name the incarnation themselves, and the Python example and the console delete nothing.
 
 Nobody may know the incarnation of a tenant whose index is unreadable. So a forced deletion that names 0, or finds no confirmed route, is
-redirected to one with a ticket. The ticket is a hash of the leader's term and of the name's last tombstone, and one that is out of date is only redirected again.
+redirected to one with a ticket. The ticket is a hash of the leader's term and of the name's last creation and tombstone, and one that is out of date is only redirected again.
 
 ## The test
 
@@ -31,3 +31,5 @@ A caller that uses force must follow redirects in any case.
 
 The first fix left one case: a delayed `incarnation=0&force=true` deleted a later tenant whose index was unreadable too. An independent review added
 the ticket, and `operator::a_forced_deletion_that_comes_late…`, which also loses the records in between.
+A second review found that a ticket which was given while the name was free stayed valid for its next tenant. The ticket now changes with each
+creation too (`a_ticket_that_was_given_for_a_free_name…`), for which the leader keeps one number in memory for each name that it has created.

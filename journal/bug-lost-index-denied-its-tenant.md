@@ -29,3 +29,12 @@ the damage in place of an unconfirmed route.
 
 Each new leader's census makes one more request for each 1,000 tenants, beside the others. Each name that is looked up is listed, which takes one
 request and at most one more for each generation that has objects. The request to look a name up has a new field.
+
+## Attempts to break it
+
+An independent review found two gaps, and both are closed, with tests in `promises/rollback.rs`.
+
+- After an accepted rollback to an earlier tenant of the name, the later tenant's objects stay. A leader without records took them for newer than
+  the index, and never served the sound tenant again. Objects now count only if their generation is above the index's (`an_earlier_tenant_whose_index…`).
+- A forced deletion took an old tombstone that had been put back for its own. It reported success and purged nothing, and the tenant came back as `corrupt`
+  with the next loss of records. It now replaces that tombstone, at the cost of a listing whenever it finds one (`a_tenant_under_a_tombstone…`).

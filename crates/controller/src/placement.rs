@@ -70,6 +70,8 @@ pub(crate) struct Placement {
     interrupted: HashSet<TenantName>,
     /// How far this leader has got in keeping earlier creations from the names that it was to delete.
     fences: HashMap<TenantName, Fence>,
+    /// The generation in which this leader last set out to create each name.
+    creations: HashMap<TenantName, Generation>,
     /// The boot and the attempt of the first registration with this leader, which no other has had.
     term: Option<(u64, u64)>,
     /// How many crash loops each tenant has been taken out of lately, and when it left the last.
@@ -95,6 +97,7 @@ impl Placement {
             unfenced: HashSet::new(),
             interrupted: HashSet::new(),
             fences: HashMap::new(),
+            creations: HashMap::new(),
             term: None,
             crash_loops_left: HashMap::new(),
         };
@@ -135,6 +138,7 @@ impl Placement {
         request.server.map(|server| self.roster.check_open(server)).transpose()?;
         tracing::info!(tenant = %name, "creating on request");
         let (life, generation) = (Life::Creating(request.settings), after(record.generation));
+        self.creations.insert(name.clone(), generation);
         self.put(name, TenantRecord { life, server, generation, pin: request.server, ..record });
         Ok(true)
     }

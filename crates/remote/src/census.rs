@@ -68,7 +68,8 @@ pub async fn identify_with_objects(
     let (indexed, newest) = tokio::try_join!(identify(store, tenant), newest)?;
     // Every incarnation that a tombstone has ended is below its generation.
     let least = indexed.incarnation.unwrap_or(Incarnation(indexed.generation.0));
-    Ok(match newest.filter(|&newest| newest > (least, indexed.generation)) {
+    // An accepted rollback to an earlier tenant leaves a later one's objects, of lower generations.
+    Ok(match newest.filter(|&(its, generation)| its >= least && generation > indexed.generation) {
         Some((later, generation)) => Identity { incarnation: Some(later), generation },
         None => indexed,
     })

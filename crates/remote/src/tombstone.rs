@@ -105,7 +105,7 @@ pub async fn delete_tenant(
 
 /// Replaces an index that is missing or unreadable with a tombstone of at least `generation`. It
 /// refuses an index that can be read or is of a later format, and one that belonged to a later
-/// incarnation than `meant`.
+/// incarnation than `meant`. An old tombstone over a later tenant's objects counts as a missing index.
 ///
 /// `permission` is awaited after the index has been read. The tombstone is then proposed over the
 /// version that was read, and over no other.
@@ -122,12 +122,16 @@ pub async fn delete_unreadable<E>(
     // Only the root knows the generations that wrote no object, and the caller may have forgotten
     // them. No name goes through one in each millisecond, so the time is above them all.
     let above_all = match found {
-        Found::Whole(..) => generation,
+        Found::Whole(_, Decoded::Live(_)) => generation,
         _ => generation.max(Generation(store.latest_wall_seconds().saturating_mul(1000))),
     };
     let living = match found {
         Found::Whole(_, Decoded::Tombstone { generation, .. }) => {
-            return Ok(Ok(Tombstone { tenant: tenant.clone(), generation }));
+            let later = newest_object(key).await.filter(|(newest, _)| newest.0 > generation.0);
+            if later.is_none() {
+                return Ok(Ok(Tombstone { tenant: tenant.clone(), generation }));
+            }
+            later
         }
         Found::Whole(_, Decoded::Live(root)) => {
             let (incarnation, stored) = (root.head.namespace.incarnation, root.head.generation);

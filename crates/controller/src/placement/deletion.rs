@@ -40,7 +40,7 @@ pub(super) enum Fence {
 
 impl Placement {
     /// What a forced deletion must carry, if the incarnation that it names cannot show which tenant
-    /// it means. The ticket changes with the leader, and with each tombstone of the name.
+    /// it means. The ticket changes with the leader, and with each creation and tombstone of the name.
     pub(crate) fn ticket_to_force(
         &self,
         name: &TenantName,
@@ -51,7 +51,8 @@ impl Placement {
         }
         let (boot, attempt) = self.term.ok_or_else(no_server)?;
         let seen = self.record(name).map_or(0, |record| record.seen.0);
-        Ok(Some(xxh3_64([boot, attempt, seen].map(u64::to_le_bytes).as_flattened())))
+        let created = self.creations.get(name).map_or(0, |generation| generation.0);
+        Ok(Some(xxh3_64([boot, attempt, seen, created].map(u64::to_le_bytes).as_flattened())))
     }
 
     /// Refuses the deletion of a name that has no tenant, or else takes the next step towards that.

@@ -181,6 +181,48 @@ async fn a_tombstone_that_is_put_back_denies_no_later_tenant_until_that_is_accep
     next.assert_exact().await;
 }
 
+#[tokio::test]
+async fn a_tenant_under_a_tombstone_that_was_put_back_stays_deleted_once_it_is_deleted_by_force() {
+    let (rig, first, _) = scene(1).await;
+    let name = first.tenant.name();
+    rig.client.delete_tenant(name).await.unwrap();
+    let tombstone = index(&rig).await;
+    rig.create("shop", 0).await.save(20).await;
+    lose_all_and_restore(&rig, Some(tombstone)).await;
+    let client = rig.new_client();
+    assert_refused(client.tenant(name).state().await, "has gone back");
+    client.force_delete_tenant(name).await.unwrap();
+
+    rig.wipe(Node::Controller).await;
+    assert_eq!(refusal(rig.new_client().tenant(name).state().await), ErrorCode::NoSuchTenant);
+    eventually("the layers were purged", async || layers(&rig).await.is_empty()).await;
+    rig.create("shop", 0).await.save(10).await;
+}
+
+#[tokio::test]
+async fn an_earlier_tenant_whose_index_was_put_back_and_accepted_outlives_the_records() {
+    let (rig, mut first, _) = scene(1).await;
+    let (name, newest) = (first.tenant.name().clone(), index(&rig).await);
+    let objects = layers(&rig).await;
+    rig.client.delete_tenant(&name).await.unwrap();
+    eventually("the layers were purged", async || layers(&rig).await.is_empty()).await;
+    rig.create("shop", 0).await.save(20).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.cluster.kill(Node::Controller).await;
+    for (key, body) in objects {
+        rig.store().put(&key, body.unwrap()).await.unwrap();
+    }
+    lose_all_and_restore(&rig, Some(newest)).await;
+    let client = rig.new_client();
+    assert_refused(client.tenant(&name).state().await, "has gone back");
+    client.accept_rollback(&name).await.unwrap();
+
+    lose_all_and_restore(&rig, Some(index(&rig).await)).await;
+    first.tenant = rig.new_client().tenant(&name);
+    assert_eq!(durable(&first.state().await), first.tip);
+    first.assert_exact().await;
+}
+
 /// Still open: the bucket then looks as it does after a crash between an upload and its commit.
 #[tokio::test]
 #[should_panic(expected = "it was served")]

@@ -171,3 +171,17 @@ fn a_deletion_that_names_no_incarnation_waits_for_a_creation_and_frees_it_from_i
     world.converge(&mut bucket);
     assert_eq!(world.placement.incarnation_to_delete(&tenant), Ok(bucket.tenant));
 }
+
+#[test]
+fn a_ticket_that_was_given_for_a_free_name_does_not_serve_for_its_next_tenant() {
+    let (mut world, mut bucket, tenant) = (World::new(1), Bucket::default(), name("a"));
+    let ticket = |world: &World| world.placement.ticket_to_force(&tenant, Incarnation(0)).unwrap();
+    for _ in 0..2 {
+        let early = ticket(&world);
+        assert!(world.create(&tenant, None));
+        world.converge(&mut bucket);
+        assert_ne!(ticket(&world), early);
+        world.delete(&tenant).unwrap();
+        world.converge(&mut bucket);
+    }
+}
