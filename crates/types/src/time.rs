@@ -16,6 +16,10 @@ pub fn unix_seconds(text: &str, now: SystemTime) -> Option<u64> {
 /// Reads RFC 3339. A time with no zone is in UTC.
 fn date_and_time(text: &str) -> Option<SystemTime> {
     const DATE_BYTES: usize = "2030-01-31".len();
+    // The library would skip a few bytes after a `Z`.
+    if text.split_once('Z').is_some_and(|(_, rest)| !rest.is_empty()) {
+        return None;
+    }
     let zone = text.get(DATE_BYTES..)?.find(['+', '-']).map_or(text.len(), |at| DATE_BYTES + at);
     // The library would skip an offset that follows a fraction, so it is never shown one.
     let (local, offset) = text.split_at(zone);
@@ -25,7 +29,7 @@ fn date_and_time(text: &str) -> Option<SystemTime> {
         let is_plain = text.len() == 2 && text.bytes().all(|byte| byte.is_ascii_digit());
         text.parse::<u64>().ok().filter(|&number| is_plain && number < below)
     };
-    let (hours, minutes) = offset.split_once(':').filter(|_| !local.ends_with('Z'))?;
+    let (hours, minutes) = offset.split_once(':')?;
     let offset = Duration::from_secs(3600 * two_digits(hours, 24)? + 60 * two_digits(minutes, 60)?);
     if sign == "+" { time.checked_sub(offset) } else { time.checked_add(offset) }
 }
@@ -68,6 +72,9 @@ mod tests {
             "02:00:00.1+01:00+02:00",
             "02:00:00Z+02:00",
             "02:00:00.1 02:00",
+            "02:00:00Z02:00",
+            "02:00:00Z EET",
+            "02:00:00Z +02:00",
         ] {
             assert_eq!(read(time), None, "{time}");
         }
