@@ -21,3 +21,9 @@ reported before the server says that it is sure of the rest.
 ## What the fix cost
 
 A tenant whose index is damaged answers `corrupt` as soon as its owner has read that index. Before, it served what it had until its next commit.
+
+## Attempts to break it
+
+An independent review froze an owner, let its successor save more log and killed it, put back the records from before the
+failover, cut the index short, and thawed the old owner. For 14 s the route was unconfirmed or `corrupt`, and every read was
+`corrupt`, also at that server itself. With the index restored, the successor's log was read.

@@ -21,3 +21,9 @@ A request that has waited in vain for such a name is refused as `corrupt`. The n
 ## What it cost
 
 An `undecided` entry has a new optional field, `corrupt`. A client that ignores it retries as before.
+
+## Attempts to break it
+
+An independent review erased the records and the cache, with four indexes that were garbage, empty, cut short, and wrong in
+one bit. Each was `corrupt` to an HTTP read, to `tidewell get` and to a creation, while a sound tenant was served. All four
+were served again once their indexes were put back.

@@ -21,3 +21,9 @@ is not the last.
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review had a gateway keep the store's headers and replace each listing of objects with one of eight bodies:
+HTML, JSON, nothing, an S3 error, a cut page, a listing of buckets or of uploads, and a truncated page with no token. `scrub`
+failed on each. A controller without records answered `unavailable`, and found the tenant once the listings were true.

@@ -21,3 +21,9 @@ read it must rotate it.
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+In an independent review, OpenSSL 3.0.19 read the new key, derived the same `token.pub`, verified a token that Tidewell had
+issued, and signed one that a running cluster accepted. A token that it signed with another key was refused. Tidewell issued
+tokens with a key of the old form and with one that OpenSSL had made, and the earlier version did so with a new key.

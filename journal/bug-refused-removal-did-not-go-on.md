@@ -21,3 +21,8 @@ fill calls the removal off.
 ## What it cost
 
 A server's record has a new optional field, `is_leaving`, which earlier versions ignore.
+
+## Attempts to break it
+
+An independent review held the commits to indexes until a removal was refused, and then killed and restarted the controller,
+or the server. The removal finished unasked both times. A later drain called it off, and so did a fill.

@@ -23,3 +23,9 @@ log first, and causes no such flush.
 
 After a crash or a failover, each tenant that had undurable log is flushed once, early. Those flushes follow the tenants'
 attaches, and are bounded as any others are, but they come in the same seconds in which caches are cold.
+
+## Attempts to break it
+
+An independent review gave 20 SQLite databases undurable commits under a limit of 600 s. It killed both servers, killed them
+again while the early flush was held at the store, and froze one until it was failed over. Each time, the lost commits were
+durable within seconds.

@@ -21,3 +21,10 @@ file that is half written does no harm. To stop trusting an authority still take
 ## What the fix cost
 
 A handshake that fails reads one small file. `Network::with_tls` takes a verifier in place of a list of authorities.
+
+## Attempts to break it
+
+An independent review killed a cluster under a SQLite connection that had unsaved log, and started it with a new authority.
+The log was not saved while the connection's file was old, missing, empty, half written or a stranger's. It was saved once
+the file had the new authority, and the connection reached a restarted server after the file was removed. The Python example
+was not tried.

@@ -20,3 +20,9 @@ The library that parses times skips whatever follows a `+` after a fraction of a
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review gave one moment to `tenant lsn-at` and to `?at=` in 31 spellings, with offsets from -23:59 to +23:59.
+Every valid one was right. But the library also skips a few bytes after a `Z`, so `15:08:47Z02:00` and `15:08:47Z EET` were
+read as UTC. Anything after a `Z` is now refused, and the test has those cases.
