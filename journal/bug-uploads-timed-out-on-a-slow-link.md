@@ -29,3 +29,4 @@ after 189 s, and was read back.
 what abandoned attempts left in its buffers, as a proxy may, so a new attempt can find TCP's window shut for over 30 s. Its
 connection was seen to end 30 s after its last progress, which is the HTTP library's default for `TCP_USER_TIMEOUT`. No
 deadline of ours lengthens that, and each such attempt leaves more bytes in the way of the next.
+`an_upload_that_a_slow_proxy_holds_back_is_ended_only_by_its_deadline` (`remote`) shows the cut, and is expected to fail.

@@ -294,3 +294,20 @@ async fn a_census_finds_the_names_that_have_objects_and_no_index() {
     let living = Vec::from_iter(names.iter().map(|name| (name.parse().unwrap(), false)));
     assert_eq!(census(&s3.store("s3://tidewell/prod")).await.unwrap(), living);
 }
+
+/// The kernel's own timer is at fault, so the wait is real. It ends after about 30 s.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an upload was cut off below the store's deadlines")]
+async fn an_upload_that_a_slow_proxy_holds_back_is_ended_only_by_its_deadline() {
+    // The kernel accepts the connection, and shuts its window once the buffer is full.
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", proxy.local_addr().unwrap());
+    let variables =
+        [("AWS_ENDPOINT_URL", &*url), ("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")];
+    let variables = variables.map(|(name, it)| (name.into(), it.into()));
+    let bucket = S3Bucket::open(BUCKET, variables, 1).unwrap();
+    let put = bucket.put("key", noise(16 << 20).into(), Condition::None);
+    if let Ok(outcome) = tokio::time::timeout(Duration::from_secs(180), put).await {
+        panic!("an upload was cut off below the store's deadlines: {outcome:?}");
+    }
+}
