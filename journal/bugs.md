@@ -465,6 +465,10 @@ Both were found by reading, before the queue was merged. Neither changes an answ
 
 ## In a test
 
+`a_large_answer_over_http_is_charged_until_it_is_taken` failed now and then. It left pipelined answers untaken, and waited for the server
+to hold one. But at 9 of 96 points where the socket was seen to fill, the server held no answer, and so rightly charged none. The
+test now takes a little whenever it sees no charge, which moves that point. Its demands and its time limit are the same.
+
 | Bug | Now | Test |
 |---|---|---|
 | The test of retention by position allowed 120 pages in the bucket, and reached that in 1 of 4,000 runs on a busy machine. Its writer raced with the disk's real threads. When a compaction was late, one image covered 26 deltas, and expired deltas wait for the horizon to reach the next image unless they are more than twice what is retained. The server was right. | The test's disk runs on the test's own thread. The same bound is checked at 13 lengths of log, which leave 60 to 80 pages. A second test makes compaction late on purpose, which leaves up to 161, and checks the planner's own bound. | `retention_by_position_trails…`, `a_late_compaction_leaves…` (`tenant`) |

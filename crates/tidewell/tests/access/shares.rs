@@ -181,7 +181,16 @@ async fn a_large_answer_over_http_is_charged_until_it_is_taken() {
     let head = "GET /v1/tenants/shop/layers HTTP/1.1\r\nauthorization: Bearer";
     let more = format!("{head} {}\r\n\r\n", token.expose()).repeat(150);
     stream.write_all(more.as_bytes()).await.and(stream.flush().await).unwrap();
-    eventually("one was charged", async || rig.metric("arriving_bytes").await > 0).await;
+    // The socket may fill just as an answer ends, and then the server holds none. Taking a little
+    // moves that point on.
+    let is_charged = async || {
+        let is_charged = rig.metric("arriving_bytes").await > 0;
+        if !is_charged {
+            stream.read_exact(&mut [0; 16 << 10]).await.unwrap();
+        }
+        is_charged
+    };
+    eventually("one was charged", is_charged).await;
     drop(stream);
     eventually("it was given back", async || rig.metric("arriving_bytes").await == 0).await;
 }
