@@ -128,6 +128,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### The local disk
 
+- [While the disk refused writes, every crowd downloaded its layer again](bug-full-disk-repeated-downloads.md)
+- [A stampede on a part of a layer was not merged](bug-partial-stampede-was-not-merged.md)
 - [A tenant that left during a flush or a compaction left files behind](bug-files-left-after-a-detach.md)
 
 ## Wrong bytes or lost data

@@ -3,6 +3,7 @@
 //! - A lone reader asks for just its own range, and a scan for a window at a time.
 //! - An extent whose ranged reads have cost as much as it would is downloaded, if it may stay.
 //! - A stampede on one layer gets a single download of all its blocks, in a fixed number of parts.
+//!   If it hits only some of the extents, those are downloaded.
 //!
 //! A download belongs to no reader. It wakes each one as that reader's extent arrives.
 
@@ -99,7 +100,7 @@ impl Fetcher {
     /// Counts a reader that has to wait for a large layer, and downloads it if that makes a stampede.
     pub fn join_stampede(self: &Arc<Self>, layer: &Arc<Layer>, place: Place) -> Option<Member<'_>> {
         let member = (layer.bytes > SMALL_BYTES).then(|| self.stampedes.join(layer.id, place))?;
-        self.download_for_stampede(layer, &member);
+        self.download_for_stampede(layer, &member, false);
         Some(member)
     }
 
@@ -191,32 +192,39 @@ impl Fetcher {
     async fn gather(self: &Arc<Self>, layer: &Arc<Layer>, extent: &Extent, member: &Member<'_>) {
         let mut before = 1;
         for _ in 0..GATHER_STEPS {
-            self.download_for_stampede(layer, member);
+            self.download_for_stampede(layer, member, false);
             let readers = member.readers();
             let unclaimed = matches!(
                 self.disk_cache.extent_table().location(extent.key),
                 ExtentLocation::Store
             );
             if !unclaimed || readers <= before + before / 16 {
-                return;
+                break;
             }
             before = readers;
             member.gather_for(GATHER_STEP);
             sleep(GATHER_STEP).await;
         }
+        self.download_for_stampede(layer, member, true);
     }
 
-    fn download_for_stampede(self: &Arc<Self>, layer: &Arc<Layer>, member: &Member) {
+    /// Until a stampede `has_formed`, it may still spread, so no part of the layer is singled out.
+    fn download_for_stampede(
+        self: &Arc<Self>,
+        layer: &Arc<Layer>,
+        member: &Member,
+        has_formed: bool,
+    ) {
         if member.readers() < STAMPEDE_READERS || !member.may_download() {
             return;
         }
         // One hold of the lock, so that two readers cannot each claim a part of the layer.
         let mut extent_table = self.disk_cache.extent_table();
-        let missing: Vec<Extent> = Extent::covering(layer, 0..layer.tail().start)
+        let mut missing: Vec<Extent> = Extent::covering(layer, 0..layer.tail().start)
             .filter(|extent| matches!(extent_table.location(extent.key), ExtentLocation::Store))
             .collect();
         if !member.is_worth(&missing) {
-            return;
+            missing.retain(|extent| has_formed && member.is_crowded(extent));
         }
         let part_extents = missing.len().div_ceil(self.download_parts);
         let mut parts: Vec<Vec<Claim>> = Vec::new();
@@ -313,7 +321,7 @@ impl Fetcher {
     }
 
     fn arrive(
-        &self,
+        self: &Arc<Self>,
         layer: &Arc<Layer>,
         claim: Claim,
         data: Bytes,
@@ -327,16 +335,20 @@ impl Fetcher {
             claim.admitted || extent_table.deserves_room(key)
         };
         let _ = claim.readers.send(Ok(data.clone()));
+        let (fetcher, layer) = (self.clone(), layer.clone());
+        let tenant = layer.object.namespace.tenant.clone();
+        // Holding the layer puts off its deletion until there is a file to delete with it.
+        let finish = move |is_kept: bool| {
+            if !is_kept && claim.extent.bytes() > TINY_BYTES {
+                fetcher.stampedes.record_refusal(layer.id);
+            }
+            drop(buffer);
+        };
         if stays {
-            let kept = self.disk_cache.keep(layer.object.namespace.tenant.clone(), key, data);
-            // Holding the layer puts off its deletion until there is a file to delete with it.
-            let held = (layer.clone(), buffer);
-            self.background.spawn(kept.map(move |_| drop(held)));
+            self.background.spawn(self.disk_cache.keep(tenant, key, data).map(finish));
         } else {
             self.disk_cache.extent_table().release(key);
-            if claim.extent.bytes() > TINY_BYTES {
-                self.stampedes.record_refusal(layer.id);
-            }
+            finish(false);
         }
     }
 }

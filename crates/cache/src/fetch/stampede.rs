@@ -1,8 +1,8 @@
 //! Counts the readers that wait for each large layer, so that a stampede can be seen coming.
 //!
-//! A stampede is spread over its layer. Readers who pile up in one place, as those of a scan do
-//! after a stall, say nothing about the rest of it. A stampede that arrives in page order looks like
-//! a scan, but for this: it is waiting for every extent at once.
+//! A stampede that is spread over its layer gets all of it. Readers who pile up in one place, as
+//! those of a scan do after a stall, say nothing about the rest of it. A stampede that arrives in
+//! page order looks like a scan, but for this: it is waiting for every extent at once.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::extent::{EXTENT_BYTES, Extent};
 
 /// After a download fails, readers gather for this long and then share the next one.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
-/// After a download that the disk had no room for, ranged reads must do for this long.
+/// After a download that the disk did not take, ranged reads must do for this long.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(10);
 
 /// The readers of one extent speak for no more than this many of the layer's extents.
@@ -119,6 +119,13 @@ impl Member<'_> {
         worth(Place::Table) + missing.iter().map(of_extent).sum::<u64>()
             >= missing.iter().map(Extent::bytes).sum()
             || (missing.len() >= BEYOND_A_SCAN_EXTENTS && missing.iter().all(is_scanned))
+    }
+
+    /// Whether an extent has a crowd of its own, whatever the rest of the layer has.
+    pub fn is_crowded(&self, extent: &Extent) -> bool {
+        let stampedes = self.stampedes.0.lock();
+        let readers = stampedes[&self.layer].places.get(&Place::Extent(extent.key.number));
+        readers.unwrap_or(&0) * BYTES_PER_READER >= REACH_EXTENTS * EXTENT_BYTES
     }
 
     /// Notes that it holds back its request for `time`. A scan alone keeps no gathering going.

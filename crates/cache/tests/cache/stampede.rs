@@ -1,5 +1,6 @@
 //! Many readers of one layer share a download that belongs to none of them.
 
+use std::fs;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
@@ -216,4 +217,33 @@ async fn a_tenant_that_needs_the_tables_of_many_small_layers_fetches_only_some_o
     let bytes: u64 = ranges.map(|range| range.end - range.start).sum();
     assert!(layers[0].bytes * 40 > 15 << 20);
     assert!((4 << 20..10 << 20).contains(&bytes), "{bytes} bytes at once");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stampede_on_a_part_of_a_layer_shares_one_download_of_that_part() {
+    let rig = Rig::new();
+    let layer = rig.remote(1, 5 * LARGE);
+    rig.cache.table(&layer).await.unwrap();
+    rig.stampede(&layer, 2 * LARGE, 5000).all_served().await;
+    settle().await;
+
+    // The first reader is alone, and asks for its own range.
+    let requests = rig.body_requests(&layer);
+    assert!(requests.len() <= 2, "{} requests", requests.len());
+    let bytes: u64 = requests.iter().map(|range| range.end - range.start).sum();
+    assert!(bytes < layer.bytes / 2, "{requests:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn crowds_do_not_download_a_layer_again_and_again_for_a_disk_that_refuses_it() {
+    let rig = Rig::with(|config| config.cache_bytes = 0);
+    for directory in rig.directories() {
+        fs::remove_dir(&directory).and_then(|()| fs::write(&directory, "in the way")).unwrap();
+    }
+    let layer = rig.remote(1, LARGE);
+    for _ in 0..10 {
+        rig.stampede(&layer, LARGE, 100).all_served().await;
+        sleep(LATENCY).await;
+    }
+    assert_eq!(rig.bucket.take_log().iter().filter(|request| is_download(request)).count(), 1);
 }
