@@ -125,6 +125,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [Log still counted as undurable after it had been reported durable](bug-durable-log-counted-as-undurable.md)
 - [A wrong page in the cache became a durable image](bug-a-wrong-cached-page-became-durable.md)
+- [A packed page showed a state from the middle of an entry](bug-packed-page-showed-the-middle-of-an-entry.md)
 
 ### The local disk
 

@@ -7,6 +7,9 @@
 //! Packing is the dearest step in a page's life, so it is seldom repeated. The base is copied as it
 //! is from a memtable or a layer, and later records are noted after it until they are too many.
 //! `first_lsn` is the position of the first of those records.
+//!
+//! An item is sent to clients as it is. So no two of its records, the base included, share a position:
+//! the page between them would be a state from the middle of an entry, which no read can return.
 
 use std::sync::Arc;
 
@@ -41,8 +44,10 @@ pub struct PageChain {
     bytes: Vec<u8>,
     /// Zero if it has no base.
     base_bytes: usize,
-    /// Whether records were left out because they were too many.
-    is_overlong: bool,
+    /// The position of its last record.
+    last_lsn: Option<Lsn>,
+    /// Whether records were left out, because they were too many or shared a position.
+    lacks_records: bool,
 }
 
 /// What a reader has found.
@@ -174,7 +179,8 @@ impl PageCache {
     }
 
     /// Notes records that have no base, and that follow the page's last change, which was `after`.
-    /// If this is false, nothing has changed: they are too many, or the page is no longer that one.
+    /// If this is false, nothing has changed: some were left out, they are too many, or the page is no
+    /// longer that one.
     #[must_use]
     pub fn extend(&self, page: PageNo, after: Lsn, changed_at: Lsn, records: &PageChain) -> bool {
         let place = self.place(page);
@@ -184,7 +190,7 @@ impl PageCache {
             let more = records.bytes.get(if bytes > base_bytes { LSN_BYTES } else { 0 }..)?;
             let is_slow = || was_slow_to_pack(&[place.byte(base_bytes - 1)]);
             let fits = label.lsn == after
-                && !records.is_overlong
+                && !records.lacks_records
                 && may_follow(base_bytes, bytes + more.len(), is_slow);
             fits.then_some(more)
         });
@@ -229,13 +235,13 @@ impl PageChain {
     pub fn of(redo: &dyn Redo, contents: &Page) -> PageChain {
         let mut bytes = Vec::with_capacity(MAX_ITEM_BYTES);
         pack(&redo.base_of(contents), &mut bytes);
-        PageChain { base_bytes: bytes.len(), bytes, is_overlong: false }
+        PageChain { base_bytes: bytes.len(), bytes, ..PageChain::default() }
     }
 
     /// Makes it ready for another page.
     pub fn clear(&mut self) {
         self.bytes.clear();
-        (self.base_bytes, self.is_overlong) = (0, false);
+        (self.base_bytes, self.last_lsn, self.lacks_records) = (0, None, false);
     }
 
     /// Adds the page's next record, which has been checked.
@@ -248,6 +254,7 @@ impl PageChain {
                 self.bytes.extend_from_slice(base);
                 self.base_bytes = base.len();
             }
+            Record::Plain(_) if self.last_lsn == Some(lsn) => self.lacks_records = true,
             Record::Plain(record) if self.bytes.len() + 2 + record.len() <= most_bytes => {
                 if self.bytes.len() == self.base_bytes {
                     self.bytes.extend_from_slice(&lsn.0.to_le_bytes());
@@ -255,20 +262,24 @@ impl PageChain {
                 self.bytes.extend_from_slice(&(record.len() as u16).to_le_bytes());
                 self.bytes.extend_from_slice(record);
             }
-            Record::Plain(_) => self.is_overlong = true,
+            Record::Plain(_) => self.lacks_records = true,
         }
+        self.last_lsn = Some(lsn);
     }
 
     /// Whether it gives the whole page, and is short enough to be cached as it is.
     pub fn is_whole(&self) -> bool {
         let is_slow = || was_slow_to_pack(&self.bytes[..self.base_bytes]);
         self.base_bytes > 0
-            && !self.is_overlong
+            && !self.lacks_records
             && may_follow(self.base_bytes, self.bytes.len(), is_slow)
     }
 
     fn put(&self, place: Place, changed_at: Lsn) {
-        assert!(self.base_bytes > 0 && !self.is_overlong, "the chain does not give the whole page");
+        assert!(
+            self.base_bytes > 0 && !self.lacks_records,
+            "the chain does not give the whole page"
+        );
         place.put_in_two_parts(changed_at, &self.bytes, self.base_bytes);
     }
 }

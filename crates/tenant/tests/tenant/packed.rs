@@ -1,6 +1,9 @@
-//! A cached page is copied as a packed page, which gives exact bytes and shows nothing below the horizon.
+//! A cached page is copied as a packed page, which gives exact bytes and shows nothing that a plain
+//! read could not.
 
-use tidewell_types::{Change, Cursor, Lsn, PAGE_BYTES, PageNo, SyntheticRedo, unpack_page};
+use tidewell_types::{
+    Change, Cursor, Lsn, PAGE_BYTES, PageNo, Record, SyntheticRedo, packed_page_bytes, unpack_page,
+};
 
 use crate::checked::{Checked, WAIT};
 use crate::server::{Server, Setup, settle, simulate};
@@ -74,5 +77,57 @@ fn a_base_that_was_replaced_at_the_horizon_is_not_sent() {
             checked.tenant.raise_horizon(first, WAIT).await.unwrap();
             assert!(!comes_packed(&checked, second));
         });
+    }
+}
+
+/// Asserts that a packed answer shows only versions that plain reads can return too: as its base,
+/// and after each of its changes.
+fn assert_shows_only_readable_versions(checked: &Checked) {
+    let (mut packed, mut is_packed) = ([0xa5; PAGE_BYTES], [false]);
+    let pages = &mut [(PAGE, &mut packed, false)];
+    assert!(checked.tenant.begin_read(checked.tip(), pages, &mut is_packed).unwrap().is_none());
+    if !is_packed[0] {
+        return assert!(packed[..] == checked.model.page(PAGE, checked.tip()));
+    }
+    let readable =
+        Vec::from_iter(checked.model.positions(PAGE).map(|lsn| checked.model.page(PAGE, lsn)));
+    let mut records = Cursor::new(&packed[2..packed_page_bytes(&packed)]);
+    let (mut page, mut steps) = ([0; PAGE_BYTES], 0);
+    while let Ok(length) = records.u16() {
+        let bytes = records.take(length.into()).unwrap();
+        let record = if steps == 0 { Record::PackedBase(bytes) } else { Record::Plain(bytes) };
+        record.apply(&SyntheticRedo, &mut page).unwrap();
+        assert!(readable.iter().any(|it| it[..] == page), "step {steps} lies within an entry");
+        steps += 1;
+    }
+}
+
+#[test]
+fn a_packed_page_shows_no_state_from_the_middle_of_an_entry() {
+    let patch = |byte| (PAGE, Change::Patch { offset: 0, data: vec![byte; 20] });
+    let mut data = vec![0; PAGE_BYTES];
+    data[..20].fill(8);
+    let image = (PAGE, Change::Image { data });
+    for entry in [vec![image, patch(9)], vec![patch(8), patch(9)]] {
+        for has_earlier_change in [false, true] {
+            simulate(async {
+                let server = Server::new(Setup::manual());
+                let mut checked = with_a_cached_page(&server).await;
+                if has_earlier_change {
+                    shift(&mut checked, 10).await;
+                    retire(&checked).await;
+                }
+                // The entry is in a memtable, then in the cached page, and then read from a file.
+                checked.append(vec![entry.clone()]).await;
+                shift(&mut checked, 10).await;
+                assert_shows_only_readable_versions(&checked);
+                retire(&checked).await;
+                assert_shows_only_readable_versions(&checked);
+                checked.tenant.evict().await;
+                checked.check_at(checked.tip()).await;
+                assert_shows_only_readable_versions(&checked);
+                assert!(comes_packed(&checked, checked.tip()));
+            });
+        }
     }
 }
