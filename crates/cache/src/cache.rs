@@ -28,6 +28,7 @@ use crate::disk::directory::Disk;
 use crate::disk::eviction_guards::Guards;
 use crate::disk::extent_table::{ExtentLocation, ExtentTable};
 use crate::disk::recycled_files::RecycledFiles;
+use crate::disk::watchdog::Watchdog;
 use crate::error::Error;
 use crate::extent::{EXTENT_BYTES, Extent, ExtentFile, ExtentKey};
 use crate::fetch::fetcher::Fetcher;
@@ -107,8 +108,15 @@ impl LayerCache {
     pub fn open(config: &Config, store: Store, background: Handle) -> io::Result<Arc<LayerCache>> {
         let spares = RecycledFiles::within(config.disk_bytes / config.files.spare_share());
         let disk_bytes = config.disk_bytes - spares.room_bytes();
-        let (disk, files) =
-            Disk::open(config.files.clone(), &config.directory, config.open_files, spares)?;
+        let metrics = Metrics::default();
+        let watchdog = Watchdog::new(background.clone(), metrics.disk_stalled.clone());
+        let (disk, files) = Disk::open(
+            config.files.clone(),
+            &config.directory,
+            config.open_files,
+            spares,
+            watchdog,
+        )?;
         let mut extent_table =
             ExtentTable::new(disk_bytes, config.files.sector_bytes(), config.seed);
         extent_table.reserve_for_files(files.len());
@@ -135,7 +143,6 @@ impl LayerCache {
             extent_table.removed(removal);
         }
 
-        let metrics = Metrics::default();
         let chunks = ChunkPool::default();
         let memory = Arc::new(MemoryCache::new(chunks.clone(), config.cache_bytes));
         let disk_cache =
@@ -299,7 +306,7 @@ impl LayerCache {
     }
 
     /// Drops a layer from memory and, unless it is pinned, from the disk.
-    /// Resolves when its files are gone; they go even if that is not waited for.
+    /// Resolves when its files are gone or the disk has stalled; they go even if that is not waited for.
     /// If a read [guards](LayerCache::guard) the layer, this resolves at once and the layer goes later.
     pub fn evict(&self, layer: &Layer) -> impl Future<Output = ()> + use<> {
         let mut keys = Vec::new();
@@ -427,6 +434,11 @@ impl LayerCache {
     /// be written to it.
     pub fn set_disk_saturated(&self, is_saturated: bool) {
         self.disk_cache.set_saturated(is_saturated);
+    }
+
+    /// Whether the disk has stopped answering. Nothing waits for it meanwhile.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.disk_cache.is_stalled()
     }
 
     /// Changes how much memory tables and blocks may take.

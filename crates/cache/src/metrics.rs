@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use crate::disk::refetch::Evicted;
@@ -21,6 +22,7 @@ pub struct Metrics {
     pub damaged_files: Counter,
     pub failed_writes: Counter,
     pub skipped_write_bytes: Counter,
+    pub disk_stalled: Gauge,
 }
 
 impl Metrics {
@@ -53,5 +55,8 @@ impl Metrics {
         ] {
             registry.register(name, help, counter.clone());
         }
+        let help =
+            "How many of the two kinds of call, reads and changes, the disk has stopped answering";
+        registry.register("disk_stalled", help, self.disk_stalled.clone());
     }
 }

@@ -2,6 +2,9 @@
 //!
 //! Every step that changes the disk runs in a task of its own, so a caller that is cancelled
 //! never leaves a file that the extent table does not know of.
+//!
+//! No caller waits for a disk that the [watchdog](super::watchdog) has declared stalled: a read
+//! fails, a write is given up, and a removal goes on unattended.
 
 use std::io;
 use std::ops::{Range, RangeInclusive};
@@ -16,14 +19,15 @@ use parking_lot::{Mutex, MutexGuard};
 use rustix::io::Errno;
 use tidewell_types::TenantName;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
 use crate::disk::directory::{Disk, is_transient};
 use crate::disk::extent_table::{ExtentTable, Removal, Room, Site};
+use crate::disk::watchdog::{Call, Lane, TICK, Watchdog};
 use crate::error::Error;
 use crate::extent::{ExtentFile, ExtentKey, SMALL_BYTES};
-use crate::io::uring::Outcome;
+use crate::io::uring::{Outcome, drive_disk_reads};
 use crate::metrics::Metrics;
 
 /// The bounds on [`concurrent_changes`].
@@ -36,6 +40,9 @@ const SPARE_LIFE: Duration = Duration::from_secs(5);
 /// Readers hold a file for one read, so they are gone within moments.
 const MOMENT: Duration = Duration::from_millis(1);
 
+/// The right to make one change.
+type Turn = OwnedSemaphorePermit;
+
 /// Lets readers wait for an extent that is being downloaded.
 #[derive(Clone)]
 pub struct Arrival {
@@ -47,7 +54,7 @@ pub struct Arrival {
 pub struct DiskCache {
     extent_table: Mutex<ExtentTable<Arrival>>,
     disk: Arc<Disk>,
-    changes: Semaphore,
+    changes: Arc<Semaphore>,
     failed_at: Mutex<Option<Instant>>,
     is_saturated: AtomicBool,
     /// When a file was last set aside. While this is set, a job tends the spares.
@@ -73,7 +80,7 @@ impl DiskCache {
         DiskCache {
             extent_table: Mutex::new(extent_table),
             disk: Arc::new(disk),
-            changes: Semaphore::new(concurrent_changes(&background)),
+            changes: Arc::new(Semaphore::new(concurrent_changes(&background))),
             failed_at: Mutex::new(None),
             is_saturated: AtomicBool::new(false),
             spared_at: Mutex::new(None),
@@ -86,9 +93,20 @@ impl DiskCache {
         self.extent_table.lock()
     }
 
-    /// False for a while after the disk has refused a write, or to make room for one.
+    /// Whether the disk has stopped answering reads or changes.
+    pub fn is_stalled(&self) -> bool {
+        self.disk.watchdog().is_stalled()
+    }
+
+    /// Runs `work`, but drops it if the disk has stalled, or as soon as it does.
+    pub async fn unless_stalled<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        self.disk.watchdog().unless(Watchdog::is_stalled, work).await
+    }
+
+    /// False while the disk has stalled, and for a while after it has refused a write, or to make room for one.
     pub fn takes_writes(&self) -> bool {
-        self.failed_at.lock().is_none_or(|at| at.elapsed() > REST_AFTER_FAILURE)
+        !self.is_stalled()
+            && self.failed_at.lock().is_none_or(|at| at.elapsed() > REST_AFTER_FAILURE)
     }
 
     pub fn set_saturated(&self, is_saturated: bool) {
@@ -101,13 +119,28 @@ impl DiskCache {
     }
 
     /// Reads part of a file, unchecked. A file that cannot be read is dropped.
+    /// While reads have stalled this fails, with an error that [says nothing against the file](is_transient).
     pub async fn read(
         self: &Arc<Self>,
         file: Arc<ExtentFile>,
         range: Range<u64>,
     ) -> io::Result<Bytes> {
-        self.metrics.disk_reads.inc();
         let key = file.key;
+        let read =
+            self.disk.watchdog().unless(Watchdog::have_reads_stalled, self.transfer(file, range));
+        let Some(read) = read.await else {
+            // This empties the ring's queue.
+            drive_disk_reads();
+            return Err(Errno::CANCELED.into());
+        };
+        if let Some(error) = read.as_ref().err().filter(|error| !is_transient(error)) {
+            self.drop_damaged(key, error);
+        }
+        read
+    }
+
+    async fn transfer(&self, file: Arc<ExtentFile>, range: Range<u64>) -> io::Result<Bytes> {
+        self.metrics.disk_reads.inc();
         let outcome = match self.disk.read_on_ring(&file, range.clone()) {
             Some(outcome) => {
                 drop(file);
@@ -115,24 +148,20 @@ impl DiskCache {
             }
             None => Outcome::Unopened(file),
         };
-        let read = match outcome {
+        match outcome {
             Outcome::Read(read) => read,
             Outcome::Unopened(file) => {
                 // The pool's own queue is the only limit. Taking turns here would need this thread
                 // between every two reads, and it is busiest when the pool is needed most.
-                let (disk_cache, (reply, read)) = (self.clone(), oneshot::channel());
-                self.disk.run(&Handle::current(), move || {
+                let (disk, (reply, read)) = (self.disk.clone(), oneshot::channel());
+                self.disk.run(&Handle::current(), Lane::Reads, move |call| {
                     if !reply.is_canceled() {
-                        let _ = reply.send(disk_cache.disk.read(&file, range));
+                        let _ = reply.send(disk.read(&file, range, call));
                     }
                 });
                 read.await.unwrap_or_else(|_| Err(Errno::CANCELED.into()))
             }
-        };
-        if let Some(error) = read.as_ref().err().filter(|error| !is_transient(error)) {
-            self.drop_damaged(key, error);
         }
-        read
     }
 
     pub fn drop_damaged(self: &Arc<Self>, key: ExtentKey, why: &dyn std::error::Error) {
@@ -146,6 +175,9 @@ impl DiskCache {
 
     /// Writes an extent that the extent table holds in memory, evicting others to make room.
     /// Resolves to whether it is on the disk; the work goes on if that is not waited for.
+    ///
+    /// A stall makes it false at once. A write that has begun then keeps its bytes until the disk
+    /// answers, and its file is removed again, since the layer may have been evicted by then.
     pub fn keep(
         self: &Arc<Self>,
         tenant: TenantName,
@@ -162,7 +194,7 @@ impl DiskCache {
     }
 
     /// Removes the files of those of `keys` that have one and are not pinned.
-    /// Resolves when they are gone; the work goes on if that is not waited for.
+    /// Resolves when they are gone or the disk has stalled; the work goes on if that is not waited for.
     pub fn evict<Keys: Iterator<Item = ExtentKey>>(
         self: &Arc<Self>,
         keys: Keys,
@@ -170,15 +202,17 @@ impl DiskCache {
         let removals = keys.filter_map(|key| self.extent_table().evict(key));
         let tasks: Vec<_> =
             removals.map(|removal| self.background.spawn(self.clone().remove(removal))).collect();
-        async {
-            futures::future::join_all(tasks).await;
+        let disk_cache = self.clone();
+        async move {
+            disk_cache.unless_stalled(futures::future::join_all(tasks)).await;
         }
     }
 
     async fn put(self: &Arc<Self>, tenant: &TenantName, key: ExtentKey, data: Bytes) -> bool {
-        while let Some(site) = self.make_room(tenant, key).await {
+        while let Some(site) = self.unless_stalled(self.make_room(tenant, key)).await.flatten() {
             let joins_a_bundle = site.neighbour.is_some();
-            match self.write(site, data.clone()).await {
+            let Some(written) = self.write(site, data.clone()).await else { break };
+            match written {
                 Ok(()) => return true,
                 // The bundle may have been erased. It is closed now, so the next try goes elsewhere.
                 Err(_) if joins_a_bundle => {}
@@ -203,7 +237,8 @@ impl DiskCache {
                 Room::After(removal) => {
                     self.metrics.record_eviction(removal.key());
                     // Going on would condemn every file of a disk that refuses all changes.
-                    if !self.recycle(removal).await {
+                    let recycling = self.background.spawn(self.clone().recycle(removal));
+                    if !recycling.await.unwrap_or(false) {
                         *self.failed_at.lock() = Some(Instant::now());
                         return None;
                     }
@@ -214,13 +249,33 @@ impl DiskCache {
         }
     }
 
-    async fn write(self: &Arc<Self>, site: Site, data: Bytes) -> io::Result<()> {
-        let (file, Site { file: copy, neighbour }) = (site.file.clone(), site);
-        let write = move |disk: &Disk| match neighbour {
-            Some(neighbour) => disk.write_beside(&neighbour, &copy, &data),
-            None => disk.write(&copy, &data),
+    /// `None` if the disk stalls first.
+    async fn write(self: &Arc<Self>, site: Site, data: Bytes) -> Option<io::Result<()>> {
+        let Some(turn) = self.unless_stalled(self.turn()).await else {
+            self.extent_table().write_failed(&site.file);
+            return None;
         };
-        let written = self.change(write).await.flatten();
+        let key = site.file.key;
+        let mut write = Box::pin(self.clone().write_in_turn(turn, site, data));
+        let written = self.unless_stalled(&mut write).await;
+        if written.is_none() {
+            let disk_cache = self.clone();
+            self.background.spawn(async move {
+                let _ = write.await;
+                disk_cache.extent_table().release(key);
+                disk_cache.evict([key].into_iter()).await;
+            });
+        }
+        written
+    }
+
+    async fn write_in_turn(self: Arc<Self>, turn: Turn, site: Site, data: Bytes) -> io::Result<()> {
+        let (file, Site { file: copy, neighbour }) = (site.file.clone(), site);
+        let write = move |disk: &Disk, call: &mut Call| match neighbour {
+            Some(neighbour) => disk.write_beside(&neighbour, &copy, &data, call),
+            None => disk.write(&copy, &data, call),
+        };
+        let written = self.change_in_turn(turn, write).await.flatten();
         match written {
             Ok(()) => self.extent_table().written(file),
             Err(_) => self.extent_table().write_failed(&file),
@@ -229,7 +284,7 @@ impl DiskCache {
     }
 
     /// As [`DiskCache::remove`], but the file may stay for a while as a spare.
-    async fn recycle(self: &Arc<Self>, removal: Removal) -> bool {
+    async fn recycle(self: Arc<Self>, removal: Removal) -> bool {
         if removal.unread().is_none_or(|file| file.bytes < SMALL_BYTES) {
             return self.clone().remove(removal).await;
         }
@@ -266,7 +321,8 @@ impl DiskCache {
     /// False if the disk refuses. The file then keeps its space, and is tried again until it goes.
     async fn remove(self: Arc<Self>, removal: Removal) -> bool {
         while removal.unread().is_none() {
-            sleep(MOMENT).await;
+            // A read that has stalled holds its file for as long as the disk hangs.
+            sleep(if self.is_stalled() { TICK } else { MOMENT }).await;
         }
         let Ok((removal, unlinked)) = self.unlink(removal).await else { return false };
         if let Err(error) = unlinked {
@@ -307,9 +363,21 @@ impl DiskCache {
         self: &Arc<Self>,
         work: impl FnOnce(&Disk) -> T + Send + 'static,
     ) -> io::Result<T> {
-        let (disk_cache, _turn) = (self.clone(), self.changes.acquire().await);
-        let (reply, done) = oneshot::channel();
-        self.disk.run(&self.background, move || _ = reply.send(work(&disk_cache.disk)));
+        self.change_in_turn(self.turn().await, |disk, _| work(disk)).await
+    }
+
+    async fn turn(&self) -> Turn {
+        self.changes.clone().acquire_owned().await.expect("it is never closed")
+    }
+
+    async fn change_in_turn<T: Send + 'static>(
+        &self,
+        _turn: Turn,
+        work: impl FnOnce(&Disk, &mut Call) -> T + Send + 'static,
+    ) -> io::Result<T> {
+        let (disk, (reply, done)) = (self.disk.clone(), oneshot::channel());
+        self.disk
+            .run(&self.background, Lane::Changes, move |call| _ = reply.send(work(&disk, call)));
         done.await.map_err(|_| Errno::CANCELED.into())
     }
 }

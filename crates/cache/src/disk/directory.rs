@@ -17,6 +17,7 @@ use rustix::io::Errno;
 use tokio::runtime::Handle;
 
 use crate::disk::recycled_files::RecycledFiles;
+use crate::disk::watchdog::{Call, Lane, Watchdog};
 use crate::extent::{ExtentFile, ExtentKey, padded};
 use crate::io::aligned::{ALIGNMENT, AlignedBuffer, aligned_buffer};
 use crate::io::file_system::{FileSystem, OpenFile};
@@ -43,6 +44,7 @@ pub struct Disk {
     descriptors: Cache<Inode, Arc<dyn OpenFile>, UnitWeighter, FixedState>,
     bulk: IoThrottle,
     spares: RecycledFiles,
+    watchdog: Arc<Watchdog>,
 }
 
 impl Disk {
@@ -53,6 +55,7 @@ impl Disk {
         root: &Path,
         open_files: usize,
         spares: RecycledFiles,
+        watchdog: Arc<Watchdog>,
     ) -> io::Result<(Disk, Vec<ExtentFile>)> {
         let directories: Vec<_> = (0..DIRECTORIES).map(|number| directory(root, number)).collect();
         let paths = files.list(&directories)?;
@@ -73,19 +76,26 @@ impl Disk {
         let options = options.build().expect("every required option is set");
         let descriptors =
             Cache::with_options(options, UnitWeighter, FixedState::default(), Default::default());
-        Ok((
-            Disk { root: root.to_owned(), files, descriptors, bulk: IoThrottle::default(), spares },
-            found,
-        ))
+        let (root, bulk) = (root.to_owned(), IoThrottle::default());
+        Ok((Disk { root, files, descriptors, bulk, spares, watchdog }, found))
     }
 
     /// Runs `work`, which may make the calls that block, off the runtime's own threads.
-    pub fn run(&self, runtime: &Handle, work: impl FnOnce() + Send + 'static) {
-        self.files.run(runtime, Box::new(work));
+    pub fn run(&self, runtime: &Handle, lane: Lane, work: impl FnOnce(&mut Call) + Send + 'static) {
+        let mut call = self.watchdog.begin(lane);
+        let work = Box::new(move || work(&mut call));
+        match lane {
+            Lane::Reads => self.files.run_read(runtime, work),
+            Lane::Changes => self.files.run(runtime, work),
+        }
+    }
+
+    pub fn watchdog(&self) -> &Watchdog {
+        &self.watchdog
     }
 
     /// `range` counts from the start of the extent, and may go on into the rest of its bundle.
-    pub fn read(&self, file: &ExtentFile, range: Range<u64>) -> io::Result<Bytes> {
+    pub fn read(&self, file: &ExtentFile, range: Range<u64>, call: &mut Call) -> io::Result<Bytes> {
         let (inode, range) = locate(file, range);
         let descriptor =
             self.descriptors.get_or_insert_with(&inode, || self.files.open(&self.path(file)))?;
@@ -93,7 +103,9 @@ impl Disk {
         let target = &mut span.buffer[span.target.clone()];
         self.bulk.in_pieces(target.len(), |piece| {
             let offset = span.offset + piece.start as u64;
-            descriptor.read(&mut target[piece], offset).map(|bytes| filled += bytes)
+            filled += descriptor.read(&mut target[piece], offset)?;
+            call.renew();
+            Ok(())
         })?;
         span.into_wanted(filled)
     }
@@ -117,7 +129,7 @@ impl Disk {
     ///
     /// Its new name is not synced. A rename that a power cut undoes costs a download, and a
     /// restart drops everything that was not uploaded anyway.
-    pub fn write(&self, file: &ExtentFile, data: &[u8]) -> io::Result<()> {
+    pub fn write(&self, file: &ExtentFile, data: &[u8], call: &mut Call) -> io::Result<()> {
         let path = self.path(file);
         let spare = self.spares.take_covered_by(file.bytes).map(|spare| spare.path);
         let reused = spare.as_ref().map(|spare| self.reopen(spare));
@@ -125,7 +137,7 @@ impl Disk {
         // A bundle is written in full now, so that its blocks lie together on the device.
         let bytes = file.slot.map_or(padded(file.bytes), |slot| slot.bundle_bytes) as usize;
         let written = (reused.unwrap_or_else(|| self.files.create(&temporary)))
-            .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes))
+            .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes, call))
             .and_then(|()| self.files.rename(&temporary, &path));
         if written.is_err() {
             let _ = self.files.remove(&temporary);
@@ -139,10 +151,11 @@ impl Disk {
         neighbour: &ExtentFile,
         file: &ExtentFile,
         data: &[u8],
+        call: &mut Call,
     ) -> io::Result<()> {
         let bundle = self.path(neighbour);
         let bytes = data.len().next_multiple_of(self.files.sector_bytes());
-        self.fill(&*self.files.open_to_write(&bundle)?, file.offset(), data, bytes)?;
+        self.fill(&*self.files.open_to_write(&bundle)?, file.offset(), data, bytes, call)?;
         self.files.link(&bundle, &self.path(file))
     }
 
@@ -203,6 +216,7 @@ impl Disk {
         offset: u64,
         data: &[u8],
         bytes: usize,
+        call: &mut Call,
     ) -> io::Result<()> {
         let (mut buffer, aligned) = aligned_buffer(bytes.min(LARGEST_PIECE_BYTES), ALIGNMENT);
         let buffer = &mut buffer[aligned];
@@ -212,7 +226,7 @@ impl Disk {
             let (copied, padding) = padded.split_at_mut(rest.len().min(piece.len()));
             copied.copy_from_slice(&rest[..copied.len()]);
             padding.fill(0);
-            descriptor.write(padded, offset + piece.start as u64)
+            descriptor.write(padded, offset + piece.start as u64).map(|()| call.renew())
         })?;
         descriptor.sync()
     }
@@ -231,6 +245,10 @@ impl Opener for Disk {
             Some(opened)
         });
         descriptor?.descriptor()
+    }
+
+    fn begin_read(&self) -> Call {
+        self.watchdog.begin(Lane::Reads)
     }
 }
 

@@ -8,3 +8,4 @@ pub mod extent_table;
 pub mod policy;
 pub mod recycled_files;
 pub mod refetch;
+pub mod watchdog;

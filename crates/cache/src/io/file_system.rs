@@ -24,6 +24,11 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Runs work that blocks, soon, without holding up the runtime's tasks.
     fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>);
 
+    /// As [`FileSystem::run`], for work that only reads. It may be served while changes hang.
+    fn run_read(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+        self.run(runtime, work);
+    }
+
     /// Everything in these directories. Those that do not exist are made.
     fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>>;
 

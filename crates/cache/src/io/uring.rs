@@ -3,6 +3,9 @@
 //! A read that goes to a pool wakes two other threads on its way. Here the thread that wants the
 //! bytes submits the read, together with any others that it has, and sees it complete among its
 //! sockets' events. A thread with no ring, as where the kernel forbids them, uses the pool.
+//!
+//! A worker of the kernel carries out each read. If this thread did, it would sleep inside the
+//! submission whenever the device's queue was full, and with a disk that hangs it would answer nobody.
 
 use std::cell::RefCell;
 use std::fs::File;
@@ -13,13 +16,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use io_uring::{IoUring, Probe, opcode, types};
+use io_uring::{IoUring, Probe, opcode, squeue, types};
 use slab::Slab;
 use tidewell_types::TenantName;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 
+use crate::disk::watchdog::Call;
 use crate::extent::ExtentFile;
 use crate::io::aligned::AlignedBuffer;
 use crate::io::fair_queue::FairQueue;
@@ -34,6 +38,9 @@ thread_local!(static RING: RefCell<Option<Ring>> = const { RefCell::new(None) })
 pub trait Opener {
     /// `None` if that might block.
     fn open_at_once(&self, file: &ExtentFile) -> Option<Arc<File>>;
+
+    /// Tells the watchdog that a read is going to the kernel.
+    fn begin_read(&self) -> Call;
 }
 
 /// A read of part of a file. The ring owns it until it completes.
@@ -65,7 +72,16 @@ struct Ring {
     /// Not yet given to the kernel, and with no buffer yet, so waiting here costs next to nothing.
     queue: FairQueue<Queued>,
     queued: Arc<Notify>,
-    in_flight: Slab<((Transfer, Arc<File>), AlignedBuffer, Reply)>,
+    in_flight: Slab<InFlight>,
+}
+
+struct InFlight {
+    /// Closed before the file may be removed, since the last close of a removed file writes to the disk.
+    _opened: Arc<File>,
+    _transfer: Transfer,
+    call: Call,
+    span: AlignedBuffer,
+    reply: Reply,
 }
 
 /// Takes the thread's ring away when nothing serves it any more, so that no read waits for it.
@@ -169,6 +185,15 @@ impl Ring {
     #[expect(unsafe_code, reason = "the kernel writes to a buffer after the call has returned")]
     fn turn(&mut self) -> bool {
         self.hand_out_completed();
+        if self
+            .in_flight
+            .iter()
+            .next()
+            .is_some_and(|(_, it)| it.call.watchdog().have_reads_stalled())
+        {
+            // These go round the disk now, and must not count as a backlog for as long as it hangs.
+            self.queue = FairQueue::new();
+        }
         while self.in_flight.len() < DEPTH
             && let Some(queued) = self.queue.pop()
         {
@@ -188,8 +213,10 @@ impl Ring {
             let mut span = AlignedBuffer::around(transfer.range.clone(), transfer.sector_bytes);
             let target = &mut span.buffer[span.target.clone()];
             let read = opcode::Read::new(descriptor, target.as_mut_ptr(), target.len() as u32);
-            let read = read.offset(span.offset).build();
-            let number = self.in_flight.insert(((transfer, opened), span, reply));
+            let read = read.offset(span.offset).build().flags(squeue::Flags::ASYNC);
+            let call = transfer.opener.begin_read();
+            let in_flight = InFlight { _opened: opened, _transfer: transfer, call, span, reply };
+            let number = self.in_flight.insert(in_flight);
             let read = read.user_data(number as u64);
             // SAFETY: the buffer's heap memory and the descriptor stay in `in_flight`, untouched,
             // until the completion has been seen. A ring that is dropped before then leaks the
@@ -206,7 +233,8 @@ impl Ring {
 
     fn hand_out_completed(&mut self) {
         for completion in self.uring.completion() {
-            let (_held, span, reply) = self.in_flight.remove(completion.user_data() as usize);
+            let InFlight { span, reply, .. } =
+                self.in_flight.remove(completion.user_data() as usize);
             let _ = reply.send(Outcome::Read(match usize::try_from(completion.result()) {
                 Ok(filled) => span.into_wanted(filled),
                 Err(_) => Err(io::Error::from_raw_os_error(-completion.result())),
@@ -217,6 +245,6 @@ impl Ring {
 
 impl Drop for Ring {
     fn drop(&mut self) {
-        self.in_flight.drain().for_each(|(_, span, _)| std::mem::forget(span.buffer));
+        self.in_flight.drain().for_each(|it| std::mem::forget(it.span.buffer));
     }
 }

@@ -5,8 +5,10 @@
 
 mod bundles;
 mod damage;
+mod hanging_disk;
 mod rig;
 mod ring;
 mod scan;
 mod space;
+mod stall;
 mod stampede;

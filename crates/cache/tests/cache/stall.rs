@@ -1,0 +1,123 @@
+//! A disk that stops answering holds nothing up, and one that is merely busy is still used.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_cache::Config;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::hanging_disk::{Behaviour, FROZEN, HUNG, HangingDisk, SOUND};
+use crate::rig::{LARGE, Rig, SMALL, settle};
+
+/// Well within the 10 s after which a server refuses a read.
+const IN_TIME: Duration = Duration::from_secs(6);
+
+/// Memory keeps no block, so every read needs the disk or the store.
+fn rig_with(adjust: impl FnOnce(&mut Config)) -> (Rig, Arc<HangingDisk>) {
+    let mut disk = None;
+    let rig = Rig::with(|config| {
+        config.files = disk.insert(HangingDisk::wrap(config.files.clone())).clone();
+        config.cache_bytes = 0;
+        adjust(config);
+    });
+    (rig, disk.unwrap())
+}
+
+async fn in_time<T>(work: impl Future<Output = T>) -> T {
+    timeout(IN_TIME, work).await.expect("it waited for the disk")
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_go_round_a_disk_that_hangs_and_come_back_to_its_files() {
+    let (mut rig, disk) = rig_with(|_| {});
+    let layer = rig.local(1, SMALL).await;
+    rig.restart().await;
+    disk.set(HUNG);
+    in_time(rig.stampede(&layer, SMALL, 50).all_served()).await;
+    assert!(rig.cache.is_disk_stalled());
+
+    let began = Instant::now();
+    assert!(rig.read(&layer, 7).await.unwrap());
+    assert!(began.elapsed() < Duration::from_secs(1), "a later read waited for the disk too");
+
+    disk.set(SOUND);
+    settle().await;
+    assert!(!rig.cache.is_disk_stalled());
+    assert!(!rig.read(&layer, 8).await.unwrap(), "the store was asked");
+    assert_eq!(rig.counter("damaged_files"), 0);
+    rig.assert_accounted_for(&[&layer]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_finishes_no_write_stops_no_stampede_and_still_serves_reads() {
+    let (rig, disk) = rig_with(|config| config.buffer_bytes = 0);
+    let local = rig.local(1, SMALL).await;
+    let cold = [2, 3, 4].map(|number| rig.remote(number, LARGE));
+    disk.set(FROZEN);
+    in_time(join_all(cold.iter().map(|layer| rig.stampede(layer, LARGE, 200).all_served()))).await;
+    assert!(rig.cache.is_disk_stalled());
+    assert!(!rig.read(&local, 0).await.unwrap(), "the store was asked");
+
+    disk.set(SOUND);
+    rig.assert_accounted_for(&[&local, &cold[0], &cold[1], &cold[2]]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_goes_round_a_disk_that_hangs_and_leaves_no_file_behind() {
+    let (rig, disk) = rig_with(|_| {});
+    disk.set(HUNG);
+    let made = async {
+        for number in 1..4 {
+            let layer = rig.local(number, LARGE).await;
+            rig.read(&layer, LARGE - 1).await.unwrap();
+            rig.cache.evict(&layer).await;
+        }
+    };
+    in_time(made).await;
+    disk.set(SOUND);
+    rig.assert_accounted_for(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_eviction_does_not_wait_for_a_disk_that_hangs_and_is_carried_out_later() {
+    let (rig, disk) = rig_with(|_| {});
+    let layer = rig.local(1, LARGE).await;
+    disk.set(HUNG);
+    in_time(rig.cache.evict(&layer)).await;
+    disk.set(SOUND);
+    rig.assert_accounted_for(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_waits_for_room_on_a_disk_that_hangs_is_given_up() {
+    let (rig, disk) = rig_with(|config| config.disk_bytes = 1 << 20);
+    let old = rig.local(1, SMALL).await;
+    disk.set(FROZEN);
+    let new = in_time(join_all([2, 3].map(|number| rig.local(number, SMALL)))).await;
+    assert!(!new.iter().any(|layer| rig.cache.is_in_transit(layer)));
+    disk.set(SOUND);
+    rig.assert_accounted_for(&[&old]).await;
+}
+
+/// The last of these calls waits for over half a minute.
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_is_merely_busy_has_not_stalled_and_sends_no_read_to_the_store() {
+    let (rig, disk) = rig_with(|_| {});
+    let layer = rig.local(1, SMALL).await;
+    disk.set(Behaviour { service_time: Duration::from_millis(300), ..SOUND });
+    let written = join_all((2..20).map(|number| rig.local(number, SMALL)));
+    let work = async { tokio::join!(rig.stampede(&layer, SMALL, 100).outcomes(), written) };
+    let watch = async {
+        while !rig.cache.is_disk_stalled() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let (outcomes, written) = tokio::select! {
+        done = work => done,
+        () = watch => panic!("the disk was declared stalled"),
+    };
+    assert!(outcomes.into_iter().all(|waited_on_store| !waited_on_store.unwrap()));
+    assert!(written.iter().all(|layer| rig.cache.local_bytes(layer) == layer.bytes));
+    assert_eq!(rig.bucket.take_log().len(), 0);
+}
