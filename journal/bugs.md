@@ -126,6 +126,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Log still counted as undurable after it had been reported durable](bug-durable-log-counted-as-undurable.md)
 - [A wrong page in the cache became a durable image](bug-a-wrong-cached-page-became-durable.md)
 - [A packed page showed a state from the middle of an entry](bug-packed-page-showed-the-middle-of-an-entry.md)
+- [Cold reads of long chains took a server past its memory budget](bug-cold-reads-passed-the-memory-budget.md)
+- [A read that computed for long was refused because "storage did not answer"](bug-computing-was-blamed-on-storage.md)
 
 ### The local disk
 

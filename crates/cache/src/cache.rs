@@ -1,8 +1,8 @@
 //! The face of the crate: tables and blocks from wherever they are, checked on the way.
 
 mod bundled;
+mod excerpt;
 
-use std::cell::Cell;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -11,8 +11,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use foldhash::{HashMap, HashSet};
-use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
+use futures::{FutureExt, TryFutureExt};
 use indexmap::IndexMap;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -22,6 +22,7 @@ use tidewell_types::{Lsn, Malformed, TenantName};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+pub use self::excerpt::TableExcerpt;
 use crate::decode_limiter::DecodeLimiter;
 use crate::disk::cache::{DiskCache, concurrent_changes};
 use crate::disk::directory::Disk;
@@ -49,8 +50,6 @@ use tidewell_memory::Meter;
 const ONE_READ_BYTES: u64 = 16 << 10;
 /// A larger table takes too long to decode on a thread that answers reads.
 const INLINE_TABLE_BYTES: u32 = 32 << 10;
-/// One in this many hits in memory is counted for the file behind it.
-const HIT_SAMPLE: u32 = 64;
 /// Readers wait for the extent table while this many files are claimed.
 const CLAIMS_PER_HOLD: usize = 64;
 
@@ -212,28 +211,20 @@ impl LayerCache {
         self.table_loads.join(layer.id, &runtime, load).await
     }
 
+    /// The bytes that asking for a layer's table now would add to those that are being loaded.
+    pub fn table_load_bytes(&self, layer: &Layer) -> u64 {
+        if self.table_cached(layer).is_some() || self.table_loads.has(&layer.id) {
+            return 0;
+        }
+        if layer.bytes <= ONE_READ_BYTES { layer.bytes } else { layer.tail_bytes.into() }
+    }
+
     /// A layer's table, for background work, which brings nothing onto the disk.
     pub async fn table_for_scan(
         self: &Arc<Self>,
         layer: &Arc<Layer>,
     ) -> Result<Arc<CachedIndex>, Error> {
         Ok(self.clone().load_table(layer.clone(), Priority::Background).await?.value)
-    }
-
-    /// One block, if that takes no waiting.
-    pub fn block_cached(&self, layer: &Layer, table: &CachedIndex, number: u32) -> Option<Block> {
-        thread_local!(static HITS: Cell<u32> = const { Cell::new(0) });
-        let block = self.memory.block(table, number)?;
-        if HITS.replace((HITS.get() + 1) % HIT_SAMPLE) == 0 {
-            self.record_use(layer, table, number);
-        }
-        Some(block)
-    }
-
-    /// Counts a read of a block that was spared by memory, so that its file outlasts unread ones.
-    pub fn record_use(&self, layer: &Layer, table: &Table, number: u32) {
-        let offset = table.span(number..number + 1).start;
-        self.disk_cache.extent_table().record_use(&Extent::at(layer, offset), offset);
     }
 
     /// An empty set of materialized pages.
@@ -244,31 +235,6 @@ impl LayerCache {
     /// An empty set of records for pages that are not cached.
     pub fn record_cache(&self) -> RecordCache {
         RecordCache::new(self.memory.clone())
-    }
-
-    /// Consecutive blocks, for a reader. They are kept in memory.
-    pub async fn blocks(
-        &self,
-        layer: &Arc<Layer>,
-        table: &CachedIndex,
-        numbers: Range<u32>,
-    ) -> Result<Sourced<Vec<Block>>, Error> {
-        self.blocks_keeping(layer, table, numbers.clone(), numbers.start).await
-    }
-
-    /// Like [`LayerCache::blocks`], but keeps only those from `first_kept` on.
-    pub async fn blocks_keeping(
-        &self,
-        layer: &Arc<Layer>,
-        table: &CachedIndex,
-        numbers: Range<u32>,
-        first_kept: u32,
-    ) -> Result<Sourced<Vec<Block>>, Error> {
-        let blocks = self.read_blocks(layer, table, numbers.clone(), Priority::Reader).await?;
-        for (number, block) in numbers.zip(&blocks.value).filter(|&(at, _)| at >= first_kept) {
-            self.memory.insert_block(table, number, block);
-        }
-        Ok(blocks)
     }
 
     /// Consecutive blocks, for background work. What the cache holds does not change, so this
@@ -282,7 +248,9 @@ impl LayerCache {
         if let Some(blocks) = numbers.clone().map(|at| self.memory.block(table, at)).collect() {
             return Ok(blocks);
         }
-        Ok(self.read_blocks(layer, table, numbers, Priority::Background).await?.value)
+        let check = |bytes: &Bytes| check_blocks(layer, table, numbers.clone(), bytes);
+        let span = table.span(numbers.clone());
+        Ok(self.read_checked(layer, span, Priority::Background, check).await?.value)
     }
 
     /// Brings layers onto the disk before they are read.
@@ -374,24 +342,11 @@ impl LayerCache {
         })
     }
 
-    /// Where a layer's table is, for a report.
+    /// Where a layer's table is. No answer may depend on that.
     pub fn locate_table(&self, layer: &Layer) -> Location {
         match self.table_cached(layer) {
             Some(_) => Location::Memory,
             None => Location::of(&self.disk_cache, layer, layer.tail()),
-        }
-    }
-
-    /// Where the farthest of these blocks is, for a report.
-    pub fn locate_blocks(
-        &self,
-        layer: &Layer,
-        table: &CachedIndex,
-        numbers: Range<u32>,
-    ) -> Location {
-        match numbers.clone().all(|number| self.memory.block(table, number).is_some()) {
-            true => Location::Memory,
-            false => Location::of(&self.disk_cache, layer, table.span(numbers)),
         }
     }
 
@@ -485,17 +440,6 @@ impl LayerCache {
         Ok(Sourced { value: table, waited_on_store })
     }
 
-    async fn read_blocks(
-        &self,
-        layer: &Arc<Layer>,
-        table: &Table,
-        numbers: Range<u32>,
-        priority: Priority,
-    ) -> Result<Sourced<Vec<Block>>, Error> {
-        let check = |bytes: &Bytes| check_blocks(layer, table, numbers.clone(), bytes);
-        self.read_checked(layer, table.span(numbers.clone()), priority, check).await
-    }
-
     /// Reads `range` from the nearest place, and from the store itself if `check` refuses that.
     async fn read_checked<T>(
         &self,
@@ -528,11 +472,13 @@ impl LayerCache {
     ) -> Result<Sourced<Bytes>, Error> {
         let pieces = Extent::covering(layer, range.clone()).map(|extent| {
             let piece = range.start.max(extent.range.start)..range.end.min(extent.range.end);
+            // A slice would keep its whole extent in memory while the other pieces are awaited.
             self.read_piece(layer, extent, piece, priority)
+                .map_ok(|piece| (piece.value.to_vec(), piece.waited_on_store))
         });
         let pieces = try_join_all(pieces).await?;
-        let waited_on_store = pieces.iter().any(|piece| piece.waited_on_store);
-        let value = Vec::from_iter(pieces.into_iter().map(|piece| piece.value)).concat().into();
+        let waited_on_store = pieces.iter().any(|&(_, waited_on_store)| waited_on_store);
+        let value = Vec::from_iter(pieces.into_iter().map(|(bytes, _)| bytes)).concat().into();
         Ok(Sourced { value, waited_on_store })
     }
 
@@ -586,9 +532,19 @@ fn check_blocks(
     numbers: Range<u32>,
     bytes: &[u8],
 ) -> Result<Vec<Block>, Malformed> {
-    let origin = table.span(numbers.clone()).start;
+    check_blocks_at(layer, |numbers| table.span(numbers), numbers, bytes)
+}
+
+/// The same, where `span` tells where blocks are in the file.
+fn check_blocks_at(
+    layer: &Layer,
+    span: impl Fn(Range<u32>) -> Range<u64>,
+    numbers: Range<u32>,
+    bytes: &[u8],
+) -> Result<Vec<Block>, Malformed> {
+    let origin = span(numbers.clone()).start;
     let check = |number| {
-        let Range { start, end } = table.span(number..number + 1);
+        let Range { start, end } = span(number..number + 1);
         Block::check(layer.id, start, &bytes[(start - origin) as usize..(end - origin) as usize])
     };
     numbers.map(check).collect()

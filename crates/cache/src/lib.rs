@@ -22,7 +22,7 @@ mod memory;
 mod metrics;
 mod staging;
 
-pub use cache::{Config, LayerCache, Sourced};
+pub use cache::{Config, LayerCache, Sourced, TableExcerpt};
 pub use disk::eviction_guards::LayerGuard;
 pub use error::{Error, OnlyCopyLost};
 pub use extent::{EXTENT_BYTES, ExtentFile};

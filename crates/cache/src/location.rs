@@ -1,4 +1,4 @@
-//! Where bytes were at one moment. It is for people to look at: no answer may depend on it.
+//! Where bytes were at one moment. It is a hint and a report: no answer may depend on it.
 
 use std::ops::Range;
 

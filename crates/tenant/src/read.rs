@@ -11,29 +11,32 @@
 //! needs, and a read that finds everything in memory yields only when its [`TimeSlice`] is spent. The
 //! exception is a chain that could not be cut. Its blocks are loaded and applied a window at a time.
 //! The pages of one request also share a limit on their loads, so those of a very large one take turns.
+//!
+//! Before each of its two waits, a read [borrows](crate::shared::load_memory) the memory for what it is
+//! about to load. It holds no table while it waits, since those could not be evicted.
 
+mod file_step;
 mod packed;
 mod trace;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::ops::Range;
-use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use smallvec::SmallVec;
-use tidewell_cache::{
-    CachedIndex, CachedPage, CachedRecords, Error, LayerGuard, PageCache, PageChain,
-};
-use tidewell_layer::{Block, Chain, Layer, Version};
-use tidewell_types::{Lsn, Malformed, PAGE_BYTES, Page, PageNo, Record, Redo};
+use tidewell_cache::{CachedPage, CachedRecords, Error, LayerGuard, PageCache, PageChain, Sourced};
+use tidewell_layer::Version;
+use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo, Record, Redo};
 
+use self::file_step::{FileStep, first_blocks};
 pub use self::packed::copy_cached;
 pub use self::trace::{Contribution, Trace, trace_page};
 use crate::memtable::{LongChain, Memtable, MemtableChain, PrefetchStep};
 use crate::shared::context::Context;
+use crate::shared::load_memory::Loan;
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::state::attachment::Attachment;
 use crate::state::view::{Source, View};
@@ -60,14 +63,6 @@ enum Step<'a> {
     File(FileStep<'a>),
 }
 
-struct FileStep<'a> {
-    layer: &'a Arc<Layer>,
-    table: Arc<CachedIndex>,
-    chain: Chain,
-    /// The first blocks of the chain: all of them, unless they do not fit the window.
-    blocks: SmallVec<[Block; 2]>,
-}
-
 /// A read that knows which records it needs.
 pub struct Read<'a> {
     context: &'a Context,
@@ -79,6 +74,8 @@ pub struct Read<'a> {
     steps: Vec<Step<'a>>,
     /// For the layers whose tables it has waited for.
     guards: Vec<LayerGuard<'a>>,
+    /// For its blocks.
+    loan: Option<Loan<'a>>,
     found_base: bool,
     waited_on_store: bool,
     /// The records that it has applied, if the page is to be cached.
@@ -294,6 +291,7 @@ impl<'a> Read<'a> {
             lsn,
             steps: Vec::with_capacity(4),
             guards: Vec::new(),
+            loan: None,
             found_base: false,
             waited_on_store: false,
             to_cache: None,
@@ -315,13 +313,13 @@ impl<'a> Read<'a> {
     /// Tells the disk cache which files a cached page rests on, as far as that takes no waiting.
     fn record_use_of_files(mut self, view: &'a View) {
         for source in view.sources(self.page, self.lsn) {
-            if self.found_base || !self.consult(source, None) {
+            if self.found_base || !self.consult(source) {
                 break;
             }
         }
         for step in &self.steps {
-            if let Step::File(FileStep { layer, table, chain, .. }) = step {
-                self.context.cache.record_use(layer, table, chain.blocks.start);
+            if let Step::File(FileStep { layer, excerpt, chain, .. }) = step {
+                self.context.cache.record_use(layer, excerpt, chain.blocks.start);
             }
         }
     }
@@ -343,7 +341,7 @@ impl<'a> Read<'a> {
         while !read.found_base {
             let Some(source) = sources.next() else { break };
             slice.spend(1).await;
-            if read.consult(source, None) {
+            if read.consult(source) {
                 continue;
             }
             let Source::Open(layer) = source else {
@@ -394,9 +392,9 @@ impl<'a> Read<'a> {
         records.sum()
     }
 
-    /// Notes what `source` contributes. False if its table is neither given nor at hand, or if it
+    /// Notes what `source` contributes. False if its table is not at hand, or if it
     /// is a memtable that needs [`Read::consult_long`].
-    fn consult(&mut self, source: Source<'a>, table: Option<Arc<CachedIndex>>) -> bool {
+    fn consult(&mut self, source: Source<'a>) -> bool {
         match source {
             Source::Open(layer) => {
                 let Ok(chain) = layer.short_chain(self.page, Lsn(0), self.lsn) else {
@@ -408,16 +406,18 @@ impl<'a> Read<'a> {
                 }
             }
             Source::File(layer) => {
-                let at_hand = || self.context.cache.table_cached(layer);
-                let Some(table) = table.or_else(at_hand) else { return false };
-                if let Some(chain) = table.chain(self.page, self.lsn) {
-                    self.found_base = chain.base.is_some();
-                    let blocks = SmallVec::new();
-                    self.steps.push(Step::File(FileStep { layer, table, chain, blocks }));
-                }
+                let Some(table) = self.context.cache.table_cached(layer) else { return false };
+                self.note_file(FileStep::new(layer, &table, self.page, self.lsn));
             }
         }
         true
+    }
+
+    fn note_file(&mut self, step: Option<FileStep<'a>>) {
+        if let Some(step) = step {
+            self.found_base = step.chain.base.is_some();
+            self.steps.push(Step::File(step));
+        }
     }
 
     async fn consult_long(&mut self, layer: &'a Memtable) {
@@ -436,23 +436,32 @@ impl<'a> Read<'a> {
         let bundled = cache.load_bundled(sources.iter().copied().filter_map(Source::file));
         slice.run_in_turns(bundled).await;
         slice.charge_loads(sources.len());
-        let at_hand = sources.iter().take_while(|&&it| !self.found_base && self.consult(it, None));
+        let at_hand = sources.iter().take_while(|&&it| !self.found_base && self.consult(it));
         let consulted = at_hand.count();
         let awaited = sources[consulted..].iter().filter_map(|source| source.file());
-        self.guards.extend(awaited.map(|layer| cache.guard(layer)));
+        self.guards.extend(awaited.clone().map(|layer| cache.guard(layer)));
+        if self.found_base {
+            return Ok(());
+        }
+        let (at_once, _loan) = self.borrow_for_tables(awaited.collect()).await;
+        let Read { page, lsn, .. } = *self;
         let load = |source: Source<'a>| async move {
             match source {
                 Source::Open(_) => Ok((source, None)),
-                Source::File(layer) => cache.table(layer).await.map(|it| (source, Some(it))),
+                Source::File(layer) => {
+                    FileStep::load(cache, layer, page, lsn).await.map(|it| (source, Some(it)))
+                }
             }
         };
         let loads: Vec<_> = sources.into_iter().skip(consulted).map(load).collect();
-        let mut loads = stream::iter(loads).buffered(CONCURRENT_TABLES);
+        let mut loads = stream::iter(loads).buffered(at_once);
         while !self.found_base {
             let loaded = slice.run_in_turns(loads.next()).await;
-            let Some((source, table)) = loaded.transpose()? else { break };
-            self.waited_on_store |= table.as_ref().is_some_and(|table| table.waited_on_store);
-            if !self.consult(source, table.map(|table| table.value))
+            let Some((source, found)) = loaded.transpose()? else { break };
+            if let Some(Sourced { value: step, waited_on_store }) = found {
+                self.waited_on_store |= waited_on_store;
+                self.note_file(step);
+            } else if !self.consult(source)
                 && let Source::Open(layer) = source
             {
                 self.consult_long(layer).await;
@@ -462,16 +471,22 @@ impl<'a> Read<'a> {
         Ok(())
     }
 
+    /// How many blocks it loads before it applies any.
+    fn most_blocks(&self) -> usize {
+        WINDOW_BLOCKS + 2 * self.steps.len()
+    }
+
     /// If the page will be cached, the block of its base is not, since that is the same bytes again.
     async fn load_blocks(&mut self) -> Result<(), Error> {
         let (cache, slice) = (&self.context.cache, self.slice);
         let will_be_cached = self.to_cache.is_some();
+        self.loan = self.borrow_for_blocks().await;
         slice.yield_if_spent().await;
-        let (mut loads, mut room) = (Vec::new(), WINDOW_BLOCKS + 2 * self.steps.len());
+        let (mut loads, mut room) = (Vec::new(), self.most_blocks());
         for step in &mut self.steps {
-            let Step::File(FileStep { layer, table, chain, blocks }) = step else { continue };
-            let at_hand = |number| cache.block_cached(layer, table, number);
-            let wanted = first_blocks(chain.blocks.clone(), room);
+            let Step::File(FileStep { layer, excerpt, chain, blocks }) = step else { continue };
+            let at_hand = |number| cache.block_cached(layer, excerpt, number);
+            let wanted = first_blocks(excerpt.numbers(), room);
             room -= wanted.len();
             slice.charge_loads(wanted.len());
             blocks.extend(wanted.clone().map_while(at_hand));
@@ -480,7 +495,7 @@ impl<'a> Read<'a> {
                 let first_kept =
                     chain.blocks.start + u32::from(will_be_cached && chain.base.is_some());
                 loads.push(async move {
-                    let load = cache.blocks_keeping(layer, table, missing, first_kept);
+                    let load = cache.blocks_keeping(layer, excerpt, missing, first_kept);
                     let loaded = slice.run_in_turns(load).await?;
                     slice.charge_loads(loaded.value.len());
                     blocks.extend(loaded.value);
@@ -548,48 +563,5 @@ impl<'a> Read<'a> {
         }
         let (layers, waited_on_store) = (self.steps.len(), self.waited_on_store);
         Ok((ReadStats { layers, records, waited_on_store }, changed_at))
-    }
-}
-
-/// At most `most` of these blocks.
-fn first_blocks(blocks: Range<u32>, most: usize) -> Range<u32> {
-    blocks.start..blocks.start + blocks.len().min(most) as u32
-}
-
-impl FileStep<'_> {
-    /// Loads the first of the `unapplied` blocks, and tells whether that waited for the store.
-    async fn load_window(
-        &mut self,
-        context: &Context,
-        unapplied: Range<u32>,
-    ) -> Result<bool, Error> {
-        let window = first_blocks(unapplied, WINDOW_BLOCKS);
-        let load = context.cache.blocks_keeping(self.layer, &self.table, window, u32::MAX);
-        let loaded = load.await?;
-        self.blocks.extend(loaded.value);
-        Ok(loaded.waited_on_store)
-    }
-
-    fn visit(
-        &self,
-        block: &Block,
-        page: PageNo,
-        lsn: Lsn,
-        mut visit: impl FnMut(Version) -> Result<(), Malformed>,
-    ) -> Result<(), Malformed> {
-        thread_local!(static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
-        let first = (page, self.chain.base.unwrap_or_default());
-        SCRATCH.with_borrow_mut(|scratch| {
-            let mut versions = block.versions(scratch)?;
-            while let Some(version) = versions.try_next()? {
-                if (version.page, version.lsn) > (page, lsn) {
-                    break;
-                }
-                if (version.page, version.lsn) >= first {
-                    visit(version)?;
-                }
-            }
-            Ok(())
-        })
     }
 }

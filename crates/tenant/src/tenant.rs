@@ -225,7 +225,7 @@ impl Tenant {
         pages: &mut [(PageNo, &mut Page, bool)],
         wait: Duration,
     ) -> Result<(), Error> {
-        let (view, slice) = (&*view, &TimeSlice::default());
+        let (view, slice) = (&*view, &TimeSlice::of_request());
         slice.charge(records);
         while tried < pages.len() {
             slice.yield_if_spent().await;
@@ -240,7 +240,7 @@ impl Tenant {
             let reads = pages.map(|(_, page)| self.read_missing(view, lsn, page, slice));
             try_join_all(Vec::from_iter(reads)).await.map(drop)
         };
-        self.wait_for_storage(view, wait, pin!(read)).await
+        self.wait_for_storage(view, slice, wait, pin!(read)).await
     }
 
     /// Tries the page cache for the pages from `first` on, until `slice` is spent. It adds the places of
@@ -282,6 +282,7 @@ impl Tenant {
     async fn wait_for_storage<T>(
         &self,
         view: &View,
+        slice: &TimeSlice,
         wait: Duration,
         read: Pin<&mut impl Future<Output = Result<T, tidewell_cache::Error>>>,
     ) -> Result<T, Error> {
@@ -296,11 +297,15 @@ impl Tenant {
         let limit = wait.max(STORAGE_WAIT);
         let mut waited = Duration::ZERO;
         loop {
+            let number = slice.number();
             if let Ok(outcome) = timeout(END_CHECK_INTERVAL, &mut read).await {
                 return outcome;
             }
             self.0.check_live_for_read()?;
-            waited += END_CHECK_INTERVAL;
+            // Nor is it blamed when the read is found between two of its time slices.
+            if !slice.is_spent() || slice.number() == number {
+                waited += END_CHECK_INTERVAL;
+            }
             if waited >= limit {
                 let error = Error::unavailable(format!("storage did not answer within {limit:?}"));
                 self.0.context.metrics.record_failed_read(error.code);
@@ -323,8 +328,9 @@ impl Tenant {
         }
         let (log_time, view) = (began.elapsed(), self.0.view.load_full());
         self.check_readable(&view, lsn)?;
-        let trace = trace_page(&self.0, &view, page, lsn, out);
-        Ok(Trace { log_time, ..self.wait_for_storage(&view, wait, pin!(trace)).await? })
+        let slice = &TimeSlice::of_request();
+        let trace = trace_page(&self.0, &view, page, lsn, out, slice);
+        Ok(Trace { log_time, ..self.wait_for_storage(&view, slice, wait, pin!(trace)).await? })
     }
 
     /// `view` must have been loaded after `lsn` was ingested.

@@ -3,6 +3,9 @@
 //! A window is kept before its request counts as finished, so no reader can fall between the two
 //! and ask again. The oldest goes first: a scan needs its newest window, however often it has read
 //! the ones before.
+//!
+//! A window can be sixty times what its reader asked for. So only as many are in flight as can be
+//! kept, and further readers get just their own ranges.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -27,13 +30,15 @@ type Key = (LayerId, Range<u64>);
 pub struct Readahead {
     kept: Arc<Mutex<VecDeque<(Key, Bytes)>>>,
     capacity: usize,
-    flights: SingleFlight<Key, Bytes>,
+    windows: SingleFlight<Key, Bytes>,
+    ranges: SingleFlight<Key, Bytes>,
 }
 
 impl Readahead {
     pub fn new(bytes: u64) -> Readahead {
         let capacity = (bytes / WINDOW_BYTES) as usize;
-        Readahead { kept: Arc::default(), capacity, flights: SingleFlight::default() }
+        let (windows, ranges) = (SingleFlight::default(), SingleFlight::default());
+        Readahead { kept: Arc::default(), capacity, windows, ranges }
     }
 
     /// Gets `range` of `extent` out of a window that the next reads of a scan will share.
@@ -50,13 +55,18 @@ impl Readahead {
         let start = extent.range.start.max(range.start - range.start % WINDOW_BYTES);
         let end = extent.range.end.min(start + WINDOW_BYTES + OVERLAP_BYTES).max(range.end);
         let key = (extent.key.layer, start..end);
+        let is_crowded = self.windows.count() >= self.capacity && !self.windows.has(&key);
+        if is_crowded && self.get(&key).is_none() {
+            let key = (extent.key.layer, range.clone());
+            return self.ranges.join(key, runtime, || request(range)).await;
+        }
         let fetch = || match self.get(&key) {
             Some(window) => Either::Left(ok(window)),
             None => Either::Right(self.keep(key.clone(), request(start..end))),
         };
         let window = match self.get(&key) {
             Some(window) => window,
-            None => self.flights.join(key.clone(), runtime, fetch).await?,
+            None => self.windows.join(key.clone(), runtime, fetch).await?,
         };
         Ok(window.slice((range.start - start) as usize..(range.end - start) as usize))
     }
@@ -78,5 +88,30 @@ impl Readahead {
             kept.truncate(capacity);
             Ok(window)
         }
+    }
+}
+
+#[cfg(all(test, not(feature = "loom")))]
+mod tests {
+    use futures::FutureExt;
+    use futures::future::pending;
+
+    use super::*;
+    use crate::extent::{EXTENT_BYTES, ExtentKey};
+
+    #[tokio::test]
+    async fn no_more_windows_are_in_flight_than_can_be_kept() {
+        let (readahead, mut asked) = (Readahead::new(2 * WINDOW_BYTES), Vec::new());
+        let key = ExtentKey { layer: LayerId([1; 16]), number: 0 };
+        let (extent, runtime) = (Extent { key, range: 0..EXTENT_BYTES }, Handle::current());
+        for start in [0, 1, 2, 0].map(|window| window * WINDOW_BYTES) {
+            let request = |range: Range<u64>| {
+                asked.push(range.end - range.start);
+                pending()
+            };
+            let read = readahead.read(&extent, start..start + 10, &runtime, request);
+            assert!(read.now_or_never().is_none());
+        }
+        assert_eq!(asked, [WINDOW_BYTES + OVERLAP_BYTES, WINDOW_BYTES + OVERLAP_BYTES, 10]);
     }
 }

@@ -23,6 +23,16 @@ impl<K, V> Default for SingleFlight<K, V> {
 }
 
 impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> SingleFlight<K, V> {
+    /// Whether `key` is in flight.
+    pub fn has(&self, key: &K) -> bool {
+        self.0.lock().contains_key(key)
+    }
+
+    /// How many flights there are.
+    pub fn count(&self) -> usize {
+        self.0.lock().len()
+    }
+
     /// Waits for the flight of `key`, first starting `work` on `runtime` if there is none.
     pub async fn join<Work>(
         &self,

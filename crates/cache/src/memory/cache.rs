@@ -142,6 +142,10 @@ impl MemoryCache {
         with_item_buffer(|buffer| place.copy_to(buffer).map(Block::from_checked))
     }
 
+    pub fn has_block(&self, table: &CachedIndex, number: u32) -> bool {
+        self.place(&table.owner, number.into()).item().is_some()
+    }
+
     pub fn insert_block(&self, table: &CachedIndex, number: u32, block: &Block) {
         self.place(&table.owner, number.into()).put(Lsn(0), block.frame());
     }

@@ -54,7 +54,11 @@ async fn readers_after_a_restart_take_one_transfer_for_each_bundle_between_them(
     assert!(inodes(&rig) <= 6);
     for layer in &layers[1..] {
         let table = rig.cache.table_cached(layer).unwrap();
-        assert!(rig.cache.block_cached(layer, &table, 0).is_some());
+        assert!(
+            rig.cache
+                .block_cached(layer, &tidewell_cache::TableExcerpt::new(&table, 0..1), 0)
+                .is_some()
+        );
     }
     assert_eq!(read_all(&rig, &layers).await, 0);
     rig.assert_accounted_for(&Vec::from_iter(&layers)).await;

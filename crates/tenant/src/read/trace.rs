@@ -60,6 +60,7 @@ pub async fn trace_page(
     page: PageNo,
     lsn: Lsn,
     out: &mut Page,
+    slice: &TimeSlice,
 ) -> Result<Trace, Error> {
     let context = &*attachment.context;
     let (cache, mut trace) = (&context.cache, Trace::default());
@@ -70,7 +71,6 @@ pub async fn trace_page(
     let tables: HashMap<_, _> = tables.collect();
 
     let began = Instant::now();
-    let slice = &TimeSlice::default();
     let kept = view.page_cache.as_ref().and_then(|kept| kept.changed_at(page));
     if let Some(changed_at) = kept
         && let Some(stats) = read_cached(attachment, view, page, lsn, out, slice)
@@ -98,7 +98,7 @@ pub async fn trace_page(
             start: records.stretch.start,
             records: records.iter().count() as u32,
         },
-        Step::File(FileStep { layer, table, chain, .. }) => {
+        Step::File(FileStep { layer, excerpt, chain, .. }) => {
             let stratum = stratum_of(layer);
             Contribution::File {
                 object: layer.object.clone(),
@@ -107,7 +107,7 @@ pub async fn trace_page(
                 end: stratum.end(),
                 records: chain.records,
                 table: tables[&layer.id],
-                blocks: cache.locate_blocks(layer, table, chain.blocks.clone()),
+                blocks: cache.locate_blocks(layer, excerpt),
             }
         }
     };

@@ -31,6 +31,8 @@ pub struct Config {
     pub concurrent_flushes: usize,
     /// Memory for layers that are being uploaded.
     pub upload_memory_bytes: u64,
+    /// Memory for the tables and blocks that clients' reads are loading.
+    pub load_memory_bytes: u64,
     /// Memory for compactions.
     pub compaction_memory_bytes: u64,
     /// How long after the start compaction waits, so that attaching and reading come first.
@@ -63,6 +65,7 @@ impl Config {
             // Each fills one extent at a time. More than the threads would only all finish later.
             concurrent_flushes: threads.min((percent(4) / EXTENT_BYTES) as usize).max(1),
             upload_memory_bytes: percent(4),
+            load_memory_bytes: memory_bytes / 16,
             compaction_memory_bytes: percent(6),
             compaction_delay: Duration::from_secs(5),
             busy_disk_queue: 2.0,

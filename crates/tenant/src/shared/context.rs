@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::compact::scheduler::CompactionScheduler;
 use crate::shared::config::Config;
 use crate::shared::core_yield::yield_core;
+use crate::shared::load_memory::LoadMemory;
 use crate::shared::metrics::Metrics;
 use crate::shared::pace::{DiskPressure, Pool};
 
@@ -43,6 +44,7 @@ pub struct Context {
     pub retained_memory: Meter,
     /// Log that has been acknowledged and is not durable.
     pub undurable: Meter,
+    pub load_memory: LoadMemory,
     /// Tells the host that the log has grown, or that the cache has to shrink.
     pub memory_wanted: Notify,
 
@@ -80,6 +82,7 @@ impl Context {
             layer_memory: Meter::default(),
             retained_memory: Meter::default(),
             undurable: Meter::default(),
+            load_memory: LoadMemory::new(config.load_memory_bytes),
             memory_wanted: Notify::new(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             upload_memory: Pool::new(config.upload_memory_bytes),

@@ -12,6 +12,8 @@ use std::task::ready;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::shared::load_memory::Borrower;
+
 /// The records that a task handles before it yields. A small record takes about 50 ns, and one of
 /// 8 KB up to 3 µs, so a slice lasts between 0.1 and 6 ms.
 pub const RECORDS_PER_SLICE: usize = 2048;
@@ -35,16 +37,28 @@ pub struct TimeSlice {
     number: AtomicUsize,
     /// How many more blocks the task may load. A layer counts as several.
     blocks: Semaphore,
+    /// On whose account it loads them.
+    pub borrower: Borrower,
 }
 
 impl Default for TimeSlice {
     fn default() -> TimeSlice {
-        let blocks = Semaphore::new(BLOCKS_AT_ONCE);
-        TimeSlice { records: AtomicUsize::new(0), number: AtomicUsize::new(0), blocks }
+        let (blocks, borrower) = (Semaphore::new(BLOCKS_AT_ONCE), Borrower::Background);
+        TimeSlice { records: AtomicUsize::new(0), number: AtomicUsize::new(0), blocks, borrower }
     }
 }
 
 impl TimeSlice {
+    /// For a client's read. The default is for background work.
+    pub fn of_request() -> TimeSlice {
+        TimeSlice { borrower: Borrower::Request, ..TimeSlice::default() }
+    }
+
+    /// How many slices have ended.
+    pub fn number(&self) -> usize {
+        self.number.load(Relaxed)
+    }
+
     /// Counts work that costs about as much as handling this many records.
     pub fn charge(&self, records: usize) {
         self.records.store(self.records() + records, Relaxed);

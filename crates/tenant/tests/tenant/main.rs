@@ -18,6 +18,7 @@ mod overload;
 mod packed;
 mod preemption;
 mod random;
+mod read_memory;
 mod reads;
 mod record_cache;
 mod server;

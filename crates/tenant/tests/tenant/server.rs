@@ -96,6 +96,7 @@ impl Setup {
             layer_bytes: 1,
             concurrent_flushes: 1,
             upload_memory_bytes: 1,
+            load_memory_bytes: 1,
             compaction_memory_bytes: 1,
             concurrent_attaches: 1,
             ..Setup::roomy().config

@@ -1,0 +1,141 @@
+//! What one layer file contributes to a read, and the memory that loading it takes.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use tidewell_cache::{CachedIndex, Error, LayerCache, Location, Sourced, TableExcerpt};
+use tidewell_layer::{Block, Chain, Layer, Version};
+use tidewell_types::{Lsn, Malformed, PAGE_BYTES, PageNo};
+
+use super::{CONCURRENT_TABLES, Read, Step, WINDOW_BLOCKS};
+use crate::shared::context::Context;
+use crate::shared::load_memory::Loan;
+
+/// What the load of a table takes beside its bytes: its futures, and its place in several lists.
+const TABLE_LOAD_BYTES: u64 = 2 << 10;
+/// The same for one layer's blocks, whose buffer is also rounded up to the disk's sectors.
+const BLOCKS_LOAD_BYTES: u64 = 6 << 10;
+
+pub struct FileStep<'a> {
+    pub layer: &'a Arc<Layer>,
+    /// Of the first window of the chain.
+    pub excerpt: TableExcerpt,
+    pub chain: Chain,
+    /// The first blocks of the chain: all of them, unless they do not fit the window.
+    pub blocks: SmallVec<[Block; 2]>,
+}
+
+/// At most `most` of these blocks.
+pub fn first_blocks(blocks: Range<u32>, most: usize) -> Range<u32> {
+    blocks.start..blocks.start + blocks.len().min(most) as u32
+}
+
+impl<'a> FileStep<'a> {
+    /// What `layer` has of `page` as of `lsn`, if anything.
+    pub fn new(
+        layer: &'a Arc<Layer>,
+        table: &Arc<CachedIndex>,
+        page: PageNo,
+        lsn: Lsn,
+    ) -> Option<Self> {
+        let chain = table.chain(page, lsn)?;
+        let excerpt = TableExcerpt::new(table, first_blocks(chain.blocks.clone(), WINDOW_BLOCKS));
+        Some(FileStep { layer, excerpt, chain, blocks: SmallVec::new() })
+    }
+
+    /// The same, if the table has to be waited for. That is let go as soon as it has arrived.
+    pub async fn load(
+        cache: &Arc<LayerCache>,
+        layer: &'a Arc<Layer>,
+        page: PageNo,
+        lsn: Lsn,
+    ) -> Result<Sourced<Option<Self>>, Error> {
+        let Sourced { value: table, waited_on_store } = cache.table(layer).await?;
+        Ok(Sourced { value: FileStep::new(layer, &table, page, lsn), waited_on_store })
+    }
+
+    /// Loads the first of the `unapplied` blocks, and tells whether that waited for the store.
+    pub async fn load_window(
+        &mut self,
+        context: &Context,
+        unapplied: Range<u32>,
+    ) -> Result<bool, Error> {
+        let window = first_blocks(unapplied, WINDOW_BLOCKS);
+        let Sourced { value: table, waited_on_store } = context.cache.table(self.layer).await?;
+        let excerpt = TableExcerpt::new(&table, window.clone());
+        drop(table);
+        let loaded = context.cache.blocks_keeping(self.layer, &excerpt, window, u32::MAX).await?;
+        self.blocks.extend(loaded.value);
+        Ok(waited_on_store || loaded.waited_on_store)
+    }
+
+    pub fn visit(
+        &self,
+        block: &Block,
+        page: PageNo,
+        lsn: Lsn,
+        mut visit: impl FnMut(Version) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        thread_local!(static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+        let first = (page, self.chain.base.unwrap_or_default());
+        SCRATCH.with_borrow_mut(|scratch| {
+            let mut versions = block.versions(scratch)?;
+            while let Some(version) = versions.try_next()? {
+                if (version.page, version.lsn) > (page, lsn) {
+                    break;
+                }
+                if (version.page, version.lsn) >= first {
+                    visit(version)?;
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+impl<'a> Read<'a> {
+    /// Borrows for loading the tables of `layers`, and returns how many of them may be loaded at once.
+    pub(super) async fn borrow_for_tables(
+        &self,
+        layers: Vec<&Arc<Layer>>,
+    ) -> (usize, Option<Loan<'a>>) {
+        let Context { cache, load_memory, .. } = self.context;
+        let Some(first) = layers.first() else { return (1, None) };
+        let sizes = layers.iter().map(|layer| cache.table_load_bytes(layer));
+        let (all_bytes, largest_bytes) =
+            sizes.fold((0, 1), |(all, most), it| (all + it, it.max(most)));
+        let at_once =
+            (load_memory.large_loan_bytes() / largest_bytes).clamp(1, CONCURRENT_TABLES as u64);
+        let bytes = all_bytes.min(at_once * largest_bytes) + layers.len() as u64 * TABLE_LOAD_BYTES;
+        let is_local = || layers.iter().all(|layer| cache.locate_table(layer) <= Location::Disk);
+        let borrower = (&first.object.namespace.tenant, self.slice.borrower);
+        (at_once as usize, load_memory.borrow(borrower, bytes, is_local).await)
+    }
+
+    /// Borrows for the blocks that it loads at first, and for a window of any others.
+    pub(super) async fn borrow_for_blocks(&self) -> Option<Loan<'a>> {
+        let Context { cache, load_memory, .. } = self.context;
+        let files = self.steps.iter().filter_map(|step| match step {
+            Step::File(step) => Some(step),
+            Step::Open(..) | Step::LongOpen(..) | Step::Cached(_) => None,
+        });
+        let (mut bytes, mut window_bytes, mut room) = (0, 0, self.most_blocks());
+        for FileStep { layer, excerpt, chain, .. } in files.clone() {
+            let wanted = first_blocks(excerpt.numbers(), room);
+            room -= wanted.len();
+            if wanted != chain.blocks {
+                let most_bytes = (WINDOW_BLOCKS * PAGE_BYTES) as u64 + u64::from(layer.tail_bytes);
+                window_bytes = most_bytes.max(window_bytes);
+            }
+            let span = excerpt.span(wanted);
+            bytes += span.end - span.start + BLOCKS_LOAD_BYTES;
+        }
+        let borrower = (&files.clone().next()?.layer.object.namespace.tenant, self.slice.borrower);
+        let is_local = move || {
+            files.into_iter().all(|it| cache.locate_blocks(it.layer, &it.excerpt) <= Location::Disk)
+        };
+        load_memory.borrow(borrower, bytes + window_bytes, is_local).await
+    }
+}
