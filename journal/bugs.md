@@ -301,7 +301,7 @@ ignored, was a real bug too (`fa0ec8d`), but not this one.
 
 `an_owner_that_handed_a_tenant_over_sends_its_clients_on` failed once under load. A move was answered as soon as
 the new owner served, and the former one could be asked before its detach had arrived. Its bytes were right.
-A move now waits up to 2 s for that detach. We found the cause by reading, and did not reproduce it.
+A move now waits up to 2 s for that detach. We found the cause by reading. `a_move_is_not_answered_while_its_detach…` fails without the wait.
 
 ## An attach from a forgotten term
 
@@ -343,7 +343,7 @@ All were found by reading, and none changes an answer.
 | Bug | Now | Test |
 |---|---|---|
 | A connection that is seldom used looked like a queue, so a reader that never slept could refuse calm tenants. | Only a socket that was left with more in it counts. | `a_flooded_connection_brings_a_cap…` |
-| A client did not report a lost server that it knew only through a flood's connections. | It does. A retry can still wait 2 s more on an idle connection. | None |
+| A client did not report a lost server that it knew only through a flood's connections. | It does. A retry can still wait 2 s more on an idle connection. | `a_server_that_is_known_only_through_a_floods…` |
 | Without root, the threads that write kept neither their priority nor their short turns. | They never ask to rise, with root or without. | None |
 | A snapshot stayed in memory through an outage that began after its flush. | It has a minute. | None |
 
@@ -443,7 +443,7 @@ crate, and count work instead of timing it.
 | Bug | Now | Test |
 |---|---|---|
 | After a pause of over 2 s, the retry budget released the backlog newest first. The read watermark followed the newer reads, the page cache moved on, and the older reads of hot pages needed about five disk reads each. | Retries get their tokens oldest first. | `a_backlog_of_retries_goes_oldest_first` (`client`) |
-| A flush waited up to 1 s for cuts of long chains, whose disk reads were queued behind those of readers. | A flush does not wait for cuts while the disk is busy. | The rule *Isolation* of the simulation, first at seed 80,399 |
+| A flush waited up to 1 s for cuts of long chains, whose disk reads were queued behind those of readers. | A flush does not wait for cuts while the disk is busy. | The rule *Isolation* of the simulation, first at seed 80,399, and `a_flush_does_not_wait_for_cuts…` |
 
 ## From the history check after the serving path was redesigned
 

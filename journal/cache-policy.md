@@ -4,7 +4,9 @@
 
 The disk is a cache, and a download costs a thousand times the bytes of a read. A cache that admits
 too readily spends the link on swapping equals. One that is too slow leaves a hot set in the store.
-Four workloads bound both mistakes. Their bounds were set before any run of them.
+Four workloads bound both mistakes. Their bounds were set before any run of them, with one exception. Commit 2203063 doubled both the memory and its
+bound in `scan.toml` and `moving.toml`, from 300 to 600 MB, and did not say so. The results below, and those in `docs/performance.md`, are with 600.
+Both files have 300 again.
 
 | Workload | What it does | Bounds in the steady phase |
 |---|---|---|

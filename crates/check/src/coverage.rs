@@ -54,13 +54,18 @@ const OF_ANSWERS: &[Quota] = &[
 const WITHOUT_LEASES: &[Quota] = &[("checked, appends that a replaced owner took", 1, 1.0)];
 const WITH_LEASES: &[Quota] = &[("checked, reads that a replaced owner refused", 1, 1.0)];
 const WITH_TOKENS: &[Quota] = &[("checked, intruders turned away", 1, 100.0)];
-/// Each is the sum of the counts that begin so. These rates are about half of what the lanes deal.
+/// One that ends in a space is the sum of the counts that begin so. The rates of faults are at most
+/// half of what the lanes deal.
 const WITH_OUR_FAULTS: &[Quota] = &[
-    ("done, server: ", 1, 20.0),
+    ("done, server: ", 1, 30.0),
     ("done, controller: ", 1, 7.0),
     ("done, emulator: ", 1, 2.5),
     ("done, clocks: ", 1, 2.5),
     ("checked, positions found by time", 1, 5.0),
+    ("reached, cached pages of server-2", 100, 500.0),
+    ("reached, cached pages of server-3", 100, 500.0),
+    ("reached, cached pages of server-4", 100, 500.0),
+    ("reached, cached pages of server-5", 100, 500.0),
 ];
 
 /// What one run must reach.
@@ -165,9 +170,9 @@ mod tests {
     #[test]
     fn a_long_run_fails_with_counts_that_would_do_for_a_short_one() {
         let counts =
-            [("checked, deletions", 59), ("done, server: ", 0), ("done, server: Kill", 40)];
+            [("checked, deletions", 59), ("done, server: ", 0), ("done, server: Kill", 60)];
         assert_eq!(shortfalls(120, &counts), [""; 0]);
-        let expected = ["only 59 of 60: checked, deletions", "only 40 of 600: done, server: "];
+        let expected = ["only 59 of 60: checked, deletions", "only 60 of 900: done, server: "];
         assert_eq!(shortfalls(1800, &counts), expected);
     }
 

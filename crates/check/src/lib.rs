@@ -13,6 +13,7 @@ mod coverage;
 mod direct;
 mod door;
 mod faults;
+mod hits;
 mod judge;
 mod life;
 mod model;

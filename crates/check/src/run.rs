@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::coverage::Coverage;
 use crate::door::Door;
 use crate::faults::{End, inject, with_lulls};
+use crate::hits::count_hits;
 use crate::judge::{Promise, Verdict, Violation, finds_a_doctored_page, judge};
 use crate::life::{finish, play};
 use crate::operator::operate;
@@ -64,8 +65,14 @@ pub async fn run(
     let coverage = Coverage::new(&stage, length);
     let end = End { due: Instant::now() + with_lulls(length), reached: Default::default() };
     let until_enough = async {
-        sleep_until(end.due).await;
-        coverage.await_enough(&stage).await;
+        let enough = async {
+            sleep_until(end.due).await;
+            coverage.await_enough(&stage).await;
+        };
+        tokio::select! {
+            () = enough => {}
+            () = count_hits(&stage, &site) => {}
+        }
         end.reached.cancel();
     };
     let mut rng = Rng::with_seed(seed);

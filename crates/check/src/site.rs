@@ -19,12 +19,15 @@ const EVERYDAY_FAULTS: &str = "--latency-ms 2 --latency-p99-ms 30 --conn-mb-s 90
     --link-mb-s 500 --get-error 0.02 --put-error 0.02 --corrupt 0.01 \
     --corrupt-upload 0.01 --stall 0.001 --stall-s 3";
 /// The first three are far below the data's size, so that every kind of background work is needed.
-/// The last lets caches fill before they must evict.
-const BUDGETS: [&str; 4] = [
+/// The fourth lets caches fill before they must evict. The first two can lose their page cache
+/// altogether, so the last two have one that is small and lasts.
+const BUDGETS: [&str; 6] = [
     "--memory-mb 16 --disk-mb 24 --max-undurable-seconds 60",
     "--memory-mb 32 --disk-mb 16 --max-undurable-seconds 1",
     "--memory-mb 128 --disk-mb 64 --max-undurable-seconds 5 --max-undurable-mb 4",
     "--memory-mb 500 --disk-mb 200 --max-undurable-seconds 20",
+    "--memory-mb 64 --disk-mb 24 --max-undurable-seconds 60",
+    "--memory-mb 96 --disk-mb 16 --max-undurable-seconds 1",
 ];
 /// Longer than a request can be held up by faults, and short enough to wait for.
 const SECOND_PURGE: &str = "--second-purge-ms 30000";

@@ -445,6 +445,17 @@ mod tests {
         }
     }
 
+    fn route_to_nowhere(tenant: &Whereabouts) -> Route {
+        Route {
+            tenant: tenant.name.clone(),
+            incarnation: Incarnation(1),
+            generation: Generation(1),
+            server: ServerId(0),
+            address: "127.0.0.1:1".into(),
+            url: "http://127.0.0.1:1".into(),
+        }
+    }
+
     #[tokio::test]
     async fn an_unconfirmed_route_is_never_seen_with_the_confirmation_of_an_earlier_answer() {
         let options = ClientOptions::default();
@@ -460,16 +471,29 @@ mod tests {
         assert!(waiting.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
 
         // Its records are then restored from a backup that still has the tenant.
-        let stale = Route {
-            tenant: tenant.name.clone(),
-            incarnation: Incarnation(1),
-            generation: Generation(1),
-            server: ServerId(0),
-            address: "127.0.0.1:1".into(),
-            url: "http://127.0.0.1:1".into(),
-        };
-        router.store_answer(&tenant, Some(stale), false);
+        router.store_answer(&tenant, Some(route_to_nowhere(&tenant)), false);
         assert_eq!(*observer.saw_confirmed_route.lock(), Some(false));
         assert!(matches!(tenant.last_answer(), (Some(_), false)));
+    }
+
+    #[tokio::test]
+    async fn a_server_that_is_known_only_through_a_floods_connections_is_reported_when_it_is_lost()
+    {
+        let options = ClientOptions::default();
+        let http = Http::new(&options.network, options.credentials.clone()).unwrap();
+        let router = Router::new("http://127.0.0.1:1".parse().unwrap(), http, Pools::new(&options));
+        let tenant = router.whereabouts(&"t".parse().unwrap());
+        router.store_answer(&tenant, Some(route_to_nowhere(&tenant)), true);
+        let owner = tenant.owner().unwrap();
+        assert_eq!(lookup_path([owner.clone()].into_iter()), "/v1/routes");
+
+        // A failure counts for a second, so a test that is held up for longer connects again.
+        let reported = async {
+            while lookup_path([owner.clone()].into_iter()) != "/v1/routes?unreachable=0" {
+                _ = owner.flood.connection();
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), reported).await.expect("it is reported");
     }
 }

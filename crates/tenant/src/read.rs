@@ -19,7 +19,6 @@ mod file_step;
 mod packed;
 mod trace;
 
-use std::cell::Cell;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
@@ -51,7 +50,7 @@ const WINDOW_BLOCKS: usize = 128;
 /// is quick to pack and if it is slow.
 const REFRESH_COST_RECORDS: [u64; 2] = [48, 192];
 /// One in this many reads of cached pages is counted for the files that it would have needed.
-const HIT_SAMPLE: u32 = 251;
+const HIT_SAMPLE: u64 = 251;
 
 const CHECKED: &str = "ingest checked these records";
 
@@ -132,8 +131,7 @@ fn least_records_for_refresh(lot: u64, found: &CachedPage) -> u64 {
 }
 
 fn sample_hit(context: &Context, view: &View, page: PageNo, lsn: Lsn, slice: &TimeSlice) {
-    thread_local!(static READS: Cell<u32> = const { Cell::new(0) });
-    if READS.replace((READS.get() + 1) % HIT_SAMPLE) == 0 {
+    if context.metrics.reads.record_page_cache_hit().is_multiple_of(HIT_SAMPLE) {
         Read::new(context, page, lsn, slice).record_use_of_files(view);
     }
 }

@@ -1,10 +1,13 @@
 //! Create, delete and migrate.
 
+use std::time::Duration;
+
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{
     ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
 };
+use tokio::time::Instant;
 
 use super::rig::{BRIEF, Rig, TIMELESS, attached, state};
 
@@ -162,6 +165,20 @@ async fn a_move_warms_then_flushes_then_attaches_then_redirects_then_detaches() 
     assert_eq!(moving.await.unwrap().body["server"], 1);
     old.expect(DETACH_PATH, Some(1)).await.answer(Value::Null);
     rig.converged().await;
+}
+
+#[tokio::test]
+async fn a_move_is_not_answered_while_its_detach_may_still_be_on_its_way() {
+    let rig = Rig::new(TIMELESS).await;
+    let (mut old, mut new) = (rig.add_server(0).await, rig.add_server(1).await);
+    rig.create(&mut old).await;
+    let asked = Instant::now();
+    let moving = rig.start("POST", MIGRATE, json!({"server": 1, "force": true}));
+    new.attaches(2, 1).await;
+    new.tells_state(2).await;
+    let _unanswered = old.expect(DETACH_PATH, Some(1)).await;
+    assert_eq!(moving.await.unwrap().status, 200);
+    assert!(asked.elapsed() >= Duration::from_secs(2), "it did not wait for the former owner");
 }
 
 #[tokio::test]

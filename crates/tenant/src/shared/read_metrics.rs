@@ -51,6 +51,7 @@ struct OneThread {
     records: Histogram,
     waits: [Histogram; SOURCES.len()],
     log_waits: Histogram,
+    page_cache_hits: AtomicU64,
 }
 
 #[derive(Debug, Default)]
@@ -88,6 +89,14 @@ impl ReadMetrics {
         own.records.observe(&RECORDS, stats.records.into());
         let source = if stats.waited_on_store { 2 } else { usize::from(wait.is_some()) };
         own.waits[source].observe(&WAIT_MICROS, wait.map_or(0, |wait| wait.as_micros() as u64));
+    }
+
+    /// Returns how many hits this thread had counted before.
+    pub fn record_page_cache_hit(&self) -> u64 {
+        let hits = &self.0.get_or_default().page_cache_hits;
+        let before = hits.load(Relaxed);
+        hits.store(before.wrapping_add(1), Relaxed);
+        before
     }
 
     pub fn record_wait_for_log(&self, wait: Duration) {
@@ -136,6 +145,11 @@ impl ReadMetrics {
 impl Collector for ReadMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         const KIND: MetricType = MetricType::Histogram;
+        let help = "Reads that began from a cached page.";
+        let hits: u64 = self.0.iter().map(|own| own.page_cache_hits.load(Relaxed)).sum();
+        let mut metric =
+            encoder.encode_descriptor("page_cache_hits", help, None, MetricType::Counter)?;
+        metric.encode_counter::<NoLabelSet, _, u64>(&hits, None)?;
         let help = "Layers that a read took records from.";
         let metric = encoder.encode_descriptor("read_layers", help, None, KIND)?;
         write(metric, self.total(|own| &own.layers), LAYERS, 1.0)?;

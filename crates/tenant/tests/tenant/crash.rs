@@ -9,6 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::checked::{Checked, WAIT};
 use crate::server::{SECOND, Server, Setup, settle, simulate};
+use crate::upgrade::attach_old_tenant;
 
 /// What becomes of the requests that a server makes from the cut on.
 #[derive(Clone, Copy, Debug)]
@@ -92,9 +93,18 @@ fn survives_a_crash_in(
     prepare: impl AsyncFn(&mut Server, &mut Checked),
     work: impl AsyncFn(&Server, &Checked),
 ) {
+    survives_a_crash_after(with_history, kinds, prepare, work);
+}
+
+fn survives_a_crash_after(
+    history: impl AsyncFn(&Server) -> Checked,
+    kinds: &[Kind],
+    prepare: impl AsyncFn(&mut Server, &mut Checked),
+    work: impl AsyncFn(&Server, &Checked),
+) {
     at_every_request(async |requests, fate| {
         let mut server = Server::new(setup());
-        let mut checked = with_history(&server).await;
+        let mut checked = history(&server).await;
         prepare(&mut server, &mut checked).await;
         let bucket = server.bucket.clone();
         bucket.take_log();
@@ -169,6 +179,20 @@ fn a_crash_at_any_request_of_a_merge_changes_no_answer() {
             checked.tenant.evict().await;
         },
         async |server, _| server.host.pause_compaction(false),
+    );
+}
+
+#[test]
+fn a_crash_at_any_request_of_rewriting_a_tenant_of_the_first_format_changes_no_answer() {
+    survives_a_crash_after(
+        attach_old_tenant,
+        &[Kind::Get, Kind::Put, Kind::Delete],
+        async |_, checked| checked.touch(0..4).await,
+        async |_, checked| {
+            checked.flush().await;
+            checked.tenant.raise_horizon(Lsn(checked.tip().0 - 2), WAIT).await.unwrap();
+            checked.compact().await;
+        },
     );
 }
 

@@ -7,7 +7,9 @@ use tokio::time::sleep;
 
 use crate::checked::{Checked, read, refusal};
 use crate::compaction::depth;
-use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_write, settle, simulate};
+use crate::server::{
+    MINUTE, SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate,
+};
 
 const PAGES: u64 = 100;
 
@@ -248,5 +250,23 @@ fn an_image_job_waits_for_compaction_memory_and_gets_that_of_one_which_is_detach
             checked.tenant.evict().await;
             checked.check_history().await;
         }
+    });
+}
+
+#[test]
+fn a_flush_does_not_wait_for_cuts_whose_reads_would_queue_on_a_busy_disk() {
+    simulate(async {
+        let server = Server::new(busy());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill([0]).await;
+        checked.flush().await;
+        settle().await;
+        checked.tenant.evict().await;
+        let bases = server.bucket.hold(is_layer_read);
+        checked.touch([0; 200]).await;
+        bases.caught(1).await;
+        checked.tenant.flush(Some(checked.end()), SECOND / 2).await.unwrap();
+        drop(bases);
+        checked.check_history().await;
     });
 }

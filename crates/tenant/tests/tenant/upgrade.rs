@@ -3,7 +3,8 @@
 //! `version-1/` is the bucket that [`write_old_history`] left when it was run at commit d3eb61b, the
 //! last to write that version. A `+` in a file's name stands for a `/` in its key.
 
-use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo};
+use tidewell_remote::testing::Faults;
+use tidewell_types::{Change, Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo};
 
 use crate::checked::{Checked, WAIT};
 use crate::server::{Server, Setup, settle, simulate};
@@ -33,9 +34,12 @@ async fn write_old_history(server: &Server) -> Checked {
 }
 
 /// The tenant, attached to a bucket that has only the stored objects.
-async fn attach_old_tenant(server: &Server) -> Checked {
+pub async fn attach_old_tenant(server: &Server) -> Checked {
     let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/tenant/version-1");
-    for file in std::fs::read_dir(directory).unwrap().map(Result::unwrap) {
+    let mut files = Vec::from_iter(std::fs::read_dir(directory).unwrap().map(Result::unwrap));
+    // The objects come before the index that names them.
+    files.sort_by_key(|file| std::cmp::Reverse(file.file_name()));
+    for file in files {
         let key = file.file_name().to_str().unwrap().replace('+', "/");
         let object = std::fs::read(file.path()).unwrap();
         assert!(!key.starts_with("objects/") || object.ends_with(b"\x01\0\0\0TIDELAYR"), "{key}");
@@ -70,4 +74,32 @@ fn every_position_stays_exact_while_old_layers_are_cached_merged_and_made_into_i
             checked.check_history().await;
         });
     }
+}
+
+#[test]
+fn old_layers_that_arrive_garbled_or_cut_give_the_exact_page_or_a_refusal_that_passes() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let checked = attach_old_tenant(&server).await;
+        server.bucket.set_faults(Faults {
+            corrupt: 0.4,
+            cut: 0.2,
+            error: 0.1,
+            ..Faults::default()
+        });
+        let mut answers = 0;
+        for lsn in (1..=checked.tip().0).map(Lsn) {
+            checked.tenant.evict().await;
+            for page in (0..PAGES).map(PageNo) {
+                match checked.try_check(page, lsn).await {
+                    Ok(()) => answers += 1,
+                    Err(refusal) => assert_eq!(refusal.code, ErrorCode::Unavailable, "{refusal}"),
+                }
+            }
+        }
+        assert!(answers > 100, "only {answers} reads were answered");
+        server.bucket.set_faults(Faults::default());
+        settle().await;
+        checked.check_history().await;
+    });
 }
