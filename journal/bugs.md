@@ -135,6 +135,14 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A stampede on a part of a layer was not merged](bug-partial-stampede-was-not-merged.md)
 - [A tenant that left during a flush or a compaction left files behind](bug-files-left-after-a-detach.md)
 
+### Compaction
+
+- [One failed read threw a whole compaction away](bug-one-failed-read-discarded-a-compaction.md)
+- [Two long compactions stopped every other tenant's](bug-long-compactions-stopped-all-others.md)
+- [A large tenant took no log for the length of one compaction](bug-a-long-compaction-held-its-own-tenant.md)
+- [Small deltas and a busy disk let depth grow without bound](bug-depth-grew-without-bound.md)
+- [One page's history could outgrow a multipart upload](bug-one-page-outgrew-an-upload.md)
+
 ## Wrong bytes or lost data
 
 | Fixed in | Bug |

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewell_protocol::http::Migrate;
+use tidewell_remote::keys;
 use tidewell_types::ServerId;
 
 use crate::clients::{User, move_tenant};
@@ -140,6 +141,8 @@ const FAULTS: &[(&str, Fault)] = &[
     }),
     ("store: requests held", |it, cluster| it.trap(cluster, Spring::HoldRequests)),
     ("store: replies withheld", |it, cluster| it.trap(cluster, Spring::LoseReplies)),
+    ("store: some layers archived", Nemesis::archive_layers),
+    ("store: one tenant's uploads stuck", Nemesis::stall_a_prefix),
     ("store: unfinished uploads lost", |_, _| store::with(|store| store.contents.uploads.clear())),
 ];
 
@@ -258,6 +261,22 @@ impl Nemesis {
         store::with(|store| store.weather.extend(hosts.iter().map(|&host| (host, weather))));
         self.undo_later(move |_| {
             store::with(|store| store.weather.retain(|it, _| !hosts.contains(it)))
+        });
+    }
+
+    fn archive_layers(&mut self, _: &mut Cluster) {
+        let objects = store::with(|store| store.contents.copy(keys::OBJECTS));
+        let layers = objects.into_iter().map(|(key, _)| key).filter(|key| !key.ends_with(".chunk"));
+        let archived = layers.filter(|_| chance(0.3)).collect();
+        store::with(|store| store.archived = archived);
+        self.undo_after(number(5000..30_000), |_| store::with(|store| store.archived.clear()));
+    }
+
+    fn stall_a_prefix(&mut self, cluster: &mut Cluster) {
+        let prefix = format!("{}{}/", keys::OBJECTS, one_of(&cluster.plan.tenants).name);
+        store::with(|store| store.stuck_prefixes.push(prefix.clone()));
+        self.undo_after(number(5000..30_000), move |_| {
+            store::with(|store| store.stuck_prefixes.retain(|it| *it != prefix))
         });
     }
 

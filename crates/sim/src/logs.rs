@@ -13,7 +13,7 @@ use crate::tally::{count, demand, trace};
 use crate::{etcd, model, store, world};
 
 /// Part of a message, and what it shows.
-const BRANCHES: [(&str, &str); 13] = [
+const BRANCHES: [(&str, &str); 16] = [
     ("fenced by a higher generation", "reached: an owner found itself fenced"),
     ("giving up the attachment", "reached: an only copy was lost, and its attachment given up"),
     ("failing over", "reached: a failover"),
@@ -28,12 +28,16 @@ const BRANCHES: [(&str, &str); 13] = [
     ("could not remove a local copy", "reached: a local copy could not be removed"),
     ("the store seems to be down", "reached: a server took the store for down"),
     ("a compaction failed", "reached: a compaction failed"),
+    ("a compaction waits for the store", "reached: a compaction waited for the store in place"),
+    ("a compaction gives way", "reached: a compaction gave way between two layers"),
+    ("a compaction has stalled", "reached: a stalled compaction was cut short"),
     ("queueing a read", "reached: a read waited in its connection's queue"),
     ("keeping a memtable for late reads", "reached: the read watermark held the page cache back"),
 ];
 
 pub fn listen() {
     let filter = Targets::new().with_default(Level::INFO).with_target("overload", Level::TRACE);
+    let filter = filter.with_target("tidewell_tenant::compact", Level::DEBUG);
     tracing_subscriber::registry().with(Listener.with_filter(filter)).init();
 }
 

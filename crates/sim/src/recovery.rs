@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use tidewell_protocol::http::Health;
+use tidewell_protocol::http::{Health, LayerInfo};
 use tidewell_remote::keys;
 use tidewell_types::{ErrorCode, Generation, Lsn};
 use tokio::time::sleep;
@@ -23,6 +23,9 @@ use crate::world::{self, Host};
 /// For each stage. The longest of the system's own timeouts is half a minute.
 const LIMIT: u64 = 120_000;
 const RETRY: Duration = Duration::from_millis(500);
+/// With this many deltas a tenant gets its first images, and with this many above them a job is urgent.
+const DEPTH: usize = 6;
+const MAX_DEPTH: usize = 24;
 
 pub fn demand_recovery(cluster: &mut Cluster) {
     trace!("the faults are over");
@@ -47,6 +50,7 @@ pub fn demand_recovery(cluster: &mut Cluster) {
     };
     stage(cluster, "every page to be read", |user, plan| Box::pin(read_everything(user, plan)));
     stage(cluster, "each tenant to have one well owner", |user, plan| Box::pin(settle(user, plan)));
+    stage(cluster, "compaction to catch up", |user, plan| Box::pin(grow_shallow(user, plan)));
     stage(cluster, "sweeps to leave no orphan", |user, plan| Box::pin(sweep(user, plan)));
     let earlier = store::with(|store| store.contents.copy(keys::INDEXES));
     wipe_servers(cluster);
@@ -146,6 +150,20 @@ async fn settle(user: User, plan: Plan) {
             return;
         }
         sleep(RETRY).await;
+    }
+}
+
+/// Nobody asks for a compaction here, so one that was stuck or had given up must go on by itself.
+async fn grow_shallow(user: User, plan: Plan) {
+    let is_shallow = |layers: Vec<LayerInfo>| {
+        let imaged = layers.iter().filter(|it| it.kind == "image").map(|it| it.end_lsn).max();
+        let above = layers.iter().filter(|it| it.first_page.0 == 0 && Some(it.end_lsn) > imaged);
+        above.count() < if imaged.is_some() { MAX_DEPTH } else { DEPTH }
+    };
+    for tenant in &plan.tenants {
+        while !user.client.tenant(&tenant.name).layers().await.is_ok_and(is_shallow) {
+            sleep(RETRY).await;
+        }
     }
 }
 

@@ -39,6 +39,7 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "an evicted file was written over",
         "a gateway's 404",
         "a short page",
+        "a compaction waited for the store in place",
         "an unconfirmed route named a replaced owner",
         "a route was confirmed after a deletion had been dropped",
     ] {

@@ -379,17 +379,6 @@ impl<'a> Read<'a> {
         })
     }
 
-    /// At most how many records it would apply.
-    pub fn records(&self) -> u32 {
-        let records = self.steps.iter().map(|step| match step {
-            Step::Open(_, chain) => chain.versions.len() as u32,
-            Step::LongOpen(_, chain) => chain.records(),
-            Step::Cached(records) => records.iter().count() as u32,
-            Step::File(step) => step.chain.records,
-        });
-        records.sum()
-    }
-
     /// Notes what `source` contributes. False if its table is not at hand, or if it
     /// is a memtable that needs [`Read::consult_long`].
     fn consult(&mut self, source: Source<'a>) -> bool {

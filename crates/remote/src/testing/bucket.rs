@@ -12,7 +12,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use super::contents::{Contents, verify};
-use super::faults::{Faults, Hold, Kind, Logged, Rest, Trap};
+use super::faults::{Catch, Faults, Hold, Kind, Logged, Rest, Trap};
 use crate::keys;
 use crate::store::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, Payload, Receipt, Store, StoreOptions,
@@ -101,21 +101,22 @@ impl TestBucket {
 
     /// Holds this view's matching requests before they take effect.
     pub fn hold(&self, matches: impl Fn(&Logged) -> bool + Send + Sync + 'static) -> Hold {
-        self.trap(Box::new(matches), false)
+        self.trap(Box::new(matches), Catch::Request)
     }
 
     /// Lets this view's matching requests take effect, and holds their replies.
     pub fn hold_replies(&self, matches: impl Fn(&Logged) -> bool + Send + Sync + 'static) -> Hold {
-        self.trap(Box::new(matches), true)
+        self.trap(Box::new(matches), Catch::Reply)
     }
 
-    fn trap(
-        &self,
-        matches: Box<dyn Fn(&Logged) -> bool + Send + Sync>,
-        after_effect: bool,
-    ) -> Hold {
+    /// Denies this view's matching requests, as a store does those for an object that it has archived.
+    pub fn refuse(&self, matches: impl Fn(&Logged) -> bool + Send + Sync + 'static) -> Hold {
+        self.trap(Box::new(matches), Catch::Refusal)
+    }
+
+    fn trap(&self, matches: Box<dyn Fn(&Logged) -> bool + Send + Sync>, catches: Catch) -> Hold {
         let (held, caught) = (Mutex::new(Some(Vec::new())), watch::Sender::new(0));
-        let trap = Arc::new(Trap { matches, after_effect, held, caught });
+        let trap = Arc::new(Trap { matches, catches, held, caught });
         self.view.lock().traps.push(trap.clone());
         Hold(trap)
     }
@@ -253,7 +254,11 @@ impl TestBucket {
         let effect = move || effect(&mut contents.lock());
         let (reply, replied) = oneshot::channel();
         match trap {
-            Some(trap) if trap.after_effect => {
+            Some(trap) if trap.catches == Catch::Refusal => {
+                trap.catch(Box::new(|| {}));
+                return Err(Failure::Denied("the object is archived".into()));
+            }
+            Some(trap) if trap.catches == Catch::Reply => {
                 let result = effect();
                 trap.catch(Box::new(move || drop(reply.send(result))));
             }

@@ -104,10 +104,18 @@ impl Logged {
 /// What is left to do of a request.
 pub(super) type Rest = Box<dyn FnOnce() + Send>;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Catch {
+    Request,
+    /// The request takes effect at once, and only its reply is held.
+    Reply,
+    /// The request is denied at once.
+    Refusal,
+}
+
 pub(super) struct Trap {
     pub(super) matches: Box<dyn Fn(&Logged) -> bool + Send + Sync>,
-    /// Whether requests take effect at once, and only their replies are held.
-    pub(super) after_effect: bool,
+    pub(super) catches: Catch,
     /// `None` once it has been released.
     pub(super) held: Mutex<Option<Vec<Rest>>>,
     pub(super) caught: watch::Sender<usize>,

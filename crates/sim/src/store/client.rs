@@ -94,11 +94,22 @@ impl Client {
     }
 }
 
+async fn hang_if_stuck(key: &str) {
+    if with(|store| store.stuck_prefixes.iter().any(|prefix| key.starts_with(prefix))) {
+        count("fault: store: an upload under a stuck prefix");
+        std::future::pending().await
+    }
+}
+
 #[async_trait]
 impl Bucket for Client {
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {
-        let key = key.to_owned();
+        let (is_archived, key) = (with(|store| store.archived.contains(key)), key.to_owned());
         let read = move |contents: &mut Contents, _: &Life| {
+            if is_archived {
+                count("fault: store: an archived layer refused");
+                return Err(Failure::Denied("the object is archived".into()));
+            }
             Ok((contents.get(&key)?, contents.modified.get(&key).copied()))
         };
         let ((version, body), modified_seconds) = self.ask(Kind::Read, 0, read).await?;
@@ -128,6 +139,7 @@ impl Bucket for Client {
     ) -> Result<Version, Failure> {
         let (key, body) = (key.to_owned(), self.transmit(&payload));
         let kind = if key.starts_with(keys::INDEXES) { Kind::WriteIndex } else { Kind::Write };
+        hang_if_stuck(&key).await;
         let is_ignored = with(|store| store.ignores_conditions);
         demand!(
             !is_ignored || kind == Kind::Write,
@@ -183,6 +195,7 @@ impl Bucket for Client {
         payload: Payload,
     ) -> Result<Receipt, Failure> {
         let (upload, body) = (upload.clone(), self.transmit(&payload));
+        hang_if_stuck(&upload.key).await;
         self.ask(Kind::Write, body.len(), move |contents, _| {
             verify(&body, payload.checksum)?;
             contents.uploads.get_mut(&upload).ok_or(Failure::Missing)?.insert(part, body);

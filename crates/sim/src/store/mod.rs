@@ -8,7 +8,7 @@ mod link;
 mod wrong;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::channel::oneshot;
 use tidewell_remote::Failure;
@@ -34,6 +34,10 @@ pub struct Store {
     pub climate: Weather,
     pub weather: BTreeMap<Host, Weather>,
     pub traps: BTreeMap<Host, Trap>,
+    /// Layers that cannot be read, as if a lifecycle rule had archived them.
+    pub archived: BTreeSet<String>,
+    /// Uploads of layers under these prefixes get no answer.
+    pub stuck_prefixes: Vec<String>,
     pub is_rolled_back: bool,
     pub ignores_conditions: bool,
     pub ever_ignored_conditions: bool,

@@ -31,7 +31,7 @@ impl<'a> DutyCycle<'a> {
             let worked = now.saturating_duration_since(*working_since);
             if worked >= SHORTEST_WORK {
                 let debt = debt(self.attachment).max(context.compactions.waiting_debt());
-                let is_pressed = context.disk_pressure.is_high() || context.flushes_are_behind();
+                let is_pressed = context.disk_pressure.is_burst() || context.flushes_are_behind();
                 *working_since = now + rest_after(worked, debt, is_pressed);
             }
             *working_since

@@ -5,38 +5,49 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewell_cache::Error;
 use tidewell_layer::{Layer, Stratum, Version};
 use tidewell_types::{PAGE_BYTES, PageNo, Record};
 
-use super::scan::{Reading, Scan, layers_of};
-use crate::state::attachment::Attachment;
-use crate::write::run_writer::{Destination, RunWriter, Written};
+use super::scan::{Scan, layers_from};
+use super::turn::{Turn, Unreadable};
+use crate::write::run_writer::RunWriter;
 
+/// Writes the pages from `from` on. If the turn is over first, it returns the page to go on with.
 pub async fn write_images(
-    attachment: &Attachment,
-    reading: Reading<'_>,
-    destination: Destination,
+    turn: &Turn<'_>,
+    output: &mut RunWriter<'_>,
     base: Option<&Stratum>,
     deltas: &[Stratum],
-) -> Result<Written, Error> {
-    let redo = &*attachment.context.redo;
+    from: PageNo,
+) -> Result<Option<PageNo>, Unreadable> {
+    let redo = &*turn.attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
-    let mut changes = Scan::open(reading, layers_of(deltas)).await?;
-    let mut output = RunWriter::new(attachment, destination, base.unwrap_or(&deltas[0]).bytes());
+    let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
+    let mut changes = Scan::open(turn, layers, from).await?;
     let mut contents = Box::new([0; PAGE_BYTES]);
+    let stops_at =
+        |output: &RunWriter, page| page > from && output.may_pause_at(page) && turn.is_over();
 
-    for (pages, old_layer) in spans_of(base) {
+    for (pages, old_layer) in spans_of(base).into_iter().filter(|(it, _)| *it.end() >= from) {
+        let first = from.max(*pages.start());
         let changed = changes.next_page().is_some_and(|page| pages.contains(&page));
-        if let Some(layer) = old_layer.filter(|_| !changed) {
-            output.share(*pages.start(), layer).await;
+        // An earlier turn may have rewritten the start of this stretch.
+        if let Some(layer) = old_layer.filter(|_| !changed && first == *pages.start()) {
+            output.share(first, layer).await;
             continue;
         }
-        output.reach(*pages.start()).await;
-        let mut old = Scan::open(reading, vec![old_layer.into_iter().cloned().collect()]).await?;
+        if stops_at(output, first) {
+            return Ok(Some(first));
+        }
+        output.reach(first).await;
+        let mut old =
+            Scan::open(turn, vec![old_layer.into_iter().cloned().collect()], from).await?;
         while let Some(page) = old.next_page().into_iter().chain(changes.next_page()).min()
             && pages.contains(&page)
         {
+            if stops_at(output, page) {
+                return Ok(Some(page));
+            }
             if changes.next_page() != Some(page) {
                 output.reach(page).await;
                 while let Some((unchanged, _)) = old.next_of(page).await? {
@@ -49,7 +60,7 @@ pub async fn write_images(
             for scan in [&mut old, &mut changes] {
                 while let Some((version, layer)) = scan.next_of(page).await? {
                     (version.record.apply(redo, &mut contents))
-                        .map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
+                        .map_err(|why| Unreadable::corrupt(layer, why))?;
                 }
             }
             if *contents != [0; PAGE_BYTES] {
@@ -59,7 +70,7 @@ pub async fn write_images(
             }
         }
     }
-    Ok(output.finish(lsn, lsn).await)
+    Ok(None)
 }
 
 /// Each stretch of pages with the layer of `base` that covers it. With no base there is one, of all pages.

@@ -3,41 +3,67 @@
 //! A job reads only committed strata, and never a cached page, and uploads its output as it goes.
 //! Readers see nothing of it before its one commit, so a job that fails or is cut short leaves only
 //! unnamed objects behind.
+//!
+//! A long job holds up nobody. Jobs share the server's memory in [turns](turn), and a tenant's new
+//! deltas are merged beside its own long job. Such a merge takes only strata above that job's inputs.
 
+mod beneath;
 mod duty_cycle;
 mod image;
+mod job;
 mod merge;
 mod plan;
 pub mod policy;
 mod scan;
 pub mod scheduler;
+mod turn;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_cache::EXTENT_BYTES;
-use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
-use tidewell_remote::Edit;
-use tidewell_types::{Error, ErrorCode, Lsn};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tidewell_types::{Error, Lsn};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use self::duty_cycle::DutyCycle;
 use self::plan::{MAX_DEPTH, Plan, plan, plan_above, plan_around, plan_thorough};
 use self::policy::{Debt, may_defer};
-use self::scan::{Reading, WINDOWS_BYTES};
-use self::scheduler::JobPermit;
+use self::turn::SHORTEST_TURN;
 use crate::state::attachment::Attachment;
 use crate::state::damage::Place;
-use crate::state::view::View;
-use crate::write::run_writer::{Destination, Written};
 
-/// What a large job holds: its windows, and extents on their way to the disk and the store.
-const JOB_MEMORY_BYTES: u64 = WINDOWS_BYTES + 8 * EXTENT_BYTES;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
-const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(600);
 /// A job that is put off, or waits for its turn, looks at its tenant again this often.
 const REVIEW_PERIOD: Duration = Duration::from_millis(500);
+
+/// Who wants a job done.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Requester {
+    Server,
+    /// Somebody is waiting for the answer.
+    Operator,
+}
+
+impl Requester {
+    fn urgency(self, attachment: &Attachment) -> Debt {
+        match self {
+            Requester::Server => debt(attachment),
+            Requester::Operator => Debt::SLOWS_INGEST,
+        }
+    }
+}
+
+/// Which merges may run beside a job.
+#[derive(Clone, Copy)]
+struct Beside {
+    /// They take only deltas above this position.
+    floor: Lsn,
+    most_bytes: u64,
+    /// Beside a job that should be short, they wait until it has proved slow and the tenant is deep.
+    is_job_long: bool,
+}
 
 /// A standing job.
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
@@ -54,7 +80,7 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         }
         sleep_until(context.started + context.config.compaction_delay).await;
         let due_at = Instant::now();
-        while context.disk_pressure.is_high()
+        while context.disk_pressure.is_burst()
             && may_defer(attachment.view.load().deltas_on_top(MAX_DEPTH), due_at.elapsed())
         {
             sleep(REVIEW_PERIOD.mul_f64(1.0 + context.jitter())).await;
@@ -62,22 +88,34 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
         if let Err(error) = Box::pin(compact_once(&attachment)).await {
             attachment.check_live()?;
-            tracing::warn!(tenant = %attachment.namespace.tenant, %error, "a compaction failed");
-            sleep(RETRY_AFTER.mul_f64(1.0 + context.jitter())).await;
+            sleep(pause_after(&attachment, &error)).await;
         }
     }
 }
 
 /// Makes images at `tip`, which is durable, merges small files, and drops what has expired.
 pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result<(), Error> {
-    let _alone = attachment.compacting.lock().await;
-    let horizon = attachment.progress().horizon;
+    // The answer does not wait for a merge that is still running beside the last step.
+    let (answer, answered) = oneshot::channel();
+    drop(attachment.spawn(|attachment| async move {
+        let _alone = attachment.compacting.lock().await;
+        // The horizon may have passed `tip` by now, and the steps make images there too.
+        let horizon = attachment.progress().horizon;
+        let beside = Beside { floor: tip.max(horizon), most_bytes: u64::MAX, is_job_long: true };
+        let steps = take_thorough_steps(&attachment, horizon, tip);
+        merge_beside(&attachment, beside, steps.map(|result| drop(answer.send(result)))).await;
+        Ok(())
+    }));
+    answered.await.unwrap_or_else(|_| Err(attachment.moved()))
+}
+
+async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) -> Result<(), Error> {
     let next_step = || {
         let index = &attachment.view.load().index;
         plan_thorough(index.map().iter(), horizon, tip, attachment.layer_bytes())
     };
     while let Some(plan) = next_step() {
-        run(&attachment, plan, false).await?;
+        job::run(attachment, &plan, Requester::Operator).await?;
     }
     Ok(())
 }
@@ -85,28 +123,26 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
 /// Deltas that damage keeps compaction from covering do not count.
 fn debt(attachment: &Attachment) -> Debt {
     let index = &attachment.view.load().index;
-    let sound = index.map().iter().rev().take_while(|it| attachment.damage.is_below(it));
-    Debt::of(sound, attachment.context.config.layer_bytes)
+    Debt::by_depth(index.map().iter().rev().take_while(|it| attachment.damage.is_below(it)))
 }
 
 /// The debt that back-pressure goes by. While compaction is paused there is none.
 pub fn debt_against_ingest(attachment: &Attachment) -> Debt {
-    let least = Debt::SLOWS_INGEST.0 as usize;
-    let may_matter = attachment.view.load().deltas_on_top(least) == least
-        && !*attachment.context.compaction_paused.borrow();
-    if may_matter { debt(attachment) } else { Debt::default() }
+    let (least, view) = (Debt::SLOWS_INGEST.0 as usize, attachment.view.load());
+    if view.deltas_on_top(least) < least || *attachment.context.compaction_paused.borrow() {
+        return Debt::default();
+    }
+    let sound = view.index.map().iter().rev().take_while(|it| attachment.damage.is_below(it));
+    Debt::by_size(sound, attachment.context.config.layer_bytes, *attachment.backlog_end.lock())
 }
 
-/// Waits for a job's turn, and moves it up in the queue as its tenant's debt grows.
-async fn admit(attachment: &Attachment, bytes: u64, is_asked_for: bool) -> JobPermit<'_> {
-    let due_at = Instant::now();
-    loop {
-        let debt = if is_asked_for { Debt::SLOWS_INGEST } else { debt(attachment) };
-        let turn = attachment.context.compactions.admit(bytes, due_at, debt);
-        if let Ok(permit) = timeout(REVIEW_PERIOD, turn).await {
-            return permit;
-        }
-    }
+/// Whether compaction has had no chance to keep up with the log that is becoming durable now. Either
+/// it is not running, or an outage has kept that log back.
+pub fn is_backlog(attachment: &Attachment) -> bool {
+    let context = &attachment.context;
+    *context.compaction_paused.borrow()
+        || context.started.elapsed() < context.config.compaction_delay
+        || attachment.lag.time() > context.config.max_undurable_age
 }
 
 fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
@@ -119,121 +155,75 @@ fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
     }
 }
 
-/// Runs the next job. Images of a large tenant take long, so flushes that arrive meanwhile are
-/// merged beside it.
 async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
     let _alone = attachment.compacting.lock().await;
     let damaged = attachment.damage.to_avoid().map(|(place, _)| place);
     let Some(plan) = next_plan(attachment, damaged) else { return Ok(()) };
-    let floor = attachment.view.load().index.durable().lsn;
+    run_with_merges(attachment, plan, u64::MAX).await
+}
+
+/// Runs a job, and beside it merges of up to `most_bytes`.
+fn run_with_merges(
+    attachment: &Attachment,
+    plan: Plan,
+    most_bytes: u64,
+) -> BoxFuture<'_, Result<(), Error>> {
+    Box::pin(async move {
+        let job = job::run(attachment, &plan, Requester::Server);
+        let Some(last) = plan.inputs().last() else { return job.await };
+        let is_job_long = plan.is_long(attachment.layer_bytes());
+        merge_beside(attachment, Beside { floor: last.end(), most_bytes, is_job_long }, job).await
+    })
+}
+
+/// Merges the flushes that arrive during `job`. Such a merge may be long too, and so has merges beside
+/// it. Those are at most half its size, so that the whole ends soon after `job`.
+async fn merge_beside<T>(
+    attachment: &Attachment,
+    beside: Beside,
+    job: impl Future<Output = T>,
+) -> T {
     let done = CancellationToken::new();
-    let is_long = input_bytes(&plan) > MAX_DEPTH as u64 * attachment.layer_bytes();
     let job = async {
         let _done = done.drop_guard_ref();
-        run(attachment, plan, true).await
+        job.await
     };
-    let beside = async {
-        while is_long && !done.is_cancelled() {
-            let plan = plan_above(attachment.view.load().index.map().iter(), floor);
-            match plan {
-                Some(plan) => run(attachment, plan, true).await?,
-                None => drop(done.run_until_cancelled(attachment.wake.compactor.notified()).await),
+    let merges = async {
+        if !beside.is_job_long {
+            done.run_until_cancelled(sleep(SHORTEST_TURN)).await;
+        }
+        while let Some(plan) = done.run_until_cancelled(next_merge(attachment, beside)).await {
+            let most_bytes = plan.input_bytes() / 2;
+            if let Err(error) = run_with_merges(attachment, plan, most_bytes).await {
+                done.run_until_cancelled(sleep(pause_after(attachment, &error))).await;
             }
         }
-        Ok(())
     };
-    let (job, beside) = tokio::join!(job, beside);
-    job.and(beside)
+    tokio::join!(biased; job, merges).0
 }
 
-async fn run(attachment: &Attachment, plan: Plan, is_paced: bool) -> Result<(), Error> {
-    let context = &attachment.context;
-    let permit = admit(attachment, JOB_MEMORY_BYTES.min(3 * input_bytes(&plan)), !is_paced).await;
-    // Not the whole view, which would keep memtables in memory for as long as the job runs.
-    let view = View::of_saved(attachment.view.load().index.clone());
-    let duty_cycle = is_paced.then(|| DutyCycle::begin(attachment));
-    let reading = Reading { context, duty_cycle: duty_cycle.as_ref() };
-    let is_past = is_under_an_image(&view, &plan);
-    let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };
-    let written = match &plan {
-        Plan::Collect(_) => Ok(None),
-        Plan::Image { base, deltas } => {
-            let images =
-                image::write_images(attachment, reading, destination, base.as_ref(), deltas);
-            images.await.map(Some)
-        }
-        Plan::Merge(_) => {
-            let deltas: Vec<_> = plan.inputs().collect();
-            let merged = merge::write_merged(attachment, &view, reading, destination, &deltas);
-            merged.await.map(Some)
-        }
+/// Waits until a merge is due beside a job.
+async fn next_merge(attachment: &Attachment, beside: Beside) -> Plan {
+    let (context, mut commits) = (&attachment.context, attachment.commits());
+    sleep_until(context.started + context.config.compaction_delay).await;
+    let plan = || {
+        let view = attachment.view.load();
+        let damaged = attachment.damage.to_avoid().map(|(place, _)| place.end());
+        let is_due = beside.is_job_long || view.deltas_on_top(MAX_DEPTH) == MAX_DEPTH;
+        let floor = beside.floor.max(damaged.unwrap_or_default());
+        is_due.then(|| plan_above(view.index.map().iter(), floor, beside.most_bytes))?
     };
-    drop(permit);
-    // If it has failed, no commit will say that there may be orphans.
-    attachment.wake.sweeper.notify_one();
-
-    match written {
-        Ok(written) => commit(attachment, &plan, written, is_past).await,
-        Err(error) => {
-            let unreadable = error.unreadable().cloned();
-            let error = attachment.explain(&view, error).await;
-            if let Some(object) = unreadable.filter(|_| error.code == ErrorCode::Corrupt) {
-                record_damage(attachment, &plan, &object);
-            }
-            Err(error)
+    loop {
+        drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
+        if let Some(plan) = plan() {
+            return plan;
         }
+        drop(commits.changed().await);
     }
 }
 
-async fn commit(
-    attachment: &Attachment,
-    plan: &Plan,
-    written: Option<Written>,
-    is_past: bool,
-) -> Result<(), Error> {
-    let context = &attachment.context;
-    let (mut edit, mut to_cool, mut new_copies) = (Edit::default(), Vec::new(), Vec::new());
-    if let Plan::Collect(strata) | Plan::Merge(strata) = plan {
-        edit.remove = strata.clone();
-    }
-    if let Some(Written { stratum, uploaded, copies, .. }) = written {
-        let uploaded: Vec<_> =
-            uploaded.into_iter().collect::<Result<_, _>>().map_err(Error::unavailable)?;
-        let new_bytes = uploaded.iter().map(|uploaded| uploaded.layer().bytes).sum();
-        context.metrics.compacted_bytes.inc_by(new_bytes);
-        if !is_past && stratum.kind() == StratumKind::Image {
-            to_cool = covered_layers(plan, &stratum);
-        }
-        (edit.add, edit.uploaded, new_copies) = (vec![stratum], uploaded, copies);
-    }
-    attachment.commit(edit).await?;
-    attachment.keep_copies(new_copies);
-    context.metrics.compactions.inc();
-    to_cool.iter().for_each(|layer| context.cache.demote(layer));
-    Ok(())
-}
-
-fn record_damage(attachment: &Attachment, plan: &Plan, object: &ObjectName) {
-    let has_it = |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == *object);
-    if let Some(stratum) = plan.inputs().find(has_it) {
-        let pause = RETRY_CORRUPT_AFTER.mul_f64(1.0 + attachment.context.jitter());
-        attachment.damage.note(stratum, Instant::now() + pause);
-    }
-}
-
-/// Whether only reads of the past will need what `plan` makes.
-fn is_under_an_image(view: &View, plan: &Plan) -> bool {
-    let end = plan.inputs().map(Stratum::end).max();
-    let mut above = view.index.map().iter().rev().take_while(|stratum| Some(stratum.end()) >= end);
-    above.any(|stratum| stratum.kind() == StratumKind::Image)
-}
-
-/// The inputs of `images` that it does not share, and that reads at the tip no longer need.
-fn covered_layers(plan: &Plan, images: &Stratum) -> Vec<Arc<Layer>> {
-    let is_covered = |tile: &&Tile| images.layer_for(tile.first_page) != &tile.layer;
-    plan.inputs().flat_map(Stratum::tiles).filter(is_covered).map(|it| it.layer.clone()).collect()
-}
-
-fn input_bytes(plan: &Plan) -> u64 {
-    plan.inputs().map(Stratum::bytes).sum()
+/// Reports a job's failure, and says how long to wait before the next.
+fn pause_after(attachment: &Attachment, error: &Error) -> Duration {
+    tracing::warn!(tenant = %attachment.namespace.tenant, %error, "a compaction failed");
+    RETRY_AFTER.mul_f64(1.0 + attachment.context.jitter())
 }

@@ -10,6 +10,9 @@
 //! 4. **Thin the past** under the newest image. Merge small files within an interval. Then merge
 //!    intervals that are small, or are outweighed by their images, and drop the images between them.
 //!    Each byte is merged only a few times.
+//!
+//! A long job waits for the cheap merges of a very deep top, whose deltas would otherwise count
+//! against the tenant for as long as the job runs.
 
 use std::ops::Range;
 
@@ -28,6 +31,9 @@ const MAX_INPUTS: usize = 128;
 const SEARCHED: usize = 4 * MAX_INPUTS;
 /// A commit does not yield, so a collection ends at the first image above this many layers.
 const COLLECTED_LAYERS: usize = 4096;
+/// One page's versions are never divided among layers, and S3 takes 10,000 parts, which is 78 GiB. So
+/// a merge brings at most this much together for one page, and its cuts add at most as much again.
+pub const MAX_PAGE_HISTORY_BYTES: u64 = 32 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Plan {
@@ -49,6 +55,29 @@ impl Plan {
         };
         base.into_iter().chain(strata.iter().filter(|stratum| is_delta(stratum)))
     }
+
+    pub fn input_bytes(&self) -> u64 {
+        self.inputs().map(Stratum::bytes).sum()
+    }
+
+    /// Whether many flushes may arrive while it runs.
+    pub fn is_long(&self, layer_bytes: u64) -> bool {
+        self.input_bytes() > MAX_DEPTH as u64 * layer_bytes
+    }
+
+    /// `None` if one page might have too much history for a layer. In each stratum that history lies
+    /// in one layer, whose mask has the page's bit.
+    fn merge(strata: &[&Stratum]) -> Option<Plan> {
+        let plan = Plan::Merge(owned(strata));
+        let fits = |bit: u32| {
+            let largest = |stratum: &Stratum| {
+                let layers = stratum.tiles().iter().map(|tile| &tile.layer);
+                layers.filter(|it| it.mask.0 >> bit & 1 == 1).map(|it| it.bytes).max()
+            };
+            plan.inputs().filter_map(largest).sum::<u64>() <= MAX_PAGE_HISTORY_BYTES
+        };
+        (plan.input_bytes() <= MAX_PAGE_HISTORY_BYTES || (0..u64::BITS).all(fits)).then_some(plan)
+    }
 }
 
 /// A tenant's strata, oldest first. Plans look only at its two ends.
@@ -61,7 +90,8 @@ pub fn plan<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Opti
     collect(strata.clone(), horizon)
         .or_else(|| flatten_top(strata.clone()))
         .or_else(|| fold(strata.clone(), horizon))
-        .or_else(|| merge_small(strata, horizon, layer_bytes))
+        .or_else(|| merge_small(strata.clone(), horizon, layer_bytes))
+        .map(|plan| Interval::top(strata.rev()).shallow_before(plan, horizon, layer_bytes))
 }
 
 /// As [`plan`], but reading nothing at or below `damaged`.
@@ -88,20 +118,19 @@ pub fn plan_thorough<'a>(
     tip: Lsn,
     layer_bytes: u64,
 ) -> Option<Plan> {
+    let top = Interval::top(strata.clone().rev().skip_while(|stratum| stratum.end() > tip));
     collect(strata.clone(), horizon)
         .or_else(|| Interval::expired(strata.clone(), horizon).image())
-        .or_else(|| plan_images(strata.clone(), tip))
+        .or_else(|| top.image())
         .or_else(|| merge_small(strata, horizon, layer_bytes))
+        .map(|plan| top.shallow_before(plan, horizon, layer_bytes))
 }
 
-/// Images at `tip`, or as near to it as one job gets.
-fn plan_images<'a>(strata: impl Strata<'a>, tip: Lsn) -> Option<Plan> {
-    Interval::top(strata.rev().skip_while(|stratum| stratum.end() > tip)).image()
-}
-
-/// A merge of deltas above `floor`, which can run beside a long job below it.
-pub fn plan_above<'a>(strata: impl Strata<'a>, floor: Lsn) -> Option<Plan> {
-    Interval::top(strata.rev().take_while(|stratum| stratum.start() >= floor)).merge_similar()
+/// A merge of up to `most_bytes` of deltas above `floor`, which can run beside a long job below it.
+pub fn plan_above<'a>(strata: impl Strata<'a>, floor: Lsn, most_bytes: u64) -> Option<Plan> {
+    let top = Interval::top(strata.clone().rev().take_while(|stratum| stratum.start() >= floor));
+    let is_deep = strata.rev().take(MAX_DEPTH).filter(|it| is_delta(it)).count() == MAX_DEPTH;
+    top.merge_within(most_bytes, if is_deep { MAX_DEPTH / 2 } else { MAX_DEPTH })
 }
 
 /// Deltas, oldest first, and the image under them.
@@ -137,10 +166,33 @@ impl<'a> Interval<'a> {
     }
 
     fn merge_similar(&self) -> Option<Plan> {
+        self.merge_within(u64::MAX, MAX_DEPTH)
+    }
+
+    /// A merge of up to `most_bytes`. With `too_many` deltas or more, their sizes need not be similar.
+    fn merge_within(&self, most_bytes: u64, too_many: usize) -> Option<Plan> {
         let newest = &self.deltas[self.deltas.len().saturating_sub(MAX_INPUTS)..];
         let sizes: Vec<u64> = newest.iter().map(|stratum| stratum.bytes()).collect();
-        let run = similar_run(&sizes).or_else(|| cheapest_run(&sizes))?;
-        Some(Plan::Merge(owned(&newest[run])))
+        let merge = |run: Range<usize>| {
+            Plan::merge(&newest[run]).filter(|plan| plan.input_bytes() <= most_bytes)
+        };
+        let cheapest = || cheapest_run(&sizes).filter(|_| sizes.len() >= too_many);
+        similar_run(&sizes).and_then(merge).or_else(|| merge(cheapest()?))
+    }
+
+    /// `plan`, or a merge of these deltas if they are very many and that costs far less. The merge
+    /// does not cross the horizon, since that would keep expired history for longer.
+    fn shallow_before(&self, plan: Plan, horizon: Lsn, layer_bytes: u64) -> Plan {
+        if self.deltas.len() < MAX_DEPTH || !plan.is_long(layer_bytes) {
+            return plan;
+        }
+        let (expired, retained) =
+            self.deltas.split_at(self.deltas.partition_point(|it| it.end() <= horizon));
+        let merge = |deltas: &[&Stratum]| {
+            let part = Interval { base: None, deltas: deltas.to_vec() };
+            part.merge_within(plan.input_bytes() / 8, MAX_DEPTH / 2)
+        };
+        merge(retained).or_else(|| merge(expired)).unwrap_or(plan)
     }
 }
 
@@ -166,7 +218,10 @@ fn flatten_top<'a>(strata: impl Strata<'a>) -> Option<Plan> {
         return None;
     }
     let batch = &top.deltas[..top.deltas.len().min(MAX_INPUTS)];
-    if 2 * bytes(batch) >= top.base_bytes() { top.image() } else { top.merge_similar() }
+    if 2 * bytes(batch) >= top.base_bytes() {
+        return top.image();
+    }
+    top.merge_similar().or_else(|| top.image().filter(|_| top.deltas.len() >= MAX_DEPTH))
 }
 
 fn fold<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {
@@ -191,8 +246,10 @@ fn merge_small<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> O
     history.reverse();
 
     let is_small = |stratum: &&Stratum| is_delta(stratum) && stratum.bytes() < layer_bytes / 8;
-    if let Some(run) = history.rsplit(|it| !is_small(it)).find(|run| run.len() > 1) {
-        return Some(Plan::Merge(owned(&run[run.len().saturating_sub(MAX_INPUTS)..])));
+    if let Some(run) = history.rsplit(|it| !is_small(it)).find(|run| run.len() > 1)
+        && let Some(merge) = Plan::merge(&run[run.len().saturating_sub(MAX_INPUTS)..])
+    {
+        return Some(merge);
     }
 
     let intervals: Vec<&[&Stratum]> = history.split_inclusive(|it| !is_delta(it)).collect();
@@ -213,7 +270,7 @@ fn merge_small<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> O
         let run = similar_run(&small.iter().map(|interval| size(interval)).collect::<Vec<_>>())?;
         let mut strata = small[run].concat();
         strata.pop_if(|last| !is_delta(last));
-        Some(Plan::Merge(owned(&strata)))
+        Plan::merge(&strata)
     })
 }
 
@@ -233,10 +290,9 @@ fn similar_run(sizes: &[u64]) -> Option<Range<usize>> {
     })
 }
 
-/// The [`DEPTH`] neighbours with the least sum, if there are [`MAX_DEPTH`] sizes or more.
+/// The [`DEPTH`] neighbours with the least sum.
 fn cheapest_run(sizes: &[u64]) -> Option<Range<usize>> {
-    let runs =
-        (sizes.len() >= MAX_DEPTH).then(|| (DEPTH..=sizes.len()).map(|end| end - DEPTH..end))?;
+    let runs = (DEPTH..=sizes.len()).map(|end| end - DEPTH..end);
     runs.min_by_key(|run| sizes[run.clone()].iter().sum::<u64>())
 }
 

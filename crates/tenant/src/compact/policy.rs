@@ -6,14 +6,17 @@
 //!
 //! | Deltas above the newest image | What happens |
 //! |---|---|
-//! | 6 | A job is due. It waits while readers need the disk, and then runs at a low duty cycle. |
-//! | 24 | The job no longer waits. Its duty cycle has been rising with the debt. |
+//! | 6 | A job is due. It waits out a burst of reads of the disk, and then runs at a low duty cycle. |
+//! | 24 | The job is urgent, and no longer waits. Its duty cycle has been rising with the debt. |
 //! | 36 | The job runs without rest, and the tenant's appends begin to be delayed. |
 //! | 60 | The tenant's appends are held. |
+//!
+//! For the tenant's appends, small deltas count as less than one: see [`Debt::by_size`].
 
 use std::time::Duration;
 
 use tidewell_layer::{Stratum, StratumKind};
+use tidewell_types::Lsn;
 
 use super::plan::{DEPTH, MAX_DEPTH};
 
@@ -26,24 +29,39 @@ const HEAD_START_PER_DEBT: Duration = Duration::from_secs(20);
 const REST_UNDER_PRESSURE: f64 = 7.0;
 /// A step that waited for the store says nothing about the load that it caused.
 const LONGEST_REST: Duration = Duration::from_millis(200);
+/// The least that a delta counts for against ingest, which bounds the depth of tiny deltas at 240.
+const LEAST_WEIGHT: f64 = 0.25;
 
-/// How many deltas lie above a tenant's newest image. Small deltas count as a fraction of one,
-/// because a job merges hundreds of them in a moment.
+/// How many deltas lie above a tenant's newest image.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
 pub struct Debt(pub f64);
 
 impl Debt {
+    pub const URGENT: Debt = Debt(MAX_DEPTH as f64);
     pub const SLOWS_INGEST: Debt = Debt(6.0 * DEPTH as f64);
     pub const STOPS_INGEST: Debt = Debt(10.0 * DEPTH as f64);
 
-    /// Of strata that are given newest first. Deltas count in full if on average they have an
-    /// eighth of `layer_bytes`.
-    pub fn of<'a>(downward: impl Iterator<Item = &'a Stratum>, layer_bytes: u64) -> Debt {
+    /// What jobs are ordered and paced by. Each delta counts in full, since each costs a read as much.
+    /// The strata are given newest first.
+    pub fn by_depth<'a>(downward: impl Iterator<Item = &'a Stratum>) -> Debt {
         let deltas = downward.take_while(|stratum| stratum.kind() == StratumKind::Delta);
-        let deltas = deltas.take(Debt::STOPS_INGEST.0 as usize);
-        let (count, bytes) =
-            deltas.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.bytes()));
-        Debt(f64::from(count).min(8.0 * bytes as f64 / layer_bytes as f64))
+        Debt(deltas.take(Debt::STOPS_INGEST.0 as usize).count() as f64)
+    }
+
+    /// What ingest is slowed by. A delta counts in full from an eighth of `layer_bytes` on. A smaller
+    /// one counts for less, because a job merges hundreds of them in a moment. Up to `backlog_end`,
+    /// only its size counts, since the tenant is not to blame for their number.
+    pub fn by_size<'a>(
+        downward: impl Iterator<Item = &'a Stratum>,
+        layer_bytes: u64,
+        backlog_end: Lsn,
+    ) -> Debt {
+        let weight = |delta: &Stratum| {
+            let least = if delta.end() > backlog_end { LEAST_WEIGHT } else { 0.0 };
+            (8.0 * delta.bytes() as f64 / layer_bytes as f64).clamp(least, 1.0)
+        };
+        let deltas = downward.take_while(|stratum| stratum.kind() == StratumKind::Delta);
+        Debt(deltas.take((Debt::STOPS_INGEST.0 / LEAST_WEIGHT) as usize).map(weight).sum())
     }
 
     pub fn max(self, other: Debt) -> Debt {
@@ -51,9 +69,10 @@ impl Debt {
     }
 
     /// How far a job with this debt goes ahead of one with none that began to wait at the same time.
-    /// So the job that would unblock a writer runs first, and no job waits for ever.
+    /// So the job that would unblock a writer runs first, and no job waits for ever. Urgent jobs are all
+    /// equal, so that no tenant has to be slowed before it gets a turn beside one that is deeper.
     pub fn head_start(self) -> Duration {
-        HEAD_START_PER_DEBT.mul_f64(self.0)
+        HEAD_START_PER_DEBT.mul_f64(self.0.min(Debt::URGENT.0))
     }
 }
 

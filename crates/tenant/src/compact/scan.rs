@@ -5,18 +5,18 @@
 //! behind a busy tenant's log.
 
 use std::collections::VecDeque;
+use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewell_cache::{CachedIndex, Error};
 use tidewell_layer::{Block, Layer, Stratum, Version};
 use tidewell_memory::PROCESS_MEMORY;
 use tidewell_types::{Lsn, Malformed, PageNo, Record};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::duty_cycle::DutyCycle;
-use crate::shared::context::Context;
+use super::turn::{Turn, Unreadable};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 
 /// What the windows of one job take together.
@@ -26,22 +26,6 @@ const BLOCKS_PER_TURN: usize = 16;
 /// How many inputs load their first window at once.
 const CONCURRENT_OPENS: usize = 16;
 
-/// How a job reads.
-#[derive(Clone, Copy)]
-pub struct Reading<'a> {
-    pub context: &'a Context,
-    /// `None` if somebody is waiting for the job.
-    pub duty_cycle: Option<&'a DutyCycle<'a>>,
-}
-
-impl Reading<'_> {
-    async fn pace(&self) {
-        if let Some(duty_cycle) = self.duty_cycle {
-            duty_cycle.rest().await;
-        }
-    }
-}
-
 /// Several sequences of layers, oldest first, read as one.
 pub struct Scan<'a> {
     inputs: Vec<Input<'a>>,
@@ -50,11 +34,19 @@ pub struct Scan<'a> {
 }
 
 impl<'a> Scan<'a> {
-    pub async fn open(reading: Reading<'a>, inputs: Vec<Vec<Arc<Layer>>>) -> Result<Self, Error> {
+    /// Leaves out the pages below `from`.
+    pub async fn open(
+        turn: &'a Turn<'a>,
+        inputs: Vec<Vec<Arc<Layer>>>,
+        from: PageNo,
+    ) -> Result<Self, Unreadable> {
         let window_bytes = LARGEST_WINDOW_BYTES.min(WINDOWS_BYTES / 2 / inputs.len().max(1) as u64);
-        let open = |layers| Input::open(reading, layers, window_bytes);
-        let opens: Vec<_> = inputs.into_iter().map(open).collect();
-        let inputs = stream::iter(opens).buffered(CONCURRENT_OPENS).try_collect().await?;
+        let open = |layers| Input::open(turn, layers, from, window_bytes);
+        // Newest first, so that a failure tells how high the next job must begin.
+        let opens: Vec<_> = inputs.into_iter().rev().map(open).collect();
+        let mut inputs: Vec<_> =
+            stream::iter(opens).buffered(CONCURRENT_OPENS).try_collect().await?;
+        inputs.reverse();
         Ok(Scan { inputs, current: 0 })
     }
 
@@ -64,7 +56,10 @@ impl<'a> Scan<'a> {
     }
 
     /// Takes the next version of `page`, with its layer, or `None` when there are no more.
-    pub async fn next_of(&mut self, page: PageNo) -> Result<Option<(Version<'_>, &Layer)>, Error> {
+    pub async fn next_of(
+        &mut self,
+        page: PageNo,
+    ) -> Result<Option<(Version<'_>, &Layer)>, Unreadable> {
         while let Some(input) = self.inputs.get_mut(self.current) {
             if input.versions.is_empty() {
                 Box::pin(input.refill()).await?;
@@ -79,15 +74,22 @@ impl<'a> Scan<'a> {
     }
 }
 
+/// Consecutive blocks that are being loaded.
+struct Window {
+    blocks: Range<u32>,
+    load: AbortOnDropHandle<Result<Vec<Block>, Error>>,
+}
+
 /// One sequence of layers. It has `versions` unless it has ended or is being taken from.
 struct Input<'a> {
-    reading: Reading<'a>,
+    turn: &'a Turn<'a>,
+    from: PageNo,
     window_bytes: u64,
     unopened: std::vec::IntoIter<Arc<Layer>>,
     /// The layer being read, and its first block that has not been asked for.
     open: Option<(Arc<Layer>, Arc<CachedIndex>, u32)>,
     window: VecDeque<Block>,
-    next_window: Option<AbortOnDropHandle<Result<Vec<Block>, Error>>>,
+    next_window: Option<Window>,
     /// The rest of the current block, with the place of each record in `records`.
     versions: VecDeque<(PageNo, Lsn, Range<usize>)>,
     records: Vec<u8>,
@@ -100,12 +102,14 @@ struct Input<'a> {
 
 impl<'a> Input<'a> {
     async fn open(
-        reading: Reading<'a>,
+        turn: &'a Turn<'a>,
         layers: Vec<Arc<Layer>>,
+        from: PageNo,
         window_bytes: u64,
-    ) -> Result<Self, Error> {
+    ) -> Result<Self, Unreadable> {
         let mut input = Input {
-            reading,
+            turn,
+            from,
             window_bytes,
             unopened: layers.into_iter(),
             open: None,
@@ -134,12 +138,13 @@ impl<'a> Input<'a> {
         Some((Version { page, lsn, record }, &self.open.as_ref()?.0))
     }
 
-    async fn refill(&mut self) -> Result<(), Error> {
-        let context = self.reading.context;
+    async fn refill(&mut self) -> Result<(), Unreadable> {
+        let (turn, context) = (self.turn, &self.turn.attachment.context);
         while self.versions.is_empty() {
+            turn.note_progress();
             if let (Some(block), Some((layer, ..))) = (self.window.pop_front(), &self.open) {
                 let layer = layer.clone();
-                self.decode(&block).map_err(|why| Error::Corrupt(layer.object.clone(), why))?;
+                self.decode(&block).map_err(|why| Unreadable::corrupt(&layer, why))?;
                 self.versions_this_turn += self.versions.len();
                 if self.window.len().is_multiple_of(BLOCKS_PER_TURN)
                     || self.versions_this_turn >= RECORDS_PER_SLICE
@@ -147,14 +152,24 @@ impl<'a> Input<'a> {
                     self.versions_this_turn = 0;
                     context.give_way().await;
                 }
-            } else if let Some(next_window) = self.next_window.take() {
-                let stopping = |_| Error::Unavailable("the server is stopping".into());
-                self.window = next_window.await.map_err(stopping)??.into();
-                self.reading.pace().await;
+            } else if let (Some(Window { blocks, load }), Some((layer, table, _))) =
+                (self.next_window.take(), &self.open)
+            {
+                let mut ahead = load.await.ok();
+                let load = || match ahead.take() {
+                    Some(loaded) => ready(loaded).left_future(),
+                    None => {
+                        context.cache.blocks_for_scan(layer, table, blocks.clone()).right_future()
+                    }
+                };
+                self.window = turn.load(layer, load).await?.into();
+                turn.pace().await;
                 self.ask_for_next_window();
             } else if let Some(layer) = self.unopened.next() {
-                let table = context.cache.table_for_scan(&layer).await?;
-                self.open = Some((layer, table, 0));
+                let table = turn.load(&layer, || context.cache.table_for_scan(&layer)).await?;
+                let wanted = table.blocks_of(self.from..=PageNo(u64::MAX));
+                let first = if wanted.is_empty() { table.blocks() } else { wanted.start };
+                self.open = Some((layer, table, first));
                 self.ask_for_next_window();
             } else {
                 break;
@@ -175,19 +190,23 @@ impl<'a> Input<'a> {
             span.end - span.start >= self.window_bytes
         };
         *next = (start + 1..table.blocks()).find(is_full).unwrap_or(table.blocks());
-        let (cache, blocks) = (self.reading.context.cache.clone(), start..*next);
+        let (cache, blocks) = (self.turn.attachment.context.cache.clone(), start..*next);
         let (layer, table) = (layer.clone(), table.clone());
         let load = async move {
             PROCESS_MEMORY.wait_for_room().await;
             cache.blocks_for_scan(&layer, &table, blocks).await
         };
-        self.next_window = Some(AbortOnDropHandle::new(tokio::spawn(load)));
+        let load = AbortOnDropHandle::new(tokio::spawn(load));
+        self.next_window = Some(Window { blocks: start..*next, load });
     }
 
     fn decode(&mut self, block: &Block) -> Result<(), Malformed> {
         self.records.clear();
         let mut versions = block.versions(&mut self.scratch)?;
         while let Some(Version { page, lsn, record }) = versions.try_next()? {
+            if page < self.from {
+                continue;
+            }
             let start = self.records.len();
             self.is_next_packed |= matches!(record, Record::PackedBase(_));
             self.records.extend_from_slice(record.stored());
@@ -197,9 +216,8 @@ impl<'a> Input<'a> {
     }
 }
 
-/// The layers of each stratum, as [`Scan::open`] takes them.
-pub fn layers_of<'a>(strata: impl IntoIterator<Item = &'a Stratum>) -> Vec<Vec<Arc<Layer>>> {
-    let layers =
-        strata.into_iter().map(|stratum| stratum.tiles().iter().map(|it| it.layer.clone()));
-    layers.map(Iterator::collect).collect()
+/// The layers of `stratum` that cover `from` and the pages above it.
+pub fn layers_from(stratum: &Stratum, from: PageNo) -> Vec<Arc<Layer>> {
+    let spans = stratum.spans().skip_while(|(pages, _)| *pages.end() < from);
+    spans.map(|(_, layer)| layer.clone()).collect()
 }

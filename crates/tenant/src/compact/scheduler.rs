@@ -3,7 +3,8 @@
 //! A job's place is the time at which it became due, less a [head start](Debt::head_start) for its
 //! debt. The first job in the queue starts as soon as the memory that it needs is free, and no job
 //! passes it. A running job is paced as if it had the debt of that first job when this is greater
-//! (priority inheritance), so that a slow job cannot keep an urgent one waiting.
+//! (priority inheritance), so that a slow job cannot keep an urgent one waiting. A job holds its
+//! memory for one [turn](super::turn), and then queues again.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +31,8 @@ struct Waiter {
 #[derive(Default)]
 struct State {
     used_bytes: u64,
+    /// The part of that which is held by the one job that may stall for long, or 0.
+    slow_bytes: u64,
     waiting: BTreeMap<Rank, Waiter>,
     serial: u64,
 }
@@ -45,10 +48,11 @@ pub struct CompactionScheduler {
     state: Mutex<State>,
 }
 
-/// The right to run one job, and the memory for it.
+/// The right to run one turn of a job, and the memory for it.
 pub struct JobPermit<'a> {
     scheduler: &'a CompactionScheduler,
     bytes: u64,
+    is_slow: bool,
 }
 
 /// Takes a job out of the queue, however its wait ends.
@@ -63,19 +67,24 @@ impl CompactionScheduler {
     /// for more than half of the memory, so any job fits, and one that is stuck stops no other.
     pub async fn admit(&self, bytes: u64, due_at: Instant, debt: Debt) -> JobPermit<'_> {
         let bytes = bytes.clamp(self.memory_bytes.div_ceil(MOST_JOBS), self.memory_bytes / 2);
-        let handicap: Duration = Debt::STOPS_INGEST.head_start().saturating_sub(debt.head_start());
         let wake = Arc::new(Notify::new());
         let queued = {
             let mut state = self.state.lock();
             state.serial += 1;
-            let rank = (due_at + handicap, state.serial);
+            let rank = (due_at + handicap(debt), state.serial);
             state.waiting.insert(rank, Waiter { debt, wake: wake.clone() });
             Queued(self, rank)
         };
         while !self.try_start(queued.1, bytes) {
             wake.notified().await;
         }
-        JobPermit { scheduler: self, bytes }
+        JobPermit { scheduler: self, bytes, is_slow: false }
+    }
+
+    /// Whether a waiting job would start before one with this debt that came now.
+    pub fn has_waiter_before(&self, debt: Debt) -> bool {
+        let place = Instant::now() + handicap(debt);
+        self.state.lock().waiting.keys().next().is_some_and(|&(first, _)| first <= place)
     }
 
     /// The debt of the job that is next to start.
@@ -91,10 +100,31 @@ impl CompactionScheduler {
     fn try_start(&self, rank: Rank, bytes: u64) -> bool {
         let mut state = self.state.lock();
         let may_start = state.waiting.keys().next() == Some(&rank)
-            && (state.used_bytes == 0
+            && (state.used_bytes == state.slow_bytes
                 || state.used_bytes + bytes <= PROCESS_MEMORY.allow(self.memory_bytes));
         state.used_bytes += if may_start { bytes } else { 0 };
         may_start
+    }
+}
+
+fn handicap(debt: Debt) -> Duration {
+    Debt::URGENT.head_start().saturating_sub(debt.head_start())
+}
+
+impl JobPermit<'_> {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Takes the one place for a job that may stall for long, if that is free. Another job can always
+    /// run beside it, even while the budget is cut.
+    pub fn take_place_for_slow_job(&mut self) -> bool {
+        let mut state = self.scheduler.state.lock();
+        if state.slow_bytes == 0 {
+            (state.slow_bytes, self.is_slow) = (self.bytes, true);
+            state.wake_first();
+        }
+        self.is_slow
     }
 }
 
@@ -110,6 +140,7 @@ impl Drop for JobPermit<'_> {
     fn drop(&mut self) {
         let mut state = self.scheduler.state.lock();
         state.used_bytes -= self.bytes;
+        state.slow_bytes -= if self.is_slow { self.bytes } else { 0 };
         state.wake_first();
     }
 }

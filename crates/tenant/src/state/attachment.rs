@@ -20,6 +20,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use crate::compact;
 use crate::heat::Heat;
 use crate::shared::context::Context;
 use crate::shared::pace::Pool;
@@ -69,6 +70,8 @@ pub struct Attachment {
     /// Held by the one compaction that may touch the bottom of the history.
     pub compacting: tokio::sync::Mutex<()>,
     pub damage: Damage,
+    /// The end of the deltas that compaction had no chance to merge as they came.
+    pub backlog_end: Mutex<Lsn>,
     /// Held while chains are being cut.
     pub imaging: tokio::sync::Mutex<()>,
     /// How much of [`Context::upload_memory`] this tenant may hold.
@@ -129,6 +132,7 @@ impl Attachment {
             committer: tokio::sync::Mutex::new(committer),
             compacting: tokio::sync::Mutex::default(),
             damage: Damage::default(),
+            backlog_end: Mutex::new(durable.lsn),
             imaging: tokio::sync::Mutex::default(),
             storage_reads: TaskTracker::new(),
             wake: Wakers::default(),
@@ -148,6 +152,11 @@ impl Attachment {
 
     pub fn progress(&self) -> Progress {
         *self.progress.borrow()
+    }
+
+    /// Changes with each commit.
+    pub fn commits(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
     }
 
     pub fn has_ingested(&self, lsn: Lsn) -> bool {
@@ -234,6 +243,9 @@ impl Attachment {
         };
         let index = committed.index().clone();
         drop(undurable);
+        if compact::is_backlog(self) {
+            *self.backlog_end.lock() = index.durable().lsn;
+        }
         self.lag.record_durable(index.durable().lsn);
         self.view.rcu(|view| view.with_index(&index));
         self.progress.send_modify(|progress| {

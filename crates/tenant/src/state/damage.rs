@@ -1,12 +1,18 @@
-//! Remembers how high in a tenant's history compaction has met a layer that is damaged or missing.
+//! Remembers how high in a tenant's history compaction has met a layer that is damaged or missing,
+//! or that the store keeps refusing while it gives other objects.
 //!
 //! Jobs then keep above that stratum, so the damage costs only the reads that need it. It is tried
 //! again now and then, since somebody may have put the object back.
+
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidewell_layer::{Stratum, StratumKind};
 use tidewell_types::Lsn;
 use tokio::time::Instant;
+
+const FIRST_PAUSE: Duration = Duration::from_secs(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(600);
 
 /// Where a stratum lies among the others. A higher place is a newer one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,25 +22,43 @@ impl Place {
     pub fn of(stratum: &Stratum) -> Place {
         Place(stratum.end(), stratum.kind())
     }
+
+    pub fn end(self) -> Lsn {
+        self.0
+    }
+}
+
+struct Known {
+    place: Place,
+    retry_at: Instant,
+    pause: Duration,
 }
 
 #[derive(Default)]
-pub struct Damage(Mutex<Option<(Place, Instant)>>);
+pub struct Damage(Mutex<Option<Known>>);
 
 impl Damage {
-    /// Keeps jobs off `stratum` and all below it, until `retry_at`.
-    pub fn note(&self, stratum: &Stratum, retry_at: Instant) {
-        let (mut known, place) = (self.0.lock(), Place::of(stratum));
-        *known = Some((known.map_or(place, |(known, _)| known.max(place)), retry_at));
+    /// Keeps jobs off `stratum` and all below it for a while, which `jitter` stretches. The while
+    /// doubles for as long as each new attempt fails.
+    pub fn note(&self, stratum: &Stratum, jitter: f64) {
+        let (mut known, now) = (self.0.lock(), Instant::now());
+        let place = known.iter().map(|it| it.place).fold(Place::of(stratum), Place::max);
+        let pause = match &*known {
+            Some(it) if now < it.retry_at => it.pause,
+            Some(it) if now < it.retry_at + LONGEST_PAUSE => LONGEST_PAUSE.min(2 * it.pause),
+            _ => FIRST_PAUSE,
+        };
+        *known = Some(Known { place, retry_at: now + pause.mul_f64(1.0 + jitter), pause });
     }
 
     /// The place that jobs must stay above, and until when.
     pub fn to_avoid(&self) -> Option<(Place, Instant)> {
-        self.0.lock().filter(|&(_, retry_at)| Instant::now() < retry_at)
+        let known = self.0.lock().as_ref().map(|it| (it.place, it.retry_at));
+        known.filter(|&(_, retry_at)| Instant::now() < retry_at)
     }
 
     /// Whether `stratum` lies above all the damage that was ever met.
     pub fn is_below(&self, stratum: &Stratum) -> bool {
-        self.0.lock().is_none_or(|(place, _)| place < Place::of(stratum))
+        self.0.lock().as_ref().is_none_or(|known| known.place < Place::of(stratum))
     }
 }

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use tidewell_cache::{EXTENT_BYTES, Provisional, Staged, Staging};
 use tidewell_layer::{Layer, LayerWriter, Stratum, Tile, Version};
 use tidewell_memory::PROCESS_MEMORY;
@@ -52,6 +53,13 @@ struct Current {
     upload: Upload,
 }
 
+impl Current {
+    fn is_full_before(&self, page: PageNo, layer_bytes: u64) -> bool {
+        self.first_page < page
+            && (self.writer.bytes() >= layer_bytes || self.writer.runs() >= MAX_RUNS)
+    }
+}
+
 pub struct RunWriter<'a> {
     attachment: &'a Attachment,
     destination: Destination,
@@ -61,6 +69,8 @@ pub struct RunWriter<'a> {
     current: Option<Current>,
     bytes_this_turn: usize,
     tiles: Vec<Tile>,
+    /// The first page of each new layer. Their `uploaded` and `copies` are in the same order.
+    begun: Vec<PageNo>,
     /// The end of the last layer's upload, which goes on while the next is made.
     finishing: Option<AbortOnDropHandle<Result<Uploaded, UploadError>>>,
     uploaded: Vec<Result<Uploaded, UploadError>>,
@@ -79,6 +89,7 @@ impl<'a> RunWriter<'a> {
             current: None,
             bytes_this_turn: 0,
             tiles: Vec::new(),
+            begun: Vec::new(),
             finishing: None,
             uploaded: Vec::new(),
             waiting: Vec::new(),
@@ -101,15 +112,13 @@ impl<'a> RunWriter<'a> {
         if self.tiles.len() >= MAX_SMALL_LAYERS {
             self.layer_bytes = self.layer_bytes.max(self.attachment.context.config.layer_bytes);
         }
-        let is_full = |Current { writer, first_page, .. }: &Current| {
-            *first_page < page && (writer.bytes() >= self.layer_bytes || writer.runs() >= MAX_RUNS)
-        };
-        if self.current.as_ref().is_some_and(is_full) {
+        if self.current.as_ref().is_some_and(|it| it.is_full_before(page, self.layer_bytes)) {
             self.end_layer().await;
             // Layers may be so small that none has the bytes of a turn.
             self.attachment.context.give_way().await;
         }
         self.current.get_or_insert_with(|| {
+            self.begun.push(page);
             let Attachment { context, names, namespace, .. } = self.attachment;
             let (object, pinned) = (names.next(), self.destination == Destination::Pinned);
             let stage = || {
@@ -170,9 +179,43 @@ impl<'a> RunWriter<'a> {
         self.tiles.push(Tile { first_page, layer: layer.clone() });
     }
 
-    pub async fn finish(mut self, start: Lsn, end: Lsn) -> Written {
+    pub fn bytes_in_layer(&self) -> u64 {
+        self.current.as_ref().map_or(0, |current| current.writer.bytes())
+    }
+
+    /// Whether stopping before `page` would leave no small layer. A tenant that has chosen huge
+    /// layers does not get longer turns by that.
+    pub fn may_pause_at(&self, page: PageNo) -> bool {
+        let layer_bytes = self.layer_bytes.min(self.attachment.context.config.layer_bytes);
+        self.current.as_ref().is_none_or(|current| current.is_full_before(page, layer_bytes))
+    }
+
+    /// Ends the current layer, and waits for its upload. No buffer is left.
+    pub async fn upload_all(&mut self) {
         self.end_layer().await;
         self.finish_upload().await;
+    }
+
+    /// Ends all uploads, and returns the first page of the first new layer that is not in the store.
+    /// It may follow a call that was cancelled. Not for [`Destination::Pinned`].
+    pub fn stop(&mut self) -> Option<PageNo> {
+        self.finish_upload().now_or_never();
+        self.current = None;
+        let saved = self.uploaded.iter().take_while(|uploaded| uploaded.is_ok()).count();
+        self.begun.get(saved).copied()
+    }
+
+    /// After [`RunWriter::stop`], forgets the layers from `page` on, so that they can be written again.
+    pub fn rewind(&mut self, page: PageNo) {
+        let kept = self.begun.partition_point(|&first_page| first_page < page);
+        self.begun.truncate(kept);
+        self.uploaded.truncate(kept);
+        self.copies.truncate(kept);
+        self.tiles.retain(|tile| tile.first_page < page);
+    }
+
+    pub async fn finish(mut self, start: Lsn, end: Lsn) -> Written {
+        self.upload_all().await;
         let stratum = Stratum::new(start, end, self.tiles).expect("pages were reached in order");
         Written { stratum, uploaded: self.uploaded, waiting: self.waiting, copies: self.copies }
     }

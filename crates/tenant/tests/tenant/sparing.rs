@@ -241,7 +241,8 @@ fn an_image_job_waits_for_compaction_memory_and_gets_that_of_one_which_is_detach
         let holds = |it: &Checked| it.tenant.namespace().tenant.to_string() == name;
         let holder = tenants.remove(tenants.iter().position(holds).unwrap());
         server.host.detach(&holder.tenant.namespace().tenant, holder.tenant.generation()).await;
-        settle().await;
+        // Before the other job counts as stalled, which would also make room.
+        sleep(SECOND).await;
         assert_eq!(begun().len(), 3);
         drop(uploads);
         settle().await;

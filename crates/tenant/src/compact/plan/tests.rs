@@ -242,11 +242,58 @@ fn a_thorough_compaction_merges_small_deltas_last_and_only_under_an_image() {
 #[test]
 fn a_merge_beside_a_long_job_leaves_that_jobs_inputs_alone() {
     check(
-        |stack| plan_above(stack.strata.iter(), Lsn(7)),
+        |stack| plan_above(stack.strata.iter(), Lsn(7), u64::MAX),
         "[9] 5*6 5*5
          [9] 5*6 merge(5*6)
          [9] 5*6 [9] merge(5*6)",
     );
+}
+
+#[test]
+fn a_merge_beside_a_job_keeps_to_its_size_and_is_less_choosy_when_the_top_is_very_deep() {
+    check(
+        |stack| plan_above(stack.strata.iter(), Lsn(13), 100),
+        "[9] 5*12 20*6
+         [9] 5*12 merge(10*10)
+         [9] 5*12 merge(10*6) 10*6",
+    );
+}
+
+#[test]
+fn a_long_job_waits_for_the_cheap_merges_of_a_very_deep_top() {
+    let script = "image([40000] 20000 5*22)
+                  [40000] 20000 merge(5*23)
+                  image([4000] 2000 5*23)
+                  image([4000] 900*24)";
+    check(routine, script);
+    check(|stack| plan_thorough(stack.strata.iter(), Lsn(0), stack.tip(), 800), script);
+}
+
+#[test]
+fn no_merge_gives_one_page_more_history_than_an_upload_can_carry() {
+    let script = "[9000G] merge(5G*6)
+                  [9000G] 14G*23
+                  image([9000G] 14G*24)
+                  [9000G] 14G [9000G] 14G [9000G] 14G [9000G] 14G [9000G] 14G [9000G] 14G [9000G]";
+    let of_one_page = |stratum: &Stratum| {
+        let mask = PageMask(1 << 7);
+        let layer = Arc::new(Layer { mask, ..Layer::clone(&stratum.tiles()[0].layer) });
+        let tiles = vec![Tile { first_page: PageNo(0), layer }];
+        Stratum::new(stratum.start(), stratum.end(), tiles).unwrap()
+    };
+    let unmasked = |it: &Stratum| stratum(it.start(), it.end(), it.bytes());
+    let planner = |stack: &Stack| {
+        let strata = Vec::from_iter(stack.strata.iter().map(of_one_page));
+        Some(match plan(strata.iter(), stack.horizon, 800)? {
+            Plan::Merge(strata) => Plan::Merge(strata.iter().map(unmasked).collect()),
+            Plan::Image { base, deltas } => Plan::Image {
+                base: base.as_ref().map(unmasked),
+                deltas: deltas.iter().map(unmasked).collect(),
+            },
+            collect => collect,
+        })
+    };
+    check(planner, &script.replace('G', "000000000"));
 }
 
 /// Some stacks have many short intervals and some a few long ones, of like sizes or of wild ones.

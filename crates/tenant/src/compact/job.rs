@@ -1,0 +1,231 @@
+//! Carries out one plan, in as many [turns](super::turn) as it takes, and commits the result.
+//!
+//! Between turns a job holds no buffer, only the layers that it has uploaded. Those cover all the
+//! pages below some page, and the next turn opens the inputs at that page. So a turn that fails or is
+//! cut short loses two layers at most.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewell_cache::EXTENT_BYTES;
+use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
+use tidewell_remote::Edit;
+use tidewell_types::{Error, ErrorCode, PageNo};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::plan::Plan;
+use super::policy::Debt;
+use super::scan::WINDOWS_BYTES;
+use super::scheduler::JobPermit;
+use super::turn::{Turn, Unreadable};
+use super::{RETRY_AFTER, REVIEW_PERIOD, Requester, image, merge};
+use crate::state::attachment::Attachment;
+use crate::state::view::View;
+use crate::write::run_writer::{Destination, RunWriter, Written};
+
+/// What a large job holds: its windows, and extents on their way to the disk and the store.
+const JOB_MEMORY_BYTES: u64 = WINDOWS_BYTES + 8 * EXTENT_BYTES;
+/// A turn that makes no progress for this long has stalled. It is twice the store's deadline for a part.
+const STALL: Duration = Duration::from_secs(12);
+/// A layer that has ended this many turns, while the store gave other objects, counts as damaged.
+const MOST_REFUSALS: usize = 3;
+
+struct Job<'a> {
+    attachment: &'a Attachment,
+    requester: Requester,
+    plan: &'a Plan,
+    view: &'a View,
+    output: RunWriter<'a>,
+    /// The first page that its uploaded layers do not cover.
+    next_page: PageNo,
+    began: Instant,
+    /// When `next_page` last rose.
+    advanced_at: Instant,
+    /// The layer that was unavailable in each turn since then.
+    refused: Vec<ObjectName>,
+    /// How long a turn may seem to stall. Above [`STALL`], it needs the scheduler's one place for that.
+    patience: Duration,
+    has_just_stalled: bool,
+}
+
+pub async fn run(attachment: &Attachment, plan: &Plan, requester: Requester) -> Result<(), Error> {
+    // Not the whole view, which would keep memtables in memory for as long as the job runs.
+    let view = &View::of_saved(attachment.view.load().index.clone());
+    let (Some(first), Some(last)) = (plan.inputs().next(), plan.inputs().last()) else {
+        return commit(attachment, plan, None, false).await;
+    };
+    let (start, expected_bytes) = match plan {
+        Plan::Image { .. } => (last.end(), first.bytes()),
+        _ => (first.start(), plan.input_bytes()),
+    };
+    let is_past = is_under_an_image(view, plan);
+    let destination = if is_past { Destination::Store } else { Destination::DiskAndStore };
+    let mut job = Job {
+        attachment,
+        requester,
+        plan,
+        view,
+        output: RunWriter::new(attachment, destination, expected_bytes),
+        next_page: PageNo(0),
+        began: Instant::now(),
+        advanced_at: Instant::now(),
+        refused: Vec::new(),
+        patience: STALL,
+        has_just_stalled: false,
+    };
+    let Err(Unreadable { object, error }) = job.write().await else {
+        let written = job.output.finish(start, last.end()).await;
+        return commit(attachment, plan, Some(written), is_past).await;
+    };
+    // No commit will say that there may be orphans.
+    attachment.wake.sweeper.notify_one();
+    let is_refused = error.unreadable().is_none() && requester == Requester::Server;
+    let error = attachment.explain(view, error).await;
+    if is_refused || error.code == ErrorCode::Corrupt {
+        record_damage(attachment, plan, &object);
+    }
+    Err(error)
+}
+
+impl<'a> Job<'a> {
+    /// Returns when all the output has been uploaded.
+    async fn write(&mut self) -> Result<(), Unreadable> {
+        loop {
+            let outcome = self.take_turn().await;
+            let reached = match (self.output.stop(), &outcome) {
+                (Some(unsaved), _) => unsaved,
+                (None, Some(Ok(None))) => return Ok(()),
+                (None, Some(Ok(Some(next)))) => *next,
+                (None, _) => self.next_page,
+            };
+            self.output.rewind(reached);
+            if reached > self.next_page {
+                (self.next_page, self.advanced_at) = (reached, Instant::now());
+                self.refused.clear();
+            }
+            self.has_just_stalled = outcome.is_none();
+            let pause = match outcome {
+                Some(Ok(next)) if next == Some(reached) => {
+                    tracing::debug!(page = %reached, "a compaction gives way to another");
+                    continue;
+                }
+                // The store has lost the parts of a layer.
+                Some(Ok(_)) => RETRY_AFTER,
+                Some(Err(failure)) => self.pause_after(failure)?,
+                None => {
+                    let tenant = &self.attachment.namespace.tenant;
+                    tracing::warn!(%tenant, "a compaction has stalled, and gives way to others");
+                    STALL
+                }
+            };
+            sleep(pause.mul_f64(1.0 + self.attachment.context.jitter())).await;
+        }
+    }
+
+    /// Gives the page at which the turn stopped, if that is not the end. `None` if it stalled.
+    async fn take_turn(&mut self) -> Option<Result<Option<PageNo>, Unreadable>> {
+        let mut permit = self.admit().await;
+        // A slow link looks like a stall, so the patience must grow for the job to end at all.
+        let is_patient = self.patience > STALL && permit.take_place_for_slow_job();
+        let patience = if is_patient { self.patience } else { STALL };
+        let turn = &Turn::begin(self.attachment, self.requester, permit);
+        let (output, from) = (&mut self.output, self.next_page);
+        let work = async {
+            let next = match self.plan {
+                Plan::Image { base, deltas } => {
+                    image::write_images(turn, output, base.as_ref(), deltas, from).await?
+                }
+                plan => {
+                    let deltas = Vec::from_iter(plan.inputs());
+                    merge::write_merged(turn, output, self.view, &deltas, from).await?
+                }
+            };
+            output.upload_all().await;
+            Ok(next)
+        };
+        tokio::select! {
+            biased;
+            outcome = work => Some(outcome),
+            () = turn.stalled(patience) => {
+                self.patience = self.patience.max(2 * patience);
+                None
+            }
+        }
+    }
+
+    /// Waits for its turn, and moves up in the queue as its tenant's debt grows.
+    async fn admit(&self) -> JobPermit<'a> {
+        let (bytes, due_at) = (JOB_MEMORY_BYTES.min(3 * self.plan.input_bytes()), Instant::now());
+        loop {
+            let debt = match self.has_just_stalled {
+                true => Debt::default(),
+                false => self.requester.urgency(self.attachment),
+            };
+            let turn = self.attachment.context.compactions.admit(bytes, due_at, debt);
+            if let Ok(permit) = timeout(REVIEW_PERIOD, turn).await {
+                return permit;
+            }
+        }
+    }
+
+    /// How long to wait before the next turn, unless the job gives up. Giving up loses all its work,
+    /// so it first waits for as long as that work has taken.
+    fn pause_after(&mut self, failure: Unreadable) -> Result<Duration, Unreadable> {
+        self.refused.push(failure.object.clone());
+        let refusals = self.refused.iter().filter(|&object| *object == failure.object).count();
+        let is_hopeless = (refusals >= MOST_REFUSALS || self.requester == Requester::Operator)
+            && self.advanced_at.elapsed() >= self.advanced_at - self.began;
+        match is_hopeless || failure.error.unreadable().is_some() {
+            true => Err(failure),
+            false => Ok(RETRY_AFTER * (1 << (refusals - 1).min(4))),
+        }
+    }
+}
+
+async fn commit(
+    attachment: &Attachment,
+    plan: &Plan,
+    written: Option<Written>,
+    is_past: bool,
+) -> Result<(), Error> {
+    let context = &attachment.context;
+    let (mut edit, mut to_cool, mut new_copies) = (Edit::default(), Vec::new(), Vec::new());
+    if let Plan::Collect(strata) | Plan::Merge(strata) = plan {
+        edit.remove = strata.clone();
+    }
+    if let Some(Written { stratum, uploaded, copies, .. }) = written {
+        let uploaded: Vec<_> =
+            uploaded.into_iter().collect::<Result<_, _>>().map_err(Error::unavailable)?;
+        let new_bytes = uploaded.iter().map(|uploaded| uploaded.layer().bytes).sum();
+        context.metrics.compacted_bytes.inc_by(new_bytes);
+        if !is_past && stratum.kind() == StratumKind::Image {
+            to_cool = covered_layers(plan, &stratum);
+        }
+        (edit.add, edit.uploaded, new_copies) = (vec![stratum], uploaded, copies);
+    }
+    attachment.commit(edit).await?;
+    attachment.keep_copies(new_copies);
+    context.metrics.compactions.inc();
+    to_cool.iter().for_each(|layer| context.cache.demote(layer));
+    Ok(())
+}
+
+fn record_damage(attachment: &Attachment, plan: &Plan, object: &ObjectName) {
+    let has_it = |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == *object);
+    if let Some(stratum) = plan.inputs().find(has_it) {
+        attachment.damage.note(stratum, attachment.context.jitter());
+    }
+}
+
+/// Whether only reads of the past will need what `plan` makes.
+fn is_under_an_image(view: &View, plan: &Plan) -> bool {
+    let end = plan.inputs().map(Stratum::end).max();
+    let mut above = view.index.map().iter().rev().take_while(|stratum| Some(stratum.end()) >= end);
+    above.any(|stratum| stratum.kind() == StratumKind::Image)
+}
+
+/// The inputs of `images` that it does not share, and that reads at the tip no longer need.
+fn covered_layers(plan: &Plan, images: &Stratum) -> Vec<Arc<Layer>> {
+    let is_covered = |tile: &&Tile| images.layer_for(tile.first_page) != &tile.layer;
+    plan.inputs().flat_map(Stratum::tiles).filter(is_covered).map(|it| it.layer.clone()).collect()
+}

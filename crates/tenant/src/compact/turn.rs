@@ -1,0 +1,128 @@
+//! One turn of a job: the time for which it holds its share of the memory for compaction.
+//!
+//! A turn ends between two layers of the output when another job should go first. It is cut short if
+//! it stalls while another job waits. So no job, however long or stuck, keeps another from running.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use tidewell_cache::Error;
+use tidewell_layer::{Layer, ObjectName};
+use tidewell_types::Malformed;
+use tokio::time::{Instant, sleep};
+
+use super::duty_cycle::DutyCycle;
+use super::policy::Debt;
+use super::scheduler::JobPermit;
+use super::{REVIEW_PERIOD, Requester, debt};
+use crate::state::attachment::Attachment;
+
+/// The end of a turn wastes what had been read ahead, so a turn lasts at least this long.
+pub const SHORTEST_TURN: Duration = Duration::from_secs(2);
+/// A turn ends when one load has failed this often.
+const MOST_FAILURES: u32 = 4;
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+/// An input that could not be read.
+#[derive(Debug)]
+pub struct Unreadable {
+    pub object: ObjectName,
+    pub error: Error,
+}
+
+impl Unreadable {
+    pub fn corrupt(layer: &Layer, why: Malformed) -> Unreadable {
+        let object = layer.object.clone();
+        Unreadable { error: Error::Corrupt(object.clone(), why), object }
+    }
+}
+
+pub struct Turn<'a> {
+    pub attachment: &'a Attachment,
+    requester: Requester,
+    permit: JobPermit<'a>,
+    duty_cycle: DutyCycle<'a>,
+    began: Instant,
+    /// Since [`Turn::stalled`] last looked.
+    has_advanced: AtomicBool,
+}
+
+impl<'a> Turn<'a> {
+    pub fn begin(attachment: &'a Attachment, requester: Requester, permit: JobPermit<'a>) -> Self {
+        let (duty_cycle, began) = (DutyCycle::begin(attachment), Instant::now());
+        Turn { attachment, requester, permit, duty_cycle, began, has_advanced: false.into() }
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.permit.bytes()
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// Whether it should end as soon as it can.
+    pub fn is_over(&self) -> bool {
+        let scheduler = &self.attachment.context.compactions;
+        self.elapsed() >= SHORTEST_TURN
+            && scheduler.has_waiter_before(self.requester.urgency(self.attachment))
+    }
+
+    /// Whether the work that is optional would now delay somebody.
+    pub fn is_in_a_hurry(&self) -> bool {
+        debt(self.attachment) >= Debt::URGENT || self.is_over()
+    }
+
+    /// Rests before the next read, unless somebody is waiting for the job or for its memory.
+    pub async fn pace(&self) {
+        if self.requester == Requester::Server && !self.is_over() {
+            self.duty_cycle.rest().await;
+        }
+    }
+
+    pub fn note_progress(&self) {
+        self.has_advanced.store(true, Relaxed);
+    }
+
+    /// Resolves once it has made no progress for as long as `patience` while another job waits. An
+    /// outage does not count, since the other job would fare no better.
+    pub async fn stalled(&self, patience: Duration) {
+        let (context, mut advanced_at) = (&self.attachment.context, Instant::now());
+        while advanced_at.elapsed() < patience || context.compactions.waiting_jobs() == 0 {
+            sleep(REVIEW_PERIOD).await;
+            if self.has_advanced.swap(false, Relaxed) || context.store.seems_down() {
+                advanced_at = Instant::now();
+            }
+        }
+    }
+
+    /// Repeats `load` while `layer` is unavailable. A failure counts only if the tenant's index can be
+    /// read just after it, so an outage is waited out here, however long. An operator is not kept
+    /// waiting like that.
+    pub async fn load<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        layer: &Layer,
+        mut load: impl FnMut() -> F,
+    ) -> Result<T, Unreadable> {
+        let (mut failures, mut pause) = (0, FIRST_PAUSE);
+        loop {
+            let error = match load().await {
+                Ok(loaded) => return Ok(loaded),
+                Err(error) => error,
+            };
+            let may_pass = error.unreadable().is_none();
+            if may_pass {
+                let probe = || Box::pin(self.attachment.check_owner());
+                failures +=
+                    u32::from(self.requester == Requester::Operator || probe().await.is_ok());
+            }
+            if !may_pass || failures == MOST_FAILURES {
+                return Err(Unreadable { object: layer.object.clone(), error });
+            }
+            tracing::debug!(%error, "a compaction waits for the store");
+            sleep(pause.mul_f64(0.5 + self.attachment.context.jitter() / 2.0)).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+}

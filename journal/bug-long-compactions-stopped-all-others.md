@@ -1,0 +1,32 @@
+# Two long compactions stopped every other tenant's
+
+## How it showed
+
+On a server of 2,000 MB, two tenants' image jobs were held at their uploads. A third tenant got no compaction at all, and its 61st append
+was refused. Jobs that take hours did the same, and while the budgets were cut one job was enough.
+
+## The cause
+
+A job kept up to half of the memory for compaction until it ended.
+
+## The fix
+
+A job now holds memory in *turns*. Its output is sorted by page, so the layers that it has uploaded are a checkpoint: the next turn opens
+the inputs at the first page that they do not cover. Between turns the job holds no buffer.
+
+- After 2 s, a turn ends with its current layer if a waiting job ranks before it. All tenants with 24 deltas or more rank equally.
+- A turn that has made no progress for 12 s is cut short if any job waits, and loses two layers at most. The job then queues last.
+- A very slow link looks the same, so each stall doubles that job's patience. Only one job at a time may use more than 12 s of it.
+
+A reserved place for short merges was rejected. It would take more memory, a short merge can be stuck too, and merges of a bounded size
+cannot bound depth. With turns, no more jobs hold memory at once than before, except one beside the patient job while the budgets are cut.
+
+## The test
+
+`other_tenants_long_jobs_do_not_stop…` and `other_tenants_stuck_jobs_do_not_stop…` (`tenant`). `jobs_are_exact_wherever_their_turns_end` and
+`jobs_on_a_store_so_slow…` guard the new mechanism. The simulation has stuck uploads, and servers with room for two jobs.
+
+## What it cost
+
+While jobs compete, each turn reads its tables and up to 24 MB of readahead again, and does not overlap its last upload with other work.
+Long jobs that compete all end later than the first of them used to. A turn that is cut short leaves orphans for the sweep.
