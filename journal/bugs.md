@@ -124,6 +124,9 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 ### Memory
 
 - [Log still counted as undurable after it had been reported durable](bug-durable-log-counted-as-undurable.md)
+- [One valid append took a server past its memory](bug-one-append-passed-the-memory-budget.md)
+- [Large appends took undurable log past its limit](bug-large-appends-passed-the-undurable-limit.md)
+- [The cuts of many tenants took a server past its memory](bug-cuts-passed-the-memory-budget.md)
 - [A wrong page in the cache became a durable image](bug-a-wrong-cached-page-became-durable.md)
 - [A packed page showed a state from the middle of an entry](bug-packed-page-showed-the-middle-of-an-entry.md)
 - [Cold reads of long chains took a server past its memory budget](bug-cold-reads-passed-the-memory-budget.md)

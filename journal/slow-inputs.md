@@ -180,5 +180,5 @@ seeds passed, of which 153 had such entries.
   With long chains above such a history, `6394a6c` was over the limit in 1 of 17 runs, with 53 ms.
 - The search has one attacker, which sends one large request at a time to an otherwise idle server. Its store has no
   delay. Its longest history has about 131,000 layers, and it does not fill the server's memory or its disk.
-- An append of the smallest records takes several times its size in memory while it is inserted. The log's budget
-  counts its memtable, but not its parsed batches, which are about 27 bytes for each record.
+- An append of the smallest records takes about three times its size as a memtable. That is
+  [admitted first](bug-one-append-passed-the-memory-budget.md).

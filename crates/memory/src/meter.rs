@@ -26,6 +26,13 @@ impl Meter {
         charge.add(bytes);
         charge
     }
+
+    /// Starts a charge, unless that would take the sum past `limit_bytes`.
+    pub fn try_charge(&self, bytes: u64, limit_bytes: u64) -> Option<Charge> {
+        let add = |sum: u64| Some(sum + bytes).filter(|&sum| sum <= limit_bytes);
+        self.0.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).ok()?;
+        Some(Charge { meter: self.clone(), bytes })
+    }
 }
 
 impl Charge {
@@ -34,10 +41,28 @@ impl Charge {
         self.bytes
     }
 
+    /// What it counts against.
+    pub fn meter(&self) -> &Meter {
+        &self.meter
+    }
+
     /// Makes it larger.
     pub fn add(&mut self, bytes: u64) {
         self.bytes += bytes;
         self.meter.0.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    /// Makes it smaller by `bytes`, or else empty.
+    pub fn release(&mut self, bytes: u64) {
+        let bytes = bytes.min(self.bytes);
+        self.bytes -= bytes;
+        self.meter.0.fetch_sub(bytes, Ordering::Relaxed);
+    }
+
+    /// Takes over another charge on the same meter, whose sum does not change even for a moment.
+    pub fn absorb(&mut self, mut other: Charge) {
+        debug_assert!(Arc::ptr_eq(&self.meter.0, &other.meter.0));
+        self.bytes += std::mem::take(&mut other.bytes);
     }
 }
 

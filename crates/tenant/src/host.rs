@@ -8,6 +8,7 @@ mod ownership;
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
@@ -491,8 +492,10 @@ impl Host {
             if self.context.layer_memory.bytes() > memory_target {
                 self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
             }
-            if self.context.undurable.bytes() > config.open_log_target() {
-                self.freeze_largest(config.open_log_target(), |open| open.undurable[0].bytes());
+            let wanted_bytes = self.context.wanted_open_log_bytes.swap(u64::MAX, Ordering::Relaxed);
+            let log_target = config.open_log_target().min(wanted_bytes);
+            if self.context.undurable.bytes() > log_target {
+                self.freeze_largest(log_target, |open| open.undurable[0].bytes());
             }
             let seen = Some((self.context.log_memory_bytes(), disk_wait));
             if fit.is_shrinking {

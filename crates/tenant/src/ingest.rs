@@ -4,23 +4,28 @@
 //! between them. Readers see none of its records until the ingested position rises after the last.
 //! An append of one batch takes effect in one step. A longer one is inserted by a task of its own,
 //! which finishes even if the caller stops waiting.
+//!
+//! A longer append is parsed twice, and only one batch is kept at a time. The first pass checks the
+//! records and works out what they will take, which is [admitted](crate::write::admission) before the
+//! second pass inserts them.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_memory::PROCESS_MEMORY;
-use tidewell_types::{
-    Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, Redo, ThrottleCause,
-};
+use bytes::Bytes;
+use tidewell_memory::{Charge, PROCESS_MEMORY};
+use tidewell_types::{Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, ThrottleCause};
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
 
-use crate::memtable::{Memtable, ParsedBatch};
+use crate::memtable::{Memtable, PageCounter, ParsedBatch, most_bytes_for_record};
+use crate::shared::context::Context;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::{Attachment, Progress};
 use crate::state::log::{ActiveMemtable, Log};
+use crate::write::admission::{Admission, Need, try_admit};
 use crate::write::backpressure::{Decision, WritePressure, decide};
 use crate::write::flush;
 use crate::write::inline_image;
@@ -43,19 +48,22 @@ pub async fn append(
     after: Lsn,
     digest: Option<Digest>,
     end_digest: Option<Digest>,
-    entries: &[u8],
+    entries: Bytes,
     wait: Duration,
 ) -> Result<Progress, Error> {
     let progress @ Progress { ingested, .. } = attachment.progress();
     let previous = Mark { lsn: after, digest: digest.unwrap_or(ingested.digest) };
-    // This comes before the parsing, so that an append which waits has no second copy in memory.
+    let log_bytes = entries.len() as u64;
+    let mut wait = wait;
+    // This comes before the parsing, so that a writer which is held and retries costs little.
     if previous == ingested && !entries.is_empty() {
-        let decision = decide(&WritePressure::on(attachment), entries.len() as u64);
+        let decision = decide(&WritePressure::on(attachment), log_bytes);
         if decision != Decision::Admit {
-            Box::pin(throttle(attachment, decision, entries.len() as u64, wait)).await?;
+            wait -= Box::pin(throttle(attachment, decision, log_bytes, wait)).await?.min(wait);
         }
     }
-    let (reached, batches) = parse(&*attachment.context.redo, previous, entries).await?;
+    let Survey { reached, need, pages, mut only_batch } =
+        survey(&attachment.context, previous, &entries).await?;
     if end_digest.is_some_and(|expected| expected != reached.digest) {
         return Err(Error::unavailable(
             "the entries do not lead to the digest that came with them",
@@ -66,29 +74,47 @@ pub async fn append(
         return Err(Error::invalid(message));
     }
     check_continues(attachment, previous, ingested)?;
-    if batches.is_empty() {
+    if entries.is_empty() {
         return Ok(progress);
     }
+    // A large append has been parsed for so long that back-pressure has to be asked again.
+    let admission = match (!need.is_large).then(|| try_admit(attachment, need)) {
+        Some(Ok(admission)) => admission,
+        _ => {
+            only_batch = None;
+            Box::pin(wait_for_admission(attachment, previous, need, wait)).await?
+        }
+    };
+    let Admission { undurable, mut memory, loan } = admission;
 
     // The runtime's own budget must not turn an append that can be answered at once into a task.
     let turn = unconstrained(attachment.appending.clone().lock_owned()).await;
-    let log_bytes = entries.len();
-    if let [batch] = &batches[..] {
+    if let Some(batch) = only_batch {
         let open = attachment.log.lock().open.as_ref().map(|open| open.layer.clone());
         if let Some(layer) = open {
             layer.reserve_pages(batch.len()).await;
         }
-        let layer = begin_insert(attachment, previous)?;
-        inline_image::cut_within_one_slice(attachment, &layer, layer.insert(batch));
-        return Ok(finish_insert(attachment, reached, log_bytes));
+        let layer = begin_insert(attachment, previous, false)?;
+        let long_chains = layer.insert(&batch);
+        drop(memory);
+        inline_image::cut_within_one_slice(attachment, &layer, long_chains);
+        return Ok(finish_insert(attachment, reached, undurable));
     }
-    let (layer, attachment) = (begin_insert(attachment, previous)?, attachment.clone());
+    let layer = begin_insert(attachment, previous, loan.is_some())?;
+    let attachment = attachment.clone();
     let insertion = tokio::spawn(async move {
         let _turn = turn;
-        let long_chains = insert_in_slices(&attachment, &layer, batches).await?;
+        let scanner = LogScanner::new(previous, &entries);
+        let long_chains =
+            insert_in_slices(&attachment, &layer, scanner, pages, &mut memory).await?;
+        drop((entries, memory));
         inline_image::cut_in_slices(&attachment, &layer, long_chains).await;
         attachment.check_live()?;
-        Ok(finish_insert(&attachment, reached, log_bytes))
+        let progress = finish_insert(&attachment, reached, undurable);
+        if let Some(loan) = loan {
+            drop(attachment.spawn(|attachment| loan.repay(attachment, reached.lsn)));
+        }
+        Ok(progress)
     });
     match insertion.await {
         Ok(progress) => progress,
@@ -97,75 +123,133 @@ pub async fn append(
     }
 }
 
-/// Checks every record, and returns the mark that the entries reach with their records in batches.
-async fn parse(
-    redo: &dyn Redo,
-    previous: Mark,
-    entries: &[u8],
-) -> Result<(Mark, Vec<ParsedBatch>), Error> {
-    let (mut scanner, mut batches) = (LogScanner::new(previous, entries), Vec::new());
-    let mut expected_bytes = BATCH_BYTES;
-    loop {
-        PROCESS_MEMORY.wait_for_room().await;
-        let bytes_before = scanner.bytes_left();
-        let mut batch = ParsedBatch::for_log(expected_bytes.min(bytes_before));
-        while batch.len() < BATCH_RECORDS
-            && bytes_before - scanner.bytes_left() < BATCH_BYTES
-            && let Some(LogRecord { lsn, page, record }) = scanner.try_next()?
-        {
-            let invalid =
-                |why| Error::invalid(format!("the change to page {page} at {lsn}: {why}"));
-            redo.check(record).map_err(invalid)?;
-            batch.push(page, lsn, record, redo.is_base(record));
-        }
-        expected_bytes = bytes_before - scanner.bytes_left();
-        batches.extend((!batch.is_empty()).then_some(batch));
-        if scanner.bytes_left() == 0 {
-            // This fails if the last entry has fewer changes than it announced.
-            scanner.try_next()?;
-            return Ok((scanner.mark(), batches));
-        }
-        yield_now().await;
-    }
+/// What the first pass over an append finds.
+struct Survey {
+    reached: Mark,
+    need: Need,
+    /// About how many pages a large append changes.
+    pages: usize,
+    /// The records of an append that is not large.
+    only_batch: Option<ParsedBatch>,
 }
 
-/// Returns the layer that the records go to, which stays open until [`finish_insert`].
-fn begin_insert(attachment: &Attachment, previous: Mark) -> Result<Arc<Memtable>, Error> {
+/// Checks every record.
+async fn survey(context: &Context, previous: Mark, entries: &[u8]) -> Result<Survey, Error> {
+    let (redo, mut scanner) = (&*context.redo, LogScanner::new(previous, entries));
+    let (log_bytes, mut records, mut memory_bytes) = (entries.len() as u64, 0, 0);
+    let mut check = |LogRecord { lsn, page, record }: LogRecord| {
+        (records, memory_bytes) = (records + 1, memory_bytes + most_bytes_for_record(record.len()));
+        let invalid = |why| Error::invalid(format!("the change to page {page} at {lsn}: {why}"));
+        redo.check(record).map_err(invalid)
+    };
+    PROCESS_MEMORY.wait_for_room().await;
+    let mut counter = None;
+    let mut start_counter = || PageCounter::for_log(entries.len(), context.config.seed);
+    // A batch takes the record that fills it, and the longest record is shorter than this.
+    if entries.len() < BATCH_BYTES + usize::from(u16::MAX) {
+        let mut batch = ParsedBatch::for_log(entries.len());
+        scan_batch(&mut scanner, |it| {
+            check(it).map(|()| batch.push(it.page, it.lsn, it.record, redo.is_base(it.record)))
+        })?;
+        if scanner.bytes_left() == 0 {
+            let need = Need { log_bytes, memory_bytes, is_large: false };
+            return Ok(Survey { reached: scanner.mark(), need, pages: 0, only_batch: Some(batch) });
+        }
+        batch.iter().for_each(|it| counter.get_or_insert_with(&mut start_counter).add(it.page));
+    }
+    let mut counter = counter.unwrap_or_else(start_counter);
+    while scanner.bytes_left() > 0 {
+        yield_now().await;
+        scan_batch(&mut scanner, |it| check(it).map(|()| counter.add(it.page)))?;
+    }
+    // The entries are kept until they are inserted, even if their caller has gone.
+    let need = Need { log_bytes, memory_bytes: memory_bytes + log_bytes, is_large: true };
+    let pages = counter.pages().min(records);
+    Ok(Survey { reached: scanner.mark(), need, pages, only_batch: None })
+}
+
+/// Shows `visit` the records of the next batch.
+fn scan_batch<'a>(
+    scanner: &mut LogScanner<'a>,
+    mut visit: impl FnMut(LogRecord<'a>) -> Result<(), Error>,
+) -> Result<(), Error> {
+    let (bytes_before, mut records) = (scanner.bytes_left(), 0);
+    while records < BATCH_RECORDS
+        && bytes_before - scanner.bytes_left() < BATCH_BYTES
+        && let Some(record) = scanner.try_next()?
+    {
+        visit(record)?;
+        records += 1;
+    }
+    if scanner.bytes_left() == 0 {
+        // This fails if the last entry has fewer changes than it announced.
+        scanner.try_next()?;
+    }
+    Ok(())
+}
+
+/// Returns the layer that the records go to, which stays open until [`finish_insert`]. An append
+/// whose memory `is_lent` has a layer to itself.
+fn begin_insert(
+    attachment: &Arc<Attachment>,
+    previous: Mark,
+    is_lent: bool,
+) -> Result<Arc<Memtable>, Error> {
     let mut log = attachment.log.lock();
     check_continues(attachment, previous, log.ingested)?;
+    if is_lent {
+        flush::freeze(attachment, &mut log);
+        (log.is_freeze_due, log.flushed_for_memory_at) = (true, Some(Instant::now()));
+    }
     log.is_inserting = true;
-    Ok(open_stretch(attachment, &mut log).layer.clone())
+    Ok(open_stretch(attachment, &mut log, is_lent).layer.clone())
 }
 
-/// Returns where chains have grown long. It stops half way only if the attachment has ended, after
-/// which nothing reads or flushes the layer.
+/// Inserts records that change about so many `pages`, and releases what is `reserved` for them as the
+/// layer takes it. Returns where chains have grown long. It stops half way only if the attachment
+/// has ended, after which nothing reads or flushes the layer.
 async fn insert_in_slices(
     attachment: &Attachment,
     layer: &Memtable,
-    batches: Vec<ParsedBatch>,
+    mut scanner: LogScanner<'_>,
+    pages: usize,
+    reserved: &mut Charge,
 ) -> Result<Vec<(PageNo, Lsn)>, Error> {
-    let mut long_chains = Vec::new();
-    for batch in batches {
+    let (redo, mut layer_bytes) = (&*attachment.context.redo, layer.memory_bytes());
+    if pages as u64 > layer.page_count() {
+        layer.reserve_pages(pages + BATCH_RECORDS).await;
+    }
+    let (mut batch, mut long_chains) = (ParsedBatch::default(), Vec::new());
+    while scanner.bytes_left() > 0 {
         PROCESS_MEMORY.wait_for_room().await;
         attachment.check_live()?;
+        batch.clear();
+        let push = |LogRecord { lsn, page, record }| {
+            batch.push(page, lsn, record, redo.is_base(record));
+            Ok(())
+        };
+        scan_batch(&mut scanner, push).expect("the first pass has read the same bytes");
         layer.reserve_pages(batch.len()).await;
         long_chains.extend(layer.insert(&batch));
+        let bytes_before = std::mem::replace(&mut layer_bytes, layer.memory_bytes());
+        reserved.release(layer_bytes - bytes_before);
         yield_now().await;
     }
     Ok(long_chains)
 }
 
-/// Shows readers the records that have been inserted, which took `log_bytes` of log.
-fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, log_bytes: usize) -> Progress {
-    let mut log = attachment.log.lock();
+/// Shows readers the records that have been inserted, whose log is charged as `undurable`.
+fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, undurable: Charge) -> Progress {
+    let (mut log, log_bytes) = (attachment.log.lock(), undurable.bytes());
     let stretch = log.open.as_mut().expect("a layer is not frozen during an insertion");
-    stretch.undurable.iter_mut().for_each(|charge| charge.add(log_bytes as u64));
+    stretch.undurable[0].absorb(undurable);
+    stretch.undurable[1].add(log_bytes);
     let is_full = stretch.undurable[0].bytes() >= flush_bytes(attachment);
     (log.ingested, log.is_inserting) = (reached, false);
     log.marks.push_back(reached);
     attachment.publish_ingested(reached);
-    attachment.context.metrics.ingested_bytes.inc_by(log_bytes as u64);
-    attachment.traffic.record_log(log_bytes);
+    attachment.context.metrics.ingested_bytes.inc_by(log_bytes);
+    attachment.traffic.record_log(log_bytes as usize);
     attachment.context.memory_wanted.notify_one();
     if is_full || log.is_freeze_due {
         flush::freeze(attachment, &mut log);
@@ -181,13 +265,19 @@ fn check_continues(attachment: &Attachment, previous: Mark, ingested: Mark) -> R
     Ok(())
 }
 
-fn open_stretch<'a>(attachment: &Attachment, log: &'a mut Log) -> &'a mut ActiveMemtable {
+fn open_stretch<'a>(
+    attachment: &Attachment,
+    log: &'a mut Log,
+    is_lent: bool,
+) -> &'a mut ActiveMemtable {
     let Log { open, carry_over, ingested, .. } = log;
     open.get_or_insert_with(|| {
         let context = &attachment.context;
         let (carry_over, chunks) = (std::mem::take(carry_over), context.cache.chunks());
-        let layer =
-            Arc::new(Memtable::new(ingested.lsn, carry_over, chunks, &context.layer_memory));
+        let meter = if is_lent { &context.overdraft.memory } else { &context.layer_memory };
+        let mut layer = Memtable::new(ingested.lsn, carry_over, chunks, meter);
+        layer.is_lent = is_lent;
+        let layer = Arc::new(layer);
         attachment.view.rcu(|view| view.with_open(layer.clone()));
         attachment.wake.flush_timer.notify_one();
         ActiveMemtable {
@@ -203,25 +293,18 @@ fn flush_bytes(attachment: &Attachment) -> u64 {
     attachment.layer_bytes().min(config.open_memory_target().min(config.open_log_target()) / 2)
 }
 
-/// Carries out `decision`, and asks again for as long as that is to hold the append. An append is
-/// refused only if it is still held after `wait`.
+/// Carries out `decision`, asks again for as long as that is to hold the append, and returns how long
+/// it has waited. An append is refused only if it is still held after `wait`.
 async fn throttle(
     attachment: &Arc<Attachment>,
     mut decision: Decision,
     append_bytes: u64,
     wait: Duration,
-) -> Result<(), Error> {
-    let (metrics, began) = (&attachment.context.metrics, Instant::now());
-    decision.cause().inspect(|&cause| _ = metrics.throttled_appends[cause as usize].inc());
-    metrics.held_appends.inc_by(matches!(decision, Decision::Hold(_)).into());
+) -> Result<Duration, Error> {
+    let began = Instant::now();
+    count_throttled(&attachment.context, decision);
     while let Decision::Hold(cause) = decision {
-        attachment.check_live()?;
-        flush_if_nothing_else_would(attachment, cause);
-        if began.elapsed() >= wait {
-            return Err(Error::overloaded(format!("the tenant is held back because {cause}")));
-        }
-        let pause = (began.elapsed() / 8).clamp(*HELD_POLL.start(), *HELD_POLL.end());
-        sleep_until((Instant::now() + pause).min(began + wait)).await;
+        hold(attachment, cause, began, wait).await?;
         decision = decide(&WritePressure::on(attachment), append_bytes);
     }
     if let Decision::Delay(delay, _) = decision
@@ -229,6 +312,53 @@ async fn throttle(
     {
         sleep_until(began + delay.min(wait)).await;
     }
+    Ok(began.elapsed())
+}
+
+/// Holds an append until it is admitted, or until another copy of it has been, or for `wait`.
+async fn wait_for_admission(
+    attachment: &Arc<Attachment>,
+    previous: Mark,
+    need: Need,
+    wait: Duration,
+) -> Result<Admission, Error> {
+    let (began, mut is_counted) = (Instant::now(), false);
+    loop {
+        check_continues(attachment, previous, attachment.progress().ingested)
+            .inspect_err(|_| attachment.context.overdraft.withdraw(&attachment.namespace.tenant))?;
+        let cause = match decide(&WritePressure::on(attachment), need.log_bytes) {
+            Decision::Hold(cause) => cause,
+            _ => match try_admit(attachment, need) {
+                Ok(admission) => return Ok(admission),
+                Err(cause) => cause,
+            },
+        };
+        if !std::mem::replace(&mut is_counted, true) {
+            count_throttled(&attachment.context, Decision::Hold(cause));
+        }
+        hold(attachment, cause, began, wait).await?;
+    }
+}
+
+fn count_throttled(Context { metrics, .. }: &Context, decision: Decision) {
+    decision.cause().inspect(|&cause| _ = metrics.throttled_appends[cause as usize].inc());
+    metrics.held_appends.inc_by(matches!(decision, Decision::Hold(_)).into());
+}
+
+/// Pauses an append that has been held since `began`, or refuses it if that has lasted for `wait`.
+async fn hold(
+    attachment: &Arc<Attachment>,
+    cause: ThrottleCause,
+    began: Instant,
+    wait: Duration,
+) -> Result<(), Error> {
+    attachment.check_live()?;
+    flush_if_nothing_else_would(attachment, cause);
+    if began.elapsed() >= wait {
+        return Err(Error::overloaded(format!("the tenant is held back because {cause}")));
+    }
+    let pause = (began.elapsed() / 8).clamp(*HELD_POLL.start(), *HELD_POLL.end());
+    sleep_until((Instant::now() + pause).min(began + wait)).await;
     Ok(())
 }
 

@@ -4,6 +4,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use smallvec::SmallVec;
 use tidewell_cache::LayerCache;
@@ -384,6 +385,7 @@ impl Tenant {
         entries: &[u8],
         wait: Duration,
     ) -> Result<Progress, Error> {
+        let entries = Bytes::copy_from_slice(entries);
         self.append_up_to(Lsn(u64::MAX), after, digest, None, entries, wait).await
     }
 
@@ -395,7 +397,7 @@ impl Tenant {
         after: Lsn,
         digest: Option<Digest>,
         end_digest: Option<Digest>,
-        entries: &[u8],
+        entries: Bytes,
         wait: Duration,
     ) -> Result<Progress, Error> {
         ingest::append(&self.0, highest, after, digest, end_digest, entries, wait).await

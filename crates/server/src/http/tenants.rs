@@ -169,7 +169,7 @@ pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body
     asked
         .run(async |tenant, wait| {
             tenant
-                .append_up_to(highest, prev_lsn, prev_digest, end_digest, &encoded, wait)
+                .append_up_to(highest, prev_lsn, prev_digest, end_digest, encoded.into(), wait)
                 .await
                 .map(Some)
         })

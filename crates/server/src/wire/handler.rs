@@ -122,7 +122,7 @@ pub async fn answer_log_request(
         Operation::Read { .. } => unreachable!("the connection queues reads by themselves"),
         Operation::Append { previous, end_digest, entries } => {
             let digest = Some(previous.digest);
-            tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, &entries, wait).await
+            tenant.append_up_to(highest_lsn, previous.lsn, digest, end_digest, entries, wait).await
         }
         Operation::Flush { through } => Box::pin(tenant.flush(Some(through), wait)).await,
         Operation::Watch { durable_above } => {

@@ -8,8 +8,10 @@
 //! above the ingested position, which rises only when all of them are there.
 
 mod arena;
+mod footprint;
 mod page_index;
 mod records;
+mod sorted_pages;
 #[cfg(test)]
 mod tests;
 mod versions;
@@ -19,17 +21,17 @@ use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
 use foldhash::HashMap;
-use itertools::Itertools;
 use smallvec::SmallVec;
 use tidewell_layer::Version;
 use tidewell_memory::{Charge, ChunkPool, Meter};
 use tidewell_types::{Lsn, Page, PageNo, Redo};
-use tokio::task::yield_now;
 
 use self::arena::{Arena, Fill};
+pub use self::footprint::{PageCounter, most_bytes_for_record};
 use self::page_index::{ENTRIES_PER_SLICE, PageIndex};
 pub use self::records::ParsedBatch;
 use self::records::{ParsedRecord, Place};
+use self::sorted_pages::SortedPages;
 pub use self::versions::{Slot, VersionList};
 use crate::shared::time_slice::{RECORDS_PER_SLICE, TimeSlice};
 use crate::sync::{ArcSwap, Mutex};
@@ -59,6 +61,8 @@ pub struct CarryOver {
 pub struct Memtable {
     start: Lsn,
     end: OnceLock<Lsn>,
+    /// Whether its memory is lent by the [overdraft](crate::write::overdraft).
+    pub is_lent: bool,
     directory: ArcSwap<PageIndex>,
     arena: Arena,
     /// Apart from the rest, since every append writes here.
@@ -118,6 +122,7 @@ impl Memtable {
         Memtable {
             start,
             end: OnceLock::new(),
+            is_lent: false,
             directory: ArcSwap::from_pointee(directory),
             arena: Arena::new(chunks.clone()),
             writer: Box::new(Mutex::new(Writer {
@@ -154,10 +159,12 @@ impl Memtable {
         self.writer.lock().cut_bytes
     }
 
-    /// Counts its memory against `meter` from now on.
+    /// Counts its memory against `meter` from now on, unless that memory is lent.
     pub fn charge_to(&self, meter: &Meter) {
-        let memory = &mut self.writer.lock().memory;
-        *memory = meter.charge(memory.bytes());
+        if !self.is_lent {
+            let memory = &mut self.writer.lock().memory;
+            *memory = meter.charge(memory.bytes());
+        }
     }
 
     /// How many pages it has versions of.
@@ -189,11 +196,12 @@ impl Memtable {
     /// it in one step. Only the layer's one writer may call this.
     pub async fn reserve_pages(&self, more: usize) {
         let (pages, directory) = (self.writer.lock().pages, self.directory.load_full());
-        if pages > ENTRIES_PER_SLICE && !directory.has_room_for(pages + more) {
-            let larger = directory.copy_in_slices(pages / 2 * 3 + more).await;
-            let added_bytes = larger.memory_bytes() - directory.memory_bytes();
-            self.writer.lock().memory.add(added_bytes as u64);
+        if pages.max(more) > ENTRIES_PER_SLICE && !directory.has_room_for(pages + more) {
+            let mut copied = self.writer.lock().memory.meter().charge(0);
+            let larger = directory.copy_in_slices(pages / 2 * 3 + more, &mut copied).await;
             self.directory.store(Arc::new(larger));
+            copied.release(directory.memory_bytes() as u64);
+            self.writer.lock().memory.absorb(copied);
         }
     }
 
@@ -292,32 +300,10 @@ impl Memtable {
         })
     }
 
-    /// Every page in order. There can be millions, so they are sorted in pieces and then merged.
-    pub async fn pages(&self) -> Vec<(PageNo, VersionList)> {
-        let (directory, count) = (self.directory.load_full(), self.writer.lock().pages);
-        let (mut unsorted, mut pieces) = (directory.iter(), Vec::new());
-        loop {
-            let piece = unsorted.by_ref().take(ENTRIES_PER_SLICE);
-            let piece = piece.map(|(page, word)| (page, VersionList::from_word(word)));
-            let mut piece: Vec<_> = piece.collect();
-            piece.sort_unstable_by_key(|&(page, _)| page);
-            let is_last = piece.len() < ENTRIES_PER_SLICE;
-            if is_last && pieces.is_empty() {
-                return piece;
-            }
-            pieces.push(piece);
-            yield_now().await;
-            if is_last {
-                break;
-            }
-        }
-        let mut merged = pieces.into_iter().kmerge_by(|a, b| a.0 < b.0).peekable();
-        let mut pages = Vec::with_capacity(count);
-        while merged.peek().is_some() {
-            pages.extend(merged.by_ref().take(ENTRIES_PER_SLICE));
-            yield_now().await;
-        }
-        pages
+    /// Every page in order, once nothing more is inserted.
+    pub async fn pages(&self) -> SortedPages {
+        let count = self.writer.lock().pages;
+        SortedPages::of(self.directory.load_full(), count).await
     }
 
     /// The runs that hold the versions of one of its [pages](Memtable::pages), newest first.

@@ -6,7 +6,7 @@
 use std::hash::BuildHasher;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use tidewell_memory::prefetch_memory;
+use tidewell_memory::{Charge, PROCESS_MEMORY, prefetch_memory};
 use tidewell_types::PageNo;
 use tokio::task::yield_now;
 
@@ -48,11 +48,16 @@ impl PageIndex {
     }
 
     /// As [`PageIndex::copy_with_room_for`], but yields now and then. Nothing may be set meanwhile.
-    pub async fn copy_in_slices(&self, pages: usize) -> PageIndex {
+    /// The copy is added to `memory` as it grows.
+    pub async fn copy_in_slices(&self, pages: usize, memory: &mut Charge) -> PageIndex {
         let length = entries_for(pages);
         let mut entries = Vec::with_capacity(length);
         while entries.len() < length {
-            entries.resize_with(length.min(entries.len() + ENTRIES_PER_SLICE), Entry::default);
+            let more = ENTRIES_PER_SLICE.min(length - entries.len());
+            memory.add((more * size_of::<Entry>()) as u64);
+            PROCESS_MEMORY.charge(more * size_of::<Entry>());
+            PROCESS_MEMORY.wait_for_room().await;
+            entries.resize_with(entries.len() + more, Entry::default);
             yield_now().await;
         }
         let copy = PageIndex { entries: entries.into(), hasher: RandomState::default() };
@@ -86,10 +91,12 @@ impl PageIndex {
 
     /// In no order.
     pub fn iter(&self) -> impl Iterator<Item = (PageNo, u64)> {
-        self.entries.iter().filter_map(|entry| {
-            let value = entry.value.load(Acquire);
-            (value != 0).then(|| (PageNo(entry.page.load(Relaxed)), value))
-        })
+        self.entries.iter().filter_map(Entry::get)
+    }
+
+    /// Every entry, used or not.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
     }
 
     fn home(&self, page: PageNo) -> usize {
@@ -102,6 +109,12 @@ fn entries_for(pages: usize) -> usize {
 }
 
 impl Entry {
+    /// Its page and value, if it is used.
+    pub fn get(&self) -> Option<(PageNo, u64)> {
+        let value = self.value.load(Acquire);
+        (value != 0).then(|| (PageNo(self.page.load(Relaxed)), value))
+    }
+
     /// A reader that sees `value` also sees everything that this thread wrote before.
     pub fn set(&self, page: PageNo, value: u64) {
         self.page.store(page.0, Relaxed);

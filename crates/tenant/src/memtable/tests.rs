@@ -76,7 +76,8 @@ fn a_reader_beside_the_writer_finds_exactly_the_chain_that_was_published() {
         }
     });
     assert_eq!(layer.page_count(), by_page.len() as u64);
-    for (page, history) in futures::executor::block_on(layer.pages()) {
+    let mut sorted = futures::executor::block_on(layer.pages());
+    for (page, history) in std::iter::from_fn(|| sorted.next_batch()).flatten() {
         let versions = layer.runs(history).into_iter().rev().flat_map(|run| layer.versions(run));
         assert!(versions.map(|it| it.lsn.0).eq(by_page[&page].iter().copied()));
     }

@@ -1,9 +1,10 @@
 //! The versions of one page in a memtable: a list of *runs* in its arena, newest first.
 //!
 //! ```text
-//! run = older:VersionList (lsn:u64 place:Place){capacity} [number:u64 skip:VersionList]
+//! run = [older:VersionList] (lsn:u64 place:Place){capacity} [number:u64 skip:VersionList]
 //! ```
 //!
+//! Most pages have one version, so a page's first run has room for one, and no word for an older run.
 //! Each run has twice the room of the one before, so few are needed and none has to move. Runs stop
 //! growing at 256 versions, and a page can have millions, so the runs of that size form a skip list.
 //! They are numbered from 0, and run `n` points to the run whose number is `n` without its lowest
@@ -62,14 +63,16 @@ impl VersionList {
         if self.is_empty() || self.used == 1 << self.size {
             let size = if self.is_empty() { 0 } else { LAST_SIZE.min(self.size + 1) };
             let skip_words = if size == LAST_SIZE { 2 } else { 0 };
-            let address = arena.allot(fill, 1 + (2 << size) + skip_words);
+            let address = arena.allot(fill, usize::from(size > 0) + (2 << size) + skip_words);
             if size == LAST_SIZE {
                 let (number, skip) = self.next_skip(arena);
                 let words = &arena.words(address, SKIP_OFFSET + 2)[SKIP_OFFSET..];
                 words[0].store(number, Relaxed);
                 words[1].store(skip.to_word(), Relaxed);
             }
-            arena.words(address, 1)[0].store(self.to_word(), Relaxed);
+            if size > 0 {
+                arena.words(address, 1)[0].store(self.to_word(), Relaxed);
+            }
             *self = VersionList { address, used: 0, size, ..*self };
         }
         self.used += 1;
@@ -94,7 +97,7 @@ impl VersionList {
     pub fn prefetch(self, arena: &Arena) {
         if !self.is_empty() {
             let (older, slots) = self.run(arena);
-            prefetch_memory(older);
+            older.into_iter().for_each(prefetch_memory);
             prefetch_memory(&slots[slots.len().saturating_sub(NEWEST)..]);
         }
     }
@@ -120,7 +123,7 @@ impl VersionList {
 
     /// Without its newest run.
     pub fn older(self, arena: &Arena) -> VersionList {
-        if self.is_empty() { self } else { VersionList::from_word(self.run(arena).0.load(Relaxed)) }
+        if self.is_empty() { self } else { follow(self.run(arena).0) }
     }
 
     /// How many versions its newest run has.
@@ -172,17 +175,16 @@ impl VersionList {
     /// The number and the skip pointer for the run that follows its newest, which is full.
     fn next_skip(self, arena: &Arena) -> (u64, VersionList) {
         let Some((newest, _)) = self.skip(arena) else { return (0, self) };
-        let follow =
-            |run: VersionList, _| run.skip(arena).expect("skip pointers stay in the list").1;
-        (newest + 1, (0..newest.trailing_ones()).fold(self, follow))
+        let skip = |run: VersionList, _| run.skip(arena).expect("skip pointers stay in the list").1;
+        (newest + 1, (0..newest.trailing_ones()).fold(self, skip))
     }
 
     fn words_down_from(self, arena: &Arena, lsn: Lsn) -> impl Iterator<Item = &[AtomicU64; 2]> {
-        let (mut next, mut slots): (Option<&AtomicU64>, &[_]) = (None, &[]);
+        let (mut next, mut slots): (Option<Option<&AtomicU64>>, &[_]) = (None, &[]);
         let mut history = self.up_to(arena, lsn);
         std::iter::from_fn(move || {
             if slots.is_empty() {
-                history = next.map_or(history, |word| VersionList::from_word(word.load(Relaxed)));
+                history = next.map_or(history, follow);
                 if history.is_empty() {
                     return None;
                 }
@@ -193,10 +195,18 @@ impl VersionList {
         })
     }
 
-    fn run(self, arena: &Arena) -> (&AtomicU64, &[[AtomicU64; 2]]) {
-        let words = arena.words(self.address, 1 + 2 * usize::from(self.used));
-        (&words[0], words[1..].as_chunks().0)
+    /// The word for the older run, if there is one, and the slots that are used.
+    fn run(self, arena: &Arena) -> (Option<&AtomicU64>, &[[AtomicU64; 2]]) {
+        let head = usize::from(self.size > 0);
+        let words = arena.words(self.address, head + 2 * usize::from(self.used));
+        let (older, slots) = words.split_at(head);
+        (older.first(), slots.as_chunks().0)
     }
+}
+
+#[inline]
+fn follow(older: Option<&AtomicU64>) -> VersionList {
+    VersionList::from_word(older.map_or(0, |word| word.load(Relaxed)))
 }
 
 #[inline]

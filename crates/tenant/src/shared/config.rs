@@ -92,6 +92,12 @@ impl Config {
         (self.log_memory_bytes / 4).max(LEAST_CUT_BYTES)
     }
 
+    /// No cut is made while the log of all tenants takes this much, out of `limit_bytes`. The rest is
+    /// left to appends, which cannot be skipped.
+    pub(crate) fn log_memory_that_stops_cuts(limit_bytes: u64) -> u64 {
+        (limit_bytes / 8 * 7).max(LEAST_CUT_BYTES)
+    }
+
     /// A quarter of the age that is allowed is left for the upload and the commit.
     pub(crate) fn flush_period(&self) -> Duration {
         self.max_undurable_age / 4 * 3

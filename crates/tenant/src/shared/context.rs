@@ -18,11 +18,14 @@ use crate::shared::core_yield::yield_core;
 use crate::shared::load_memory::LoadMemory;
 use crate::shared::metrics::Metrics;
 use crate::shared::pace::{DiskPressure, Pool};
+use crate::write::overdraft::Overdraft;
 
 /// A failover asks for thousands of heat maps at once, and readers need the connections more.
 const CONCURRENT_HEAT_READS: usize = 16;
 /// Reads of indexes that renew leases. At 30 ms each, these keep 4,000 tenants served without a leader.
 const CONCURRENT_LEASE_RENEWALS: usize = 128;
+/// Cuts that wait for the disk or the store. Each holds a page, and the blocks that it has read.
+const CONCURRENT_COLD_CUTS: usize = 256;
 
 pub struct Context {
     pub config: Config,
@@ -39,11 +42,17 @@ pub struct Context {
 
     /// Memory in layers that have not been flushed yet, open or frozen.
     pub layer_memory: Meter,
+    /// The same for one append that does not fit in the budget.
+    pub overdraft: Overdraft,
+    /// Memory that appends have been admitted for, and have yet to take.
+    pub reserved_memory: Meter,
     /// Memory in copies of the log that only save work: flushed memtables that late reads still
     /// use. They are given up when the log needs the room.
     pub retained_memory: Meter,
-    /// Log that has been acknowledged and is not durable.
+    /// Log that has been admitted and is not durable.
     pub undurable: Meter,
+    /// An append waits until memtables hold less log than this. The host resets it when it looks.
+    pub wanted_open_log_bytes: AtomicU64,
     pub load_memory: LoadMemory,
     /// Tells the host that the log has grown, or that the cache has to shrink.
     pub memory_wanted: Notify,
@@ -56,6 +65,7 @@ pub struct Context {
     pub compaction_paused: watch::Sender<bool>,
     pub heat_read_turns: Semaphore,
     pub lease_turns: Semaphore,
+    pub cold_cut_turns: Semaphore,
     /// Whether the tenants' tallies of heat take all the memory that they may.
     pub heat_is_crowded: AtomicBool,
 
@@ -80,8 +90,11 @@ impl Context {
             metrics: Metrics::default(),
             registration: AtomicU64::new(0),
             layer_memory: Meter::default(),
+            overdraft: Overdraft::default(),
+            reserved_memory: Meter::default(),
             retained_memory: Meter::default(),
             undurable: Meter::default(),
+            wanted_open_log_bytes: AtomicU64::new(u64::MAX),
             load_memory: LoadMemory::new(config.load_memory_bytes),
             memory_wanted: Notify::new(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
@@ -91,6 +104,7 @@ impl Context {
             compaction_paused: watch::Sender::new(false),
             heat_read_turns: Semaphore::new(CONCURRENT_HEAT_READS),
             lease_turns: Semaphore::new(CONCURRENT_LEASE_RENEWALS),
+            cold_cut_turns: Semaphore::new(CONCURRENT_COLD_CUTS),
             heat_is_crowded: AtomicBool::new(false),
             random: Mutex::new(fastrand::Rng::with_seed(config.seed)),
             config,
@@ -100,7 +114,13 @@ impl Context {
     /// Memory that holds log which cannot be given up: memtables, and flushed layers that wait for
     /// their upload or their write to the disk.
     pub fn needed_log_memory_bytes(&self) -> u64 {
-        self.layer_memory.bytes() + self.cache.staged_bytes()
+        self.layer_memory.bytes() + self.overdraft.memory.bytes() + self.cache.staged_bytes()
+    }
+
+    /// The part of that which counts against the limit. The overdraft has lent the rest.
+    pub fn limited_log_memory_bytes(&self) -> u64 {
+        let staged_bytes = self.cache.staged_bytes();
+        self.layer_memory.bytes() + self.overdraft.unlent_bytes(staged_bytes)
     }
 
     /// All the memory that holds log.

@@ -53,10 +53,11 @@ impl WritePressure {
         // Retained memory is given up as the log grows, so it holds appends back only if that has
         // fallen behind. Retiring a memtable takes time, so it may borrow what compaction has.
         let limit_bytes = context.needed_log_limit_bytes();
-        let all_bytes = context.log_memory_bytes();
+        let needed_bytes = context.limited_log_memory_bytes();
+        let all_bytes = needed_bytes + context.retained_memory.bytes();
         let is_overdrawn =
             all_bytes > context.log_limit_bytes() + context.config.compaction_memory_bytes;
-        let used_bytes = if is_overdrawn { all_bytes } else { context.needed_log_memory_bytes() };
+        let used_bytes = if is_overdrawn { all_bytes } else { needed_bytes };
         // A tenant's part of the memory is taken to be its part of the undurable log. Layers that
         // wait for the disk may be durable already, and are then nobody's.
         let undurable_memory = used_bytes.saturating_sub(context.cache.unwritten_bytes());
@@ -87,7 +88,7 @@ impl Decision {
     }
 }
 
-/// Any room admits an append of any size, because its bytes are in memory already.
+/// The size of an append only sets its delay. [Admission](crate::write::admission) finds room for it.
 pub fn decide(pressure: &WritePressure, append_bytes: u64) -> Decision {
     let WritePressure { undurable, memory, debt, layer_bytes } = *pressure;
     by_share(undurable, append_bytes, ThrottleCause::UndurableLog)

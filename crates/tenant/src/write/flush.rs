@@ -128,18 +128,20 @@ async fn flush(
 async fn write(attachment: &Attachment, layer: &Memtable, end: Lsn) -> Written {
     let _turn = attachment.context.flush_turns.acquire().await;
     PROCESS_MEMORY.wait_for_room().await;
-    let pages = layer.pages().await;
+    let mut sorted = layer.pages().await;
     let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
-    output.skip_the_disk_if_cached(pages.iter().map(|&(page, _)| page));
+    output.skip_the_disk_if_cached(sorted.sample.iter().copied());
     attachment.traffic.forget_file_reads();
     output.reach(PageNo(0)).await;
-    for (at, &(page, history)) in pages.iter().enumerate() {
-        layer.prefetch_after(&pages[at..]);
-        output.reach(page).await;
-        for run in layer.runs(history).into_iter().rev() {
-            for step in layer.versions(run).chunks(VERSIONS_PER_STEP) {
-                output.add_from(layer, page, step);
-                output.drain().await;
+    while let Some(pages) = sorted.next_batch() {
+        for (at, &(page, history)) in pages.iter().enumerate() {
+            layer.prefetch_after(&pages[at..]);
+            output.reach(page).await;
+            for run in layer.runs(history).into_iter().rev() {
+                for step in layer.versions(run).chunks(VERSIONS_PER_STEP) {
+                    output.add_from(layer, page, step);
+                    output.drain().await;
+                }
             }
         }
     }

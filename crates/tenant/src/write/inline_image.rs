@@ -21,6 +21,8 @@ use tokio::time::sleep;
 
 use crate::memtable::{LONG_CHAIN, Memtable};
 use crate::read::read_from_layers;
+use crate::shared::config::Config;
+use crate::shared::context::Context;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
@@ -109,32 +111,43 @@ pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
     loop {
         let _turn = attachment.imaging.lock().await;
         let batch = std::iter::from_fn(|| layer.next_cut()).take(16 * CONCURRENT_CUTS);
-        let slice = TimeSlice::default();
-        let cuts: Vec<_> =
-            batch.map(|(page, lsn)| cut(attachment, layer, page, lsn, &slice)).collect();
-        if cuts.is_empty() {
+        let (batch, slice) = (Vec::from_iter(batch), TimeSlice::default());
+        if batch.is_empty() {
             return;
         }
-        stream::iter(cuts).buffer_unordered(CONCURRENT_CUTS).collect::<()>().await;
+        let cuts = stream::iter(batch).map(|(page, lsn)| cut(attachment, layer, page, lsn, &slice));
+        cuts.buffer_unordered(CONCURRENT_CUTS).collect::<()>().await;
         attachment.context.give_way().await;
     }
 }
 
 async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, slice: &TimeSlice) {
     slice.yield_if_spent().await;
-    if layer.cut_bytes() >= attachment.context.config.most_cut_bytes() {
+    let context = &attachment.context;
+    if !has_room_for_cut(context, layer) {
         return;
     }
-    let (context, view) = (&attachment.context, attachment.view.load_full());
+    let is_cold = !is_in_memory(attachment, page, lsn);
+    let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };
+    let view = attachment.view.load_full();
     let mut contents = Box::new([0; PAGE_BYTES]);
     // A view that has moved on from the layer may no longer reach back to `lsn`.
     if !is_open(&view, layer) {
         return;
     }
-    if build(attachment, &view, layer, (page, lsn), &mut contents, slice).await.is_ok() {
+    if build(attachment, &view, layer, (page, lsn), &mut contents, slice).await.is_ok()
+        && has_room_for_cut(context, layer)
+    {
         layer.cut(page, lsn, &context.redo.base_of(&contents));
         context.metrics.inline_images.inc();
     }
+}
+
+/// Nothing has reserved memory for cuts, and they go on after their appends have been answered.
+fn has_room_for_cut(context: &Context, layer: &Memtable) -> bool {
+    let log_bytes = context.limited_log_memory_bytes() + context.reserved_memory.bytes();
+    layer.cut_bytes() < context.config.most_cut_bytes()
+        && log_bytes < Config::log_memory_that_stops_cuts(context.needed_log_limit_bytes())
 }
 
 /// Builds the page from the nearest base in the layers.

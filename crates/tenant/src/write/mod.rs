@@ -1,8 +1,10 @@
 //! The write path after an append: memtables become layer files, and the page cache follows.
 
+pub mod admission;
 pub mod backpressure;
 pub mod flush;
 pub mod inline_image;
+pub mod overdraft;
 pub mod page_cache_refresh;
 pub mod run_writer;
 pub mod verify;

@@ -81,6 +81,7 @@ fn is_due(attachment: &Attachment, end: Lsn) -> bool {
     let free_bytes = context.log_limit_bytes().saturating_sub(context.log_memory_bytes());
     watermark.get() >= end
         || recent.len() > MAX_RECENT
+        || recent.iter().any(|layer| layer.is_lent)
         || frozen.map(|layer| layer.memory_bytes()).sum::<u64>() > free_bytes
 }
 
@@ -119,25 +120,30 @@ pub async fn retire_oldest<Pause: Future<Output = ()>>(
         (current.load().record_cache.clone(), current.load().newest_image);
     let records = records.filter(|records| caches_records || !records.is_empty());
     let mut scratch = (Box::new([0; PAGE_BYTES]), PageChain::default(), ItemChanges::default());
-    let (changed, slice, mut at) = (layer.pages().await, TimeSlice::default(), 0);
+    let (mut sorted, slice) = (layer.pages().await, TimeSlice::default());
     let item_of = |&(page, _): &(PageNo, _)| RecordCache::item_of(page);
-    for neighbours in changed.chunk_by(|a, b| item_of(a) == item_of(b)) {
-        for &page in neighbours {
-            changed.get(at + PAGES_AHEAD).inspect(|&&(page, _)| {
-                pages.prefetch(page);
-                records.iter().for_each(|records| records.prefetch(page));
-            });
-            layer.prefetch_after(&changed[at..]);
-            slice.spend(advance(redo, &layer, &pages, page, &mut scratch.0, &mut scratch.1)).await;
-            at += 1;
-            if at % PAGES_PER_TURN == 0 {
-                give_way().await;
+    while let Some(changed) = sorted.next_batch() {
+        let mut at = 0;
+        for neighbours in changed.chunk_by(|a, b| item_of(a) == item_of(b)) {
+            for &page in neighbours {
+                changed.get(at + PAGES_AHEAD).inspect(|&&(page, _)| {
+                    pages.prefetch(page);
+                    records.iter().for_each(|records| records.prefetch(page));
+                });
+                layer.prefetch_after(&changed[at..]);
+                slice
+                    .spend(advance(redo, &layer, &pages, page, &mut scratch.0, &mut scratch.1))
+                    .await;
+                at += 1;
+                if at % PAGES_PER_TURN == 0 {
+                    give_way().await;
+                }
             }
-        }
-        let item = item_of(&neighbours[0]);
-        if let Some(records) = records.as_ref().filter(|it| caches_records || it.has(item)) {
-            slice.spend(collect_changes(&layer, end, neighbours, &mut scratch.2)).await;
-            records.add(item, layer.start()..end, &scratch.2, newest_image);
+            let item = item_of(&neighbours[0]);
+            if let Some(records) = records.as_ref().filter(|it| caches_records || it.has(item)) {
+                slice.spend(collect_changes(&layer, end, neighbours, &mut scratch.2)).await;
+                records.add(item, layer.start()..end, &scratch.2, newest_image);
+            }
         }
     }
     current.rcu(|view| view.without_oldest_recent());
@@ -227,7 +233,7 @@ mod tests {
         let (mut batch, mut changes) = (ParsedBatch::default(), ItemChanges::default());
         (1..=100).for_each(|lsn| batch.push(PageNo(0), Lsn(lsn), &[1; 8000], false));
         layer.insert(&batch);
-        collect_changes(&layer, Lsn(100), &layer.pages().await, &mut changes);
+        collect_changes(&layer, Lsn(100), &layer.pages().await.next_batch().unwrap(), &mut changes);
         assert!(changes.bytes() < 2 * ItemChanges::MAX_CHAIN_BYTES, "{}", changes.bytes());
     }
 }

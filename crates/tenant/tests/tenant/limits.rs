@@ -289,9 +289,7 @@ fn log_no_longer_counts_as_undurable_at_the_moment_when_it_is_reported_durable()
     });
 }
 
-/// A known issue: any room admits an append of any size.
 #[test]
-#[should_panic(expected = "undurable log passed its limit")]
 fn large_appends_in_an_outage_keep_undurable_log_within_its_limit() {
     const LIMIT_BYTES: u64 = 1_000_000;
     simulate(async {

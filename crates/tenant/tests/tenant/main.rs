@@ -1,6 +1,7 @@
 //! Tenants on a real disk and a bucket in memory, checked against a plain model.
 //! `docs/testing.md` says which test guards against what.
 
+mod admission;
 mod checked;
 mod compaction;
 mod crash;

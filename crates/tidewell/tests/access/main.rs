@@ -4,6 +4,7 @@ mod commands;
 mod expiry;
 mod floods;
 mod frames;
+mod large_appends;
 mod memory;
 mod positions;
 mod reports;

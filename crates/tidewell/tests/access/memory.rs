@@ -24,7 +24,7 @@ pub async fn start_small() -> Rig {
     Rig::start_with(1, |options| options.memory_mb = Some(BUDGET_MB)).await
 }
 
-fn peak_mb(rig: &Rig) -> u64 {
+pub fn peak_mb(rig: &Rig) -> u64 {
     let path = format!("/proc/{}/status", rig.cluster.pid(SERVER).unwrap());
     let status = std::fs::read_to_string(path).unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();

@@ -1,0 +1,49 @@
+//! What an append will take in a memtable, worked out from its records before any is inserted.
+
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+use tidewell_types::PageNo;
+
+use super::records::Place;
+
+/// The most that a version takes on average, beside its record. A page's first takes 24 bytes of the
+/// directory and a run of 16, and its second a run of 40. Later ones take less.
+const VERSION_BYTES: usize = 40;
+
+/// The most that a memtable needs for a record of this length. It needs less if the record compresses.
+pub fn most_bytes_for_record(length: usize) -> u64 {
+    (VERSION_BYTES + Place::most_arena_bytes(length)) as u64
+}
+
+/// Estimates how many different pages an append changes, by linear counting (Whang and others).
+///
+/// The directory is then made once, at its final size. One that grew step by step would end up to half
+/// too large, and exist twice while it was copied.
+pub struct PageCounter {
+    bits: Vec<u64>,
+    set_bits: usize,
+    hasher: FixedState,
+}
+
+impl PageCounter {
+    /// A counter for this much log, which takes a 64th as much. Clients must not know `seed`.
+    pub fn for_log(bytes: usize, seed: u64) -> PageCounter {
+        let bits = vec![0; bytes / 8 / 64 + 1];
+        PageCounter { bits, set_bits: 0, hasher: FixedState::with_seed(seed) }
+    }
+
+    pub fn add(&mut self, page: PageNo) {
+        let bit = (self.hasher.hash_one(page) % (64 * self.bits.len() as u64)) as usize;
+        let (word, mask) = (&mut self.bits[bit / 64], 1 << (bit % 64));
+        self.set_bits += usize::from(*word & mask == 0);
+        *word |= mask;
+    }
+
+    /// A little above the true number. There are more bits than records, so some bits are always clear.
+    pub fn pages(&self) -> usize {
+        let all = 64.0 * self.bits.len() as f64;
+        let estimate = all * (all / (all - self.set_bits as f64)).ln();
+        (estimate + 4.0 * all.sqrt()) as usize
+    }
+}

@@ -1,0 +1,93 @@
+//! Lends memory to an append that does not fit in the budget for log, and to one at a time.
+//!
+//! The largest append can take over 200 MB as a memtable, and the least budget for log is 90 MB. It can
+//! be neither split nor refused. To wait until the budget is empty would not be enough, and would stop
+//! every other writer. So its memory is counted apart, and the other tenants go on with the whole
+//! budget. The cache gives way, as it does for all log.
+//!
+//! A loan covers a memtable that holds only that append, and then the layers that are made of it.
+//! Tenants get loans in the order in which they first asked. A tenant keeps its place between
+//! attempts, so that a writer which waits briefly and retries is not passed by those which wait long.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewell_memory::Meter;
+use tidewell_types::{Error, Lsn, TenantName};
+use tokio::time::{Instant, sleep};
+
+use crate::state::attachment::Attachment;
+
+/// A tenant that has not asked for this long loses its place.
+const PLACE_KEPT_FOR: Duration = Duration::from_secs(5);
+const REPAYMENT_POLL: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct Overdraft {
+    /// The memtable of the append that has the loan.
+    pub memory: Meter,
+    /// The most that the layers of that append can take, or 0 while there is no loan.
+    layer_bytes: Arc<AtomicU64>,
+    /// The tenants that want a loan, each with the time at which it last asked.
+    queue: Mutex<VecDeque<(TenantName, Instant)>>,
+}
+
+/// The right to charge [`Overdraft::memory`], until this is dropped.
+pub struct Loan(Arc<AtomicU64>);
+
+impl Overdraft {
+    /// What no loan covers, of its own memory and of the `staged_bytes` of all layers that wait in
+    /// memory. A loan ends before its memtable is freed if the attachment does.
+    pub fn unlent_bytes(&self, staged_bytes: u64) -> u64 {
+        match self.layer_bytes.load(Relaxed) {
+            0 => self.memory.bytes() + staged_bytes,
+            layer_bytes => staged_bytes.saturating_sub(layer_bytes),
+        }
+    }
+
+    /// Gives `tenant` the loan for an append of `log_bytes` if it is its turn, and otherwise a place.
+    pub fn ask(&self, tenant: &TenantName, log_bytes: u64) -> Option<Loan> {
+        let (mut queue, now) = (self.queue.lock(), Instant::now());
+        queue.retain(|&(_, asked_at)| now - asked_at < PLACE_KEPT_FOR);
+        match queue.iter_mut().find(|(name, _)| name == tenant) {
+            Some((_, asked_at)) => *asked_at = now,
+            None => queue.push_back((tenant.clone(), now)),
+        }
+        if queue[0].0 != *tenant || self.layer_bytes.load(Relaxed) != 0 {
+            return None;
+        }
+        queue.pop_front();
+        // With its table, a layer of tiny records to scattered pages is a little larger than its log.
+        self.layer_bytes.store(log_bytes + log_bytes / 4, Relaxed);
+        Some(Loan(self.layer_bytes.clone()))
+    }
+
+    /// Gives up the place of `tenant`, whose append no longer needs a loan.
+    pub fn withdraw(&self, tenant: &TenantName) {
+        self.queue.lock().retain(|(name, _)| name != tenant);
+    }
+}
+
+impl Loan {
+    /// Keeps the loan for the append that ends at `end` until its memtable is freed, and its layers are
+    /// saved or else fit in the budget. So one tenant's stuck upload need not stop other large appends.
+    pub async fn repay(self, attachment: Arc<Attachment>, end: Lsn) -> Result<(), Error> {
+        let context = &attachment.context;
+        let fits = || context.needed_log_memory_bytes() <= context.needed_log_limit_bytes() / 2;
+        while context.overdraft.memory.bytes() > 0
+            || attachment.progress().durable.lsn < end && !fits()
+        {
+            sleep(REPAYMENT_POLL).await;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Loan {
+    fn drop(&mut self) {
+        self.0.store(0, Relaxed);
+    }
+}
