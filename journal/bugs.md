@@ -137,6 +137,19 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [While the disk refused writes, every crowd downloaded its layer again](bug-full-disk-repeated-downloads.md)
 - [A stampede on a part of a layer was not merged](bug-partial-stampede-was-not-merged.md)
 - [A tenant that left during a flush or a compaction left files behind](bug-files-left-after-a-detach.md)
+- [A disk that hung made its durable pages unreadable, and nobody noticed](bug-hung-disk-stopped-reads.md)
+- [Read threads slept in the kernel while the disk hung](bug-read-threads-slept-in-the-kernel.md)
+- [A compaction waited for a disk that hung, which stopped its tenant's log](bug-compaction-waited-for-a-hung-disk.md)
+- [A disk that finished no writes stopped reads that needed only the bucket](bug-hung-disk-stopped-downloads.md)
+- [Calls to a hung disk took every blocking thread](bug-hung-disk-took-every-blocking-thread.md)
+- [While a disk hung, queued reads were refused late](bug-queued-reads-were-refused-late.md)
+- [A server did not start on a disk that was full or read-only](bug-no-start-on-a-bad-disk.md)
+- [A read-only disk lost the use of one good file for each write](bug-read-only-disk-lost-its-files.md)
+- [A deleted tenant's files stayed on the disk](bug-deleted-tenants-files-stayed.md)
+- A drain took 31 s while a detach waited for a hung disk's unlinks. The server already answers before them, and now no eviction waits for a disk that has stalled
+  (`an_eviction_does_not_wait_for_a_disk_that_hangs_and_is_carried_out_later`).
+- After `SIGTERM`, a server with a thread inside a call to a hung disk does not exit until the disk answers. No fix is possible in the process, since the kernel does not end such a thread.
+  The server has saved its log, closed its ports and unlocked its directory by then.
 
 ### Compaction
 

@@ -140,6 +140,14 @@ groups:
           summary: "The disk of {{ $labels.instance }} loses or refuses data"
           description: "No answer is affected. Drain the server, and replace the disk."
 
+      - alert: TidewellDiskStalled
+        expr: tidewell_disk_stalled > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has stopped answering"
+          description: "The server does without it, and loses its tenants if others are sound. Mend or replace the disk."
+
       - alert: TidewellCacheIsWrong
         expr: >-
           increase(tidewell_damaged_cache_items_total[1h]) + increase(tidewell_wrong_cached_pages_total[1h]) > 0

@@ -107,8 +107,9 @@ function headings() {
   );
 }
 
-function state({ health, duty, tenants }) {
+function state({ health, duty, tenants, status }) {
   if (health !== "well") return make("span.pill.bad", health);
+  if (status.disk_stalled) return make("span.pill.bad", "disk stalled");
   if (duty === "serving") return make("span.pill.good", duty);
   return make("span.pill.warn", duty === "draining" && tenants === 0 ? "drained" : duty);
 }

@@ -5,6 +5,9 @@
 //! worked. A client's report is never a verdict by itself, since any token can make one: a server is
 //! clientless only if the controller cannot connect to its port for clients either.
 //!
+//! A stalled disk is noted too, but is no verdict: the server goes on without it, and can still take
+//! over from one that has failed.
+//!
 //! A server whose link is full loses packets, and can seem to fail in any of those ways. Moving its
 //! load would only fill another link, so an answer that comes late puts every verdict off.
 //!
@@ -60,6 +63,9 @@ pub(crate) struct Signs {
     store: StoreReach,
     /// Since when heartbeats have said `store`.
     store_since: Instant,
+    is_disk_stalled: bool,
+    /// Since when heartbeats have said that.
+    disk_since: Instant,
     /// It has been well from then until its last sign.
     well_since: Instant,
 }
@@ -83,6 +89,8 @@ impl Signs {
             greeted: None,
             store: StoreReach::Untested,
             store_since: now,
+            is_disk_stalled: false,
+            disk_since: now,
             well_since: now,
         }
     }
@@ -113,6 +121,21 @@ impl Signs {
         if store != self.store {
             (self.store, self.store_since) = (store, now);
         }
+    }
+
+    pub(crate) fn note_disk(&mut self, is_stalled: bool, now: Instant) {
+        if is_stalled != self.is_disk_stalled {
+            (self.is_disk_stalled, self.disk_since) = (is_stalled, now);
+        }
+    }
+
+    pub(crate) fn is_disk_stalled(&self) -> bool {
+        self.is_disk_stalled
+    }
+
+    /// Whether heartbeats have said for as long as a failover takes that its disk has stalled.
+    pub(crate) fn has_lost_its_disk(&self) -> bool {
+        self.is_disk_stalled && self.heard - self.disk_since >= self.failover
     }
 
     pub(crate) fn probe(&mut self, probed: Probed, now: Instant) {
@@ -226,6 +249,17 @@ impl Signs {
     /// For how long it has been well without a break.
     pub(crate) fn well_for(&self, now: Instant) -> Option<Duration> {
         (self.health(now) == Health::Well).then(|| now - self.well_since)
+    }
+
+    /// For how long it has been well, and its disk has answered, without a break.
+    pub(crate) fn sound_for(&self, now: Instant) -> Option<Duration> {
+        let well_for = self.well_for(now).filter(|_| !self.is_disk_stalled)?;
+        Some(well_for.min(now - self.disk_since))
+    }
+
+    /// Whether it could take over from a server that has lost its disk.
+    pub(crate) fn has_a_proven_disk(&self, now: Instant) -> bool {
+        self.sound_for(now) >= Some(self.failover)
     }
 
     /// Whether it has had, for as long as a failover takes, what a server with `failure` lacks.

@@ -138,6 +138,7 @@ impl Roster {
         match self.servers.get_mut(&heartbeat.server) {
             Some(server) if server.record.boot == heartbeat.boot => {
                 server.signs.hear(heartbeat.store, now);
+                server.signs.note_disk(heartbeat.status.disk_stalled, now);
                 if heartbeat.has_clients {
                     server.signs.note_visit(now);
                 }
@@ -353,6 +354,18 @@ impl Roster {
         self.owners().filter_map(verdict).collect()
     }
 
+    /// The servers that are well but have lost their disks, if their tenants would be better off elsewhere.
+    ///
+    /// They still serve, from the store. So they keep their tenants unless there is a sound server for
+    /// each of them, or one fault of a shared volume would crowd the whole cluster onto a few machines.
+    pub(crate) fn diskless(&self, now: Instant) -> Vec<ServerId> {
+        let stalled = || self.owners().filter(|(_, signs)| signs.is_disk_stalled());
+        let sound = self.takers(now).filter(|id| self.servers[id].signs.has_a_proven_disk(now));
+        let has_room = sound.count() >= stalled().count();
+        let is_due = |signs: &Signs| signs.has_lost_its_disk() && signs.well_for(now).is_some();
+        stalled().filter(|(_, signs)| has_room && is_due(signs)).map(|(id, _)| id).collect()
+    }
+
     fn owners(&self) -> impl Iterator<Item = (ServerId, &Signs)> {
         let all = self.members().map(|(id, server)| (id, &server.signs));
         all.filter(|&(id, _)| self.burden(id).tenants > 0)
@@ -363,9 +376,15 @@ impl Roster {
         self.members().map(|(id, _)| id).filter(move |&id| self.is_well(id, now))
     }
 
-    /// Those of them that may be given tenants.
+    /// Those of them that may be given tenants. One whose disk has stalled is the last resort.
     pub(crate) fn takers(&self, now: Instant) -> impl Iterator<Item = ServerId> {
-        self.helpers(now).filter(|&id| self.duty(id) != Some(Duty::Draining))
+        let open = move || self.helpers(now).filter(|&id| self.duty(id) != Some(Duty::Draining));
+        let is_any_sound = open().any(|id| !self.is_disk_stalled(id));
+        open().filter(move |&id| !(is_any_sound && self.is_disk_stalled(id)))
+    }
+
+    fn is_disk_stalled(&self, id: ServerId) -> bool {
+        self.servers[&id].signs.is_disk_stalled()
     }
 
     pub(crate) fn lightest_taker(&self, now: Instant) -> Option<ServerId> {
@@ -376,11 +395,13 @@ impl Roster {
     /// is drained may be stopped at any moment, so it is never chosen.
     pub(crate) fn first_owner(&self, now: Instant) -> Option<ServerId> {
         let open = self.members().filter(|(_, it)| it.record.duty != Duty::Draining);
-        open.map(|(id, _)| id).min_by_key(|&id| (!self.is_well(id, now), self.burden(id).weight))
+        open.map(|(id, _)| id).min_by_key(|&id| {
+            (!self.is_well(id, now), self.is_disk_stalled(id), self.burden(id).weight)
+        })
     }
 
     pub(crate) fn has_been_well(&self, id: ServerId, time: Duration, now: Instant) -> bool {
-        self.servers.get(&id).is_some_and(|server| server.signs.well_for(now) >= Some(time))
+        self.servers.get(&id).is_some_and(|server| server.signs.sound_for(now) >= Some(time))
     }
 
     /// Whether every tenant is on a server that is well.

@@ -1,6 +1,7 @@
 //! The page server: the binary protocol and HTTP in front of a host of tenants.
 
 mod admission;
+mod cache_directory;
 mod cluster;
 mod config;
 mod heartbeat;

@@ -1,10 +1,10 @@
 //! Starts a server and stops it.
 
-use std::fs::{self, File, TryLockError};
+use std::fs;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use prometheus_client::registry::Registry;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::{Resource, getrlimit};
 use tidewell_access::serving::{AccessError, AuthMiddleware, ConnectionLimiter, ServerKeys};
-use tidewell_cache::{FileSystem, LayerCache, LocalFiles};
-use tidewell_net::{HttpError, HttpOptions, Listener, Network, acquire_when_released};
+use tidewell_cache::{FileSystem, LayerCache};
+use tidewell_net::{HttpError, HttpOptions, Listener, Network};
 use tidewell_protocol::control::Register;
 use tidewell_remote::{OpenError, ProbeError, Store, StoreOptions};
 use tidewell_tenant::Host;
@@ -25,6 +25,7 @@ use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::caller::Admission;
+use crate::cache_directory;
 use crate::cluster::health_report::Visits;
 use crate::cluster::membership::{Membership, WrongBucket};
 use crate::config::Config;
@@ -114,26 +115,27 @@ pub fn run(
 ) -> Result<(), StartError> {
     // Heartbeats have this thread to themselves, so that a busy server is not taken for a dead one.
     let own = Builder::new_current_thread().enable_all().build().map_err(StartError::Threads)?;
-    let lock = own.block_on(acquire_when_released(
-        || async { lock_directory(&config.dir) },
-        |why| matches!(why, StartError::DirectoryInUse(_)),
-    ))?;
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(1 << 20);
-    make_room_for_descriptors(&lock, open_files);
+    make_room_for_descriptors(open_files);
     let (threads, running) =
         Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
+    let mut lock = None;
     let served = own.block_on(async {
-        let environment = this_machine(&config, threads, open_files, trim_heap)?;
+        let files;
+        (lock, files) = cache_directory::take(&config, &threads.disk).await?;
+        let environment = this_machine(&config, threads, files, open_files, trim_heap)?;
         serve(config, environment, on_ready, shutdown).await
     });
     own.shutdown_background();
     running.stop();
+    drop(lock);
     served
 }
 
 fn this_machine(
     config: &Config,
     threads: Threads,
+    files: Arc<dyn FileSystem>,
     open_files: u64,
     trim_heap: fn(),
 ) -> Result<Environment, StartError> {
@@ -156,7 +158,6 @@ fn this_machine(
     }
     options.timeout = Duration::from_millis(config.store_timeout_ms.into());
     options.accept_unverified_uploads = config.accept_unverified_uploads;
-    let layers = config.layers_directory();
     let budget_bytes = config.memory_bytes();
     // The cache may have whatever the reclaimer finds to be free.
     let mut tenants = config.tenants(threads.background.metrics().num_workers(), boot);
@@ -165,7 +166,7 @@ fn this_machine(
         boot,
         network,
         keys,
-        files: LocalFiles::under(&layers).map_err(|why| StartError::Directory(layers, why))?,
+        files,
         store: Store::open(&config.store, options)?,
         tenants,
         waiting_bytes: config.waiting_bytes(),
@@ -203,9 +204,11 @@ pub async fn serve(
         let store = store.clone();
         async move { store.probe().await }
     });
+    let cache = config.cache(&environment.tenants, environment.files.clone(), *open_files);
+    let cache = cache_directory::open_cache(cache, store, background).await;
     let server = {
         let _inside = background.enter();
-        assemble(config, &environment)?
+        assemble(config, &environment, cache)
     };
 
     // The cache and the store have a quarter each, which leaves an eighth for HTTP.
@@ -245,12 +248,13 @@ pub async fn serve(
     served
 }
 
-fn assemble(config: Config, environment: &Environment) -> Result<Arc<Server>, StartError> {
-    let Environment { boot, threads, files, store, tenants, open_files, .. } = environment;
+pub(crate) fn assemble(
+    config: Config,
+    environment: &Environment,
+    cache: Arc<LayerCache>,
+) -> Arc<Server> {
+    let Environment { boot, threads, store, tenants, .. } = environment;
     let background = &threads.background;
-    let cache_config = config.cache(tenants, files.clone(), *open_files);
-    let cache = LayerCache::open(&cache_config, store.clone(), background.clone())
-        .map_err(|why| StartError::Directory(cache_config.directory, why))?;
     let mut metrics = Registry::with_prefix("tidewell");
     register_limits(&config, &mut metrics);
     store.register_metrics(&mut metrics);
@@ -277,7 +281,7 @@ fn assemble(config: Config, environment: &Environment) -> Result<Arc<Server>, St
         environment.resident_bytes,
     )));
     let registered = SetOnce::new();
-    Ok(Arc::new(Server {
+    Arc::new(Server {
         started: tokio::time::Instant::now(),
         boot: *boot,
         config,
@@ -290,26 +294,14 @@ fn assemble(config: Config, environment: &Environment) -> Result<Arc<Server>, St
         registered,
         attempt: 0.into(),
         leader_check: Arc::default(),
-    }))
-}
-
-fn lock_directory(directory: &Path) -> Result<File, StartError> {
-    let unusable = |why| StartError::Directory(directory.to_owned(), why);
-    fs::create_dir_all(directory).map_err(unusable)?;
-    let lock = File::options().append(true).create(true).open(directory.join("lock"));
-    let lock = lock.map_err(unusable)?;
-    match lock.try_lock() {
-        Ok(()) => Ok(lock),
-        Err(TryLockError::WouldBlock) => Err(StartError::DirectoryInUse(directory.to_owned())),
-        Err(TryLockError::Error(why)) => Err(unusable(why)),
-    }
+    })
 }
 
 /// Linux doubles a process's table of descriptors as it fills, and each time stops every thread that
 /// opens one for tens of milliseconds. That would be in the midst of a takeover, so it is done now.
-fn make_room_for_descriptors(any: &File, open_files: u64) {
+fn make_room_for_descriptors(open_files: u64) {
     let highest = open_files.min(MOST_EXPECTED_DESCRIPTORS).saturating_sub(1);
-    let _ = fcntl_dupfd_cloexec(any, highest as i32);
+    let _ = fcntl_dupfd_cloexec(io::stderr(), highest as i32);
 }
 
 async fn listen(

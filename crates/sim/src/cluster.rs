@@ -235,7 +235,6 @@ async fn server(
         Err(StartError::WrongBucket(_)) if wrong_bucket.is_some() => {
             count("reached: a server with a wrong bucket was refused");
         }
-        Err(StartError::Directory(..)) if disk.is_failing() => {}
         ended => fail("Recovery", format!("a server ended by itself: {ended:?}")),
     }
     life.end();

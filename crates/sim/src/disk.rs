@@ -1,4 +1,4 @@
-//! A server's file system, which can lose, tear, rot and refuse.
+//! A server's file system, which can lose, tear, rot, refuse and hang.
 //!
 //! A power cut may undo any recent change of a name whose directory has not been synced, in any
 //! combination. It tears every file that was not synced, and on a disk that lies, recent ones that were.
@@ -26,6 +26,7 @@ const BLOCK_BYTES: usize = 4096;
 const SPARE_SHARE: u64 = 3;
 /// Whatever is older than this has reached the device by itself.
 const WRITEBACK: u64 = 10_000;
+const HANG_POLL: u64 = 200;
 
 type Node = Arc<Mutex<Contents>>;
 
@@ -49,10 +50,20 @@ pub struct Health {
     /// The chance that a write stores other bytes than it was given.
     pub garbling: f64,
     pub extra_delay: u64,
+    /// Calls of that kind are not answered until this is over.
+    pub reads_hang: bool,
+    pub changes_hang: bool,
     /// The power fails after this many more changes.
     pub changes_left: Option<u64>,
     /// The power fails while the next spare is being written over, or just after, and the disk lies.
     pub dies_at_a_reuse: bool,
+}
+
+impl Health {
+    /// One of the three ways to hang: wholly, for reads alone, or for changes alone.
+    pub fn hung(way: u64) -> Health {
+        Health { reads_hang: way % 3 != 2, changes_hang: way % 3 != 1, ..Health::default() }
+    }
 }
 
 /// The files as they were at some time.
@@ -91,10 +102,6 @@ impl Disk {
 
     pub fn set_health(&self, health: Health) {
         self.0.lock().health = health;
-    }
-
-    pub fn is_failing(&self) -> bool {
-        self.0.lock().health.errors > 0.0
     }
 
     pub fn dies_at_a_reuse(&self) -> bool {
@@ -257,13 +264,16 @@ impl Mount {
         act(state)
     }
 
-    fn opened(&self, node: Node) -> Arc<dyn OpenFile> {
-        Arc::new(Opened { mount: self.clone(), node })
-    }
-}
-
-impl FileSystem for Mount {
-    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+    fn serve(&self, runtime: &Handle, hangs: fn(&Health) -> bool, work: Box<dyn FnOnce() + Send>) {
+        if hangs(&self.disk.0.lock().health) {
+            let mount = self.clone();
+            return drop(runtime.spawn(async move {
+                while hangs(&mount.disk.0.lock().health) {
+                    world::wait(mount.life.host, HANG_POLL).await;
+                }
+                mount.serve(&Handle::current(), hangs, work);
+            }));
+        }
         if let Some(device) = self.disk.0.lock().device.clone() {
             return drop(runtime.spawn(device.serve(self.life.host, work)));
         }
@@ -273,6 +283,20 @@ impl FileSystem for Mount {
             turn.await;
             work();
         });
+    }
+
+    fn opened(&self, node: Node) -> Arc<dyn OpenFile> {
+        Arc::new(Opened { mount: self.clone(), node })
+    }
+}
+
+impl FileSystem for Mount {
+    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+        self.serve(runtime, |health| health.changes_hang, work);
+    }
+
+    fn run_read(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+        self.serve(runtime, |health| health.reads_hang, work);
     }
 
     fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {

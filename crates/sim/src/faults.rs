@@ -83,6 +83,14 @@ const FAULTS: &[(&str, Fault)] = &[
     ("disk: slow", |it, cluster| {
         it.ail(cluster, Health { extra_delay: scale(4000), ..Health::default() })
     }),
+    ("disk: hung", |it, cluster| {
+        let host = cluster.plan.any_server();
+        cluster.node(host).disk.set_health(Health::hung(number(0..3)));
+        // It often outlasts the watchdog's patience and a failover together.
+        let mend =
+            move |cluster: &mut Cluster| cluster.node(host).disk.set_health(Health::default());
+        it.undo_after(number(1000..30_000), mend);
+    }),
     ("disk: set to die in the middle of a change", |it, cluster| {
         it.ail(cluster, Health { changes_left: Some(scale(12)), ..Health::default() })
     }),

@@ -13,7 +13,7 @@ use crate::tally::{count, demand, trace};
 use crate::{etcd, model, store, world};
 
 /// Part of a message, and what it shows.
-const BRANCHES: [(&str, &str); 16] = [
+const BRANCHES: &[(&str, &str)] = &[
     ("fenced by a higher generation", "reached: an owner found itself fenced"),
     ("giving up the attachment", "reached: an only copy was lost, and its attachment given up"),
     ("failing over", "reached: a failover"),
@@ -25,6 +25,9 @@ const BRANCHES: [(&str, &str); 16] = [
     ("no longer leading", "reached: a leader stepped down"),
     ("dropping a damaged local copy", "reached: a damaged local copy was dropped"),
     ("the disk refused a write", "reached: a server did without its disk"),
+    ("the disk has stalled", "reached: a server went round a disk that had stalled"),
+    ("diskless=[ServerId", "reached: a server was failed over for its disk"),
+    ("cannot use the disk", "reached: a server started without its disk"),
     ("could not remove a local copy", "reached: a local copy could not be removed"),
     ("the store seems to be down", "reached: a server took the store for down"),
     ("a compaction failed", "reached: a compaction failed"),

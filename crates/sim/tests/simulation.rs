@@ -47,11 +47,12 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
     }
 }
 
-/// These are five seeds, one for each disturbance.
+/// These are five seeds, one for each disturbance, and five in which the disk hangs.
 #[test]
 fn an_overloaded_server_recovers_while_its_load_continues() {
     let counts = simulate("seeds 0..1000 --overload");
     for rare in [
+        "a server went round a disk that had stalled",
         "a read waited in its connection's queue",
         "the budget for active reads refused one",
         "the read watermark held the page cache back",

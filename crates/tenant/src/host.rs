@@ -249,6 +249,13 @@ impl Host {
         async { drop(dropping.await) }
     }
 
+    /// Ends the attachment of a tenant that is about to be deleted, and drops its local copies.
+    pub fn resign(self: &Arc<Self>, tenant: Tenant) {
+        tenant.resign();
+        self.evict_late_arrivals(&tenant);
+        self.context.background.spawn(async move { tenant.drop_copies().await });
+    }
+
     /// The tenant that a request names. If it is still being attached, that is hurried and waited
     /// for, up to `wait`.
     pub async fn find(
@@ -381,6 +388,11 @@ impl Host {
             unwritten_bytes: self.context.cache.unwritten_bytes(),
             disk_bytes: self.context.cache.disk_bytes(),
         }
+    }
+
+    /// Whether the local disk has stopped answering.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.context.cache.is_disk_stalled()
     }
 
     /// Adds its counters to `registry`.

@@ -58,6 +58,15 @@ pub struct UnfinishedRead {
     missing: Places,
     /// The work that has been done in the present time slice.
     records: usize,
+    /// How long it had queued for the disk before it began.
+    queued: Duration,
+}
+
+impl UnfinishedRead {
+    /// Takes the time for which it has `queued` for the disk out of its wait for storage.
+    pub fn after_waiting(self, queued: Duration) -> UnfinishedRead {
+        UnfinishedRead { queued, ..self }
+    }
 }
 
 /// An attached tenant. Once the attachment has ended, every request fails with `moved`.
@@ -216,13 +225,14 @@ impl Tenant {
             return Ok(None);
         }
         let records = slice.records();
-        Ok(Some(UnfinishedRead { view: Arc::clone(&view), lsn, tried, missing, records }))
+        let (view, queued) = (Arc::clone(&view), Duration::ZERO);
+        Ok(Some(UnfinishedRead { view, lsn, tried, missing, records, queued }))
     }
 
     /// The rest of a read, for the same pages and buffers as it began with.
     pub async fn finish_read(
         &self,
-        UnfinishedRead { view, lsn, mut tried, mut missing, records }: UnfinishedRead,
+        UnfinishedRead { view, lsn, mut tried, mut missing, records, queued }: UnfinishedRead,
         pages: &mut [(PageNo, &mut Page, bool)],
         wait: Duration,
     ) -> Result<(), Error> {
@@ -241,7 +251,8 @@ impl Tenant {
             let reads = pages.map(|(_, page)| self.read_missing(view, lsn, page, slice));
             try_join_all(Vec::from_iter(reads)).await.map(drop)
         };
-        self.wait_for_storage(view, slice, wait, pin!(read)).await
+        let limit = wait.max(STORAGE_WAIT.saturating_sub(queued));
+        self.wait_for_storage(view, slice, limit, pin!(read)).await
     }
 
     /// Tries the page cache for the pages from `first` on, until `slice` is spent. It adds the places of
@@ -279,12 +290,12 @@ impl Tenant {
     }
 
     /// Runs a read of the layers of `view`, but not for long after the attachment has ended, nor
-    /// for longer than `wait` or [`STORAGE_WAIT`]. The store's own retries and queues can take minutes.
+    /// for longer than `limit`. The store's own retries and queues can take minutes.
     async fn wait_for_storage<T>(
         &self,
         view: &View,
         slice: &TimeSlice,
-        wait: Duration,
+        limit: Duration,
         read: Pin<&mut impl Future<Output = Result<T, tidewell_cache::Error>>>,
     ) -> Result<T, Error> {
         let _counted = self.0.storage_reads.token();
@@ -295,7 +306,6 @@ impl Tenant {
             }
         });
         // Intervals are counted, so that storage is not blamed for a time when the read did not run.
-        let limit = wait.max(STORAGE_WAIT);
         let mut waited = Duration::ZERO;
         loop {
             let number = slice.number();
@@ -329,9 +339,9 @@ impl Tenant {
         }
         let (log_time, view) = (began.elapsed(), self.0.view.load_full());
         self.check_readable(&view, lsn)?;
-        let slice = &TimeSlice::of_request();
+        let (slice, limit) = (&TimeSlice::of_request(), wait.max(STORAGE_WAIT));
         let trace = trace_page(&self.0, &view, page, lsn, out, slice);
-        Ok(Trace { log_time, ..self.wait_for_storage(&view, slice, wait, pin!(trace)).await? })
+        Ok(Trace { log_time, ..self.wait_for_storage(&view, slice, limit, pin!(trace)).await? })
     }
 
     /// `view` must have been loaded after `lsn` was ingested.

@@ -283,16 +283,16 @@ impl DiskCache {
         written
     }
 
-    /// As [`DiskCache::remove`], but the file may stay for a while as a spare.
+    /// As [`DiskCache::remove_for_room`], but the file may stay for a while as a spare.
     async fn recycle(self: Arc<Self>, removal: Removal) -> bool {
         if removal.unread().is_none_or(|file| file.bytes < SMALL_BYTES) {
-            return self.clone().remove(removal).await;
+            return self.remove_for_room(removal).await;
         }
         let set_aside =
             |disk: &Disk| (removal.unread().is_some_and(|it| disk.set_aside(it)), removal);
         let Ok((is_spare, removal)) = self.change(set_aside).await else { return false };
         if !is_spare {
-            return self.clone().remove(removal).await;
+            return self.remove_for_room(removal).await;
         }
         self.extent_table().removed(removal);
         if self.spared_at.lock().replace(Instant::now()).is_none() {
@@ -320,11 +320,22 @@ impl DiskCache {
 
     /// False if the disk refuses. The file then keeps its space, and is tried again until it goes.
     async fn remove(self: Arc<Self>, removal: Removal) -> bool {
-        while removal.unread().is_none() {
-            // A read that has stalled holds its file for as long as the disk hangs.
-            sleep(if self.is_stalled() { TICK } else { MOMENT }).await;
-        }
+        self.unlink(removal).await.is_ok_and(|(removal, unlinked)| self.settle(removal, unlinked))
+    }
+
+    /// As [`DiskCache::remove`], for a file that is sound. A read-only disk keeps it in use, or else
+    /// every write that wanted room would cost one more of the files that can still be read.
+    async fn remove_for_room(self: Arc<Self>, removal: Removal) -> bool {
         let Ok((removal, unlinked)) = self.unlink(removal).await else { return false };
+        if unlinked.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::ReadOnlyFilesystem) {
+            self.extent_table().reinstate(removal);
+            self.metrics.failed_writes.inc();
+            return false;
+        }
+        self.settle(removal, unlinked)
+    }
+
+    fn settle(self: &Arc<Self>, removal: Removal, unlinked: io::Result<()>) -> bool {
         if let Err(error) = unlinked {
             tracing::warn!(file = %removal, %error, "could not remove a local copy");
             self.extent_table().removal_stalled();
@@ -351,6 +362,10 @@ impl DiskCache {
     }
 
     async fn unlink(self: &Arc<Self>, removal: Removal) -> io::Result<(Removal, io::Result<()>)> {
+        while removal.unread().is_none() {
+            // A read that has stalled holds its file for as long as the disk hangs.
+            sleep(if self.is_stalled() { TICK } else { MOMENT }).await;
+        }
         let unlink = move |disk: &Disk| {
             let unlinked = removal.unread().map_or(Ok(()), |file| disk.remove(file));
             (removal, unlinked)

@@ -11,6 +11,7 @@
 //! ```
 //!
 //! - Space is counted from `reserve` until `removed`, so the files never pass the budget.
+//! - An eviction that a read-only disk refuses is taken back: `reinstate` leads from Leaving to OnDisk.
 //! - A reader of a file holds its `Arc<ExtentFile>`, and a [`Removal`] waits for it to let go.
 //! - An extent that is leaving cannot be fetched, so a late unlink never hits a newer file.
 //! - A *pinned* extent is the only copy. It leaves only if it is found damaged.
@@ -372,6 +373,13 @@ impl<A: Clone> ExtentTable<A> {
         self.used_bytes -= self.bundles.remove(&file);
         self.leaving -= 1;
         self.forget(file.key);
+    }
+
+    /// Takes back an eviction that the disk has refused, so that the file serves reads again.
+    pub fn reinstate(&mut self, Removal(file): Removal) {
+        let key = file.key;
+        self.entries[&key].state = State::OnDisk(file);
+        self.leaving -= 1;
     }
 
     /// The file is still there, so its space stays counted. But nobody should wait for that.

@@ -5,13 +5,16 @@
 use std::fmt::Debug;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io;
+use std::io::ErrorKind::{NotADirectory, NotFound};
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, openat2, statx};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, fcntl_setfl, openat2, statx,
+};
 use rustix::io::Errno;
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::io::aligned::ALIGNMENT;
 
@@ -29,7 +32,7 @@ pub trait FileSystem: Debug + Send + Sync {
         self.run(runtime, work);
     }
 
-    /// Everything in these directories. Those that do not exist are made.
+    /// Everything in these directories. Those that do not exist are made, if they can be.
     fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>>;
 
     /// Opens a file for reading.
@@ -95,19 +98,29 @@ pub trait OpenFile: Send + Sync {
 pub struct LocalFiles {
     flags: OFlags,
     sector_bytes: usize,
+    pool: Option<Handle>,
 }
 
 impl LocalFiles {
     /// Makes `directory`, and finds out what the file system under it can do.
     pub fn under(directory: &Path) -> io::Result<Arc<LocalFiles>> {
         make_directory(directory)?;
+        Ok(LocalFiles::with_pool(directory, None))
+    }
+
+    /// As [`LocalFiles::under`], but a `directory` that cannot be made is left for a later write to make.
+    ///
+    /// A runtime of several threads has other uses for its blocking threads, which a disk that hangs
+    /// would all keep. So its calls run on those of `pool`.
+    pub fn with_pool(directory: &Path, pool: Option<Handle>) -> Arc<LocalFiles> {
+        let _ = make_directory(directory);
         // This also hides what an earlier version left open inside it.
         if let Err(error) = fs::set_permissions(directory, Permissions::from_mode(DIRECTORY_MODE)) {
             tracing::warn!(?directory, %error, "cannot keep other users out of the cache");
         }
         let probe = directory.join("probe.tmp");
         let mut files =
-            LocalFiles { flags: OFlags::DIRECT | OFlags::NOATIME, sector_bytes: ALIGNMENT };
+            LocalFiles { flags: OFlags::DIRECT | OFlags::NOATIME, sector_bytes: ALIGNMENT, pool };
         let opened = files.options().append(true).create(true).open(&probe);
         if let Ok(status) = statx(CWD, &probe, AtFlags::empty(), StatxFlags::DIOALIGN)
             && status.stx_dio_offset_align > 0
@@ -122,7 +135,7 @@ impl LocalFiles {
             );
             files.flags.remove(OFlags::DIRECT);
         }
-        Ok(Arc::new(files))
+        Arc::new(files)
     }
 
     fn options(&self) -> fs::OpenOptions {
@@ -138,13 +151,17 @@ fn make_directory(directory: &Path) -> io::Result<()> {
 
 impl FileSystem for LocalFiles {
     fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
-        runtime.spawn_blocking(work);
+        let is_shared = runtime.runtime_flavor() == RuntimeFlavor::MultiThread;
+        self.pool.as_ref().filter(|_| is_shared).unwrap_or(runtime).spawn_blocking(work);
     }
 
     fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
         let list = |directory: &PathBuf| -> io::Result<Vec<_>> {
-            make_directory(directory)?;
-            fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect()
+            let _ = make_directory(directory);
+            match fs::read_dir(directory) {
+                Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(Vec::new()),
+                entries => entries?.map(|entry| Ok(entry?.path())).collect(),
+            }
         };
         let listings = std::thread::scope(|scope| {
             let listings: Vec<_> =
@@ -165,8 +182,10 @@ impl FileSystem for LocalFiles {
     }
 
     fn open_at_once(&self, path: &Path) -> Option<Arc<dyn OpenFile>> {
-        let flags = OFlags::RDONLY | OFlags::CLOEXEC | self.flags;
+        // Without `NONBLOCK`, another process's lease on the file or a pipe in its place would block.
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK | self.flags;
         let opened = openat2(CWD, path, flags, Mode::empty(), ResolveFlags::CACHED).ok()?;
+        fcntl_setfl(&opened, self.flags).ok()?;
         Some(Arc::new(File::from(opened)))
     }
 
@@ -177,7 +196,7 @@ impl FileSystem for LocalFiles {
     fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
         let create = || self.options().write(true).create(true).truncate(true).open(path);
         let file = create().or_else(|error| match path.parent() {
-            Some(directory) if error.kind() == io::ErrorKind::NotFound => {
+            Some(directory) if error.kind() == NotFound => {
                 make_directory(directory).and_then(|()| create())
             }
             _ => Err(error),

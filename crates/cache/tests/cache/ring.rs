@@ -127,3 +127,17 @@ fn reads_go_on_when_the_ring_is_no_longer_served() {
         });
     }
 }
+
+/// A thread that carried out its own read would sleep in the kernel while the device's queue is full.
+#[test]
+fn a_worker_of_the_kernel_carries_out_the_reads_of_a_ring() {
+    on_a_ring(async |scene| {
+        scene.assert_read_from_disk(SMALL).await;
+        let thread = std::fs::read_link("/proc/thread-self").unwrap();
+        let worker = format!("iou-wrk-{}\n", thread.file_name().unwrap().display());
+        let mut names = std::fs::read_dir("/proc/self/task")
+            .unwrap()
+            .filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("comm")).ok());
+        assert!(scene.ring.is_finished() || names.any(|name| name == worker));
+    });
+}

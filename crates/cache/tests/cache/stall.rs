@@ -121,3 +121,19 @@ async fn a_disk_that_is_merely_busy_has_not_stalled_and_sends_no_read_to_the_sto
     assert!(written.iter().all(|layer| rig.cache.local_bytes(layer) == layer.bytes));
     assert_eq!(rig.bucket.take_log().len(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_that_has_turned_read_only_goes_on_serving_its_files() {
+    let (rig, disk) = rig_with(|config| config.disk_bytes = 2 << 20);
+    let kept = [rig.local(1, SMALL).await, rig.local(2, SMALL).await];
+    disk.set(Behaviour { is_read_only: true, ..SOUND });
+    for number in 3..8 {
+        drop(rig.stage(number, SMALL, true).await);
+        settle().await;
+    }
+    for layer in &kept {
+        assert!(!rig.read(layer, 0).await.unwrap(), "the store was asked");
+    }
+    disk.set(SOUND);
+    rig.assert_accounted_for(&[&kept[0], &kept[1]]).await;
+}

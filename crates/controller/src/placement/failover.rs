@@ -1,4 +1,4 @@
-//! Gives the tenants of failed servers to the others.
+//! Gives the tenants of failed servers, and of those whose disks have stalled, to the others.
 //!
 //! The busiest go first, each to whichever survivor is then the lightest, which evens out the load
 //! and ends the most waiting soonest. They go in batches, so the first need not wait for the last to
@@ -27,10 +27,10 @@ const CRASH_LOOP_MEMORY: Duration = Duration::from_secs(600);
 impl Placement {
     /// Moves one batch, and says how many tenants that was.
     pub(crate) fn fail_over(&mut self, now: Instant) -> usize {
-        let failed = self.roster.failed(now);
+        let (failed, diskless) = (self.roster.failed(now), self.roster.diskless(now));
         self.crash_loops_left.retain(|_, &mut (_, at)| now - at < CRASH_LOOP_MEMORY);
         let mut stranded: Vec<_> =
-            failed.keys().filter_map(|id| self.owned.get(id)).flatten().collect();
+            failed.keys().chain(&diskless).filter_map(|id| self.owned.get(id)).flatten().collect();
         stranded.retain(|&(name, _)| {
             self.crash_loops_left.get(name).is_none_or(|&(left, _)| left < MOST_CRASH_LOOPS_LEFT)
                 || !self.roster.is_in_crash_loop(self.tenants[name].server, now)
@@ -59,7 +59,7 @@ impl Placement {
             moved += 1;
         }
         if moved > 0 {
-            tracing::warn!(servers = ?failed, tenants = moved, "failing over");
+            tracing::warn!(servers = ?failed, ?diskless, tenants = moved, "failing over");
         }
         moved
     }

@@ -107,7 +107,7 @@ pub async fn delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, 
             Ok(it)
                 if (it.namespace().incarnation, it.generation()) == (incarnation, generation) =>
             {
-                it.resign();
+                server.host.resign(it);
             }
             Err(attaching) if attaching.code == ErrorCode::Unavailable => {
                 return Err(attaching.into());

@@ -20,6 +20,8 @@ use crate::runtime::balancer::{BusyShare, ThreadLoad};
 /// With fewer connections than this on every thread, they are the pools of a few clients. A pool
 /// spreads its own load, and moving its connections would only keep more threads awake.
 const MANY_CONNECTIONS: u64 = 16;
+/// Changes that hang can keep 16 of them, and reads must go on beside those.
+const SHARED_DISK_THREADS: usize = 48;
 
 /// Where to run things.
 #[derive(Clone)]
@@ -35,6 +37,8 @@ pub struct Threads {
     pub background: Handle,
     /// One thread that makes the cache give way, which matters most when the others are behind.
     pub memory: Handle,
+    /// Its blocking threads make the calls to the disk for `ingest`, `http` and `background`.
+    pub disk: Handle,
 }
 
 /// A thread that answers reads.
@@ -57,11 +61,12 @@ impl ReadThread {
 
 /// Keeps the threads running.
 pub struct Running {
-    _readers: DropGuard,
+    readers: DropGuard,
     http: Runtime,
     ingest: Runtime,
     background: Runtime,
     memory: Runtime,
+    disk: Runtime,
 }
 
 impl Threads {
@@ -70,11 +75,12 @@ impl Threads {
             AffinityPlan::here(shares_cores)?;
         let stop = CancellationToken::new();
         let running = Running {
-            _readers: stop.clone().drop_guard(),
+            readers: stop.clone().drop_guard(),
             memory: pool("memory", vec![memory], disk.clone())?,
             http: pool("http", http, disk.clone())?,
             ingest: pool("ingest", ingest, disk.clone())?,
             background: pool("background", background, disk.clone())?,
+            disk: disk_pool(disk.clone(), SHARED_DISK_THREADS)?,
         };
         // Each has a few descriptors of its own.
         let readers = readers.into_iter().take(open_files.div_ceil(128) as usize);
@@ -82,6 +88,7 @@ impl Threads {
         let threads = Threads {
             readers: readers.collect::<io::Result<_>>()?,
             memory: running.memory.handle().clone(),
+            disk: running.disk.handle().clone(),
             http: running.http.handle().clone(),
             ingest: running.ingest.handle().clone(),
             background: running.background.handle().clone(),
@@ -94,6 +101,7 @@ impl Threads {
         let readers = vec![ReadThread::on(runtime.clone())];
         Threads {
             readers,
+            disk: runtime.clone(),
             http: runtime.clone(),
             memory: runtime.clone(),
             ingest: runtime.clone(),
@@ -125,12 +133,27 @@ impl Threads {
 
 impl Running {
     /// A request that the store never answers must not keep the process alive.
+    ///
+    /// A thread that is inside a call to a disk that hangs does keep it, and with it every descriptor
+    /// that is open at its exit. So the other threads get time to close their sockets.
     pub fn stop(self) {
+        drop(self.readers);
         self.http.shutdown_background();
         self.ingest.shutdown_background();
         self.memory.shutdown_background();
         self.background.shutdown_timeout(Duration::from_secs(1));
+        self.disk.shutdown_timeout(Duration::from_secs(1));
     }
+}
+
+/// A runtime whose blocking threads are for the disk alone.
+fn disk_pool(disk: ThreadAffinity, threads: usize) -> io::Result<Runtime> {
+    Builder::new_current_thread()
+        .thread_name("disk")
+        .on_thread_start(move || disk.apply())
+        .max_blocking_threads(threads)
+        .enable_all()
+        .build()
 }
 
 fn reader(
@@ -138,12 +161,7 @@ fn reader(
     disk: ThreadAffinity,
     stop: &CancellationToken,
 ) -> io::Result<Handle> {
-    let runtime = Builder::new_current_thread()
-        .thread_name("disk")
-        .on_thread_start(move || disk.apply())
-        .max_blocking_threads(16)
-        .enable_all()
-        .build()?;
+    let runtime = disk_pool(disk, 16)?;
     let (handle, stop) = (runtime.handle().clone(), stop.clone());
     runtime.spawn(async {
         if let Err(error) = serve_disk_reads().await {
@@ -158,8 +176,8 @@ fn reader(
     Ok(handle)
 }
 
-/// The runtime starts its workers first. Later threads make blocking calls, and get the affinity `disk`: a
-/// flush waits for each of its thousands of small writes, and they take next to no time on a core.
+/// The runtime starts its workers first. Later threads make blocking calls, such as lookups of names,
+/// and get the affinity `disk`.
 fn pool(name: &str, workers: Vec<ThreadAffinity>, disk: ThreadAffinity) -> io::Result<Runtime> {
     let (mut builder, started) = (Builder::new_multi_thread(), AtomicUsize::new(0));
     builder.worker_threads(workers.len()).thread_name(name);

@@ -16,6 +16,9 @@
 //! once, and it begins no reads while its socket is full. Every wait is charged to a
 //! [budget](crate::admission::budget) before it begins.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::pin::pin;
@@ -50,6 +53,9 @@ const STEPS_PER_TURN: u32 = 48;
 const STEP_TIME: Duration = Duration::from_micros(10);
 /// A read may queue for the processor this long, even if it asked not to wait for log.
 const SHORTEST_QUEUE_DEADLINE: Duration = Duration::from_secs(1);
+/// A tenant's queue for the disk gets a turn at least this often, in which it finds out whether
+/// reads have expired or the attachment has ended.
+const LONGEST_DISK_TURN: Duration = Duration::from_millis(250);
 /// A larger append would keep the connection's other tenants waiting for too long.
 const INLINE_APPEND_BYTES: usize = 256 << 10;
 /// The same on a thread that answers reads.
@@ -239,7 +245,16 @@ impl Requests {
                 Some(self.reserve(WaitKind::ActiveRead, &target.tenant, active_bytes(&pages)));
         }
         let (wait_until, may_pack) = (now + wait, self.may_pack);
-        let read = Read { target, lsn, pages, arrived: now, wait_until, reserved, may_pack };
+        let read = Read {
+            target,
+            lsn,
+            pages,
+            arrived: now,
+            wait_until,
+            queued_for_disk: None,
+            reserved,
+            may_pack,
+        };
         if self.queue.is_empty() && !self.is_turn_over() {
             return self.run(id, read, false);
         }
@@ -255,9 +270,10 @@ impl Requests {
         self.queue.push(tenant, now, deadline, queued);
     }
 
-    fn enqueue_for_disk(&mut self, id: u64, read: Read) -> Result<(), Error> {
+    fn enqueue_for_disk(&mut self, id: u64, mut read: Read) -> Result<(), Error> {
         let (tenant, now) = (read.target.tenant.clone(), Instant::now());
         self.check_room(WaitKind::QueuedRead, &tenant)?;
+        read.queued_for_disk.get_or_insert(now);
         self.server.admission.reads_queued_for_disk.inc();
         if !self.disk_queues.contains_key(&tenant) {
             self.wait_for_disk_turn(tenant.clone());
@@ -277,8 +293,8 @@ impl Requests {
 
     fn wait_for_disk_turn(&mut self, tenant: TenantName) {
         let turn = Box::pin(async move {
-            // The queue's reads must expire even if the disk never answers.
-            let _ = timeout(SHORTEST_QUEUE_DEADLINE, wait_for_disk_backlog(&tenant)).await;
+            // The queue's reads must be refused in time even if the disk never answers.
+            let _ = timeout(LONGEST_DISK_TURN, wait_for_disk_backlog(&tenant)).await;
             Resumed::DiskTurn(tenant)
         });
         self.waiting_reads.push(Box::pin(self.steps.clone().limit(turn)));
@@ -288,7 +304,10 @@ impl Requests {
         let mut queue = self.disk_queues.remove(&tenant).expect("a queue waited for this turn");
         let next = queue.pop(now).expect("no queue is empty");
         // Refusing a read takes nothing of the disk, so it does not use up the turn.
-        let keeps_turn = matches!(next, Next::Expired(_));
+        let keeps_turn = match &next {
+            Next::Run((_, read, _)) => !matches!(read.tenant_if_ready(&self.server), Ok(Some(_))),
+            Next::Expired(_) => true,
+        };
         self.run_or_expire(next, true);
         if queue.is_empty() {
             return;

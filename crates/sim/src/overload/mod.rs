@@ -21,7 +21,7 @@ use self::scenario::{Disturbance, Scenario};
 pub use self::scenario::{Limits, is_overload_seed};
 use crate::clients::{User, observe};
 use crate::cluster::Cluster;
-use crate::disk::Device;
+use crate::disk::{Device, Health};
 use crate::recovery::run_until;
 use crate::store;
 use crate::tally::{count, demand, trace};
@@ -40,6 +40,10 @@ const RECOVERY_SLACK: u64 = 5000;
 const LATENCY_SLACK: u64 = 100;
 /// A flush may wait for the disk this long, to cut long chains, and no longer.
 const FLUSH_SLACK: u64 = 1000;
+/// A server goes round a disk that hangs after this long at the most.
+const HANG_NOTICE: u64 = 5000;
+/// No read then takes this long, which is less than a wait for the watchdog would.
+const READ_WITHOUT_DISK: u64 = 2000;
 
 pub fn run(seed: u64) {
     let scenario = Scenario::draw(seed);
@@ -106,6 +110,11 @@ fn disturb(cluster: &mut Cluster, device: &Device, scenario: &Scenario) {
             cluster.run_for(duration);
             device.slow_down(1.0 / Disturbance::SLOWDOWN);
         }
+        Disturbance::HungDisk(way) => {
+            cluster.node(SERVER).disk.set_health(Health::hung(way));
+            demand_progress(cluster, duration);
+            cluster.node(SERVER).disk.set_health(Health::default());
+        }
         Disturbance::StoreOutage => {
             store::with(|store| store.climate.refusals = 1.0);
             cluster.run_for(duration);
@@ -125,6 +134,32 @@ fn disturb(cluster: &mut Cluster, device: &Device, scenario: &Scenario) {
         }
     }
     trace!("the disturbance is over");
+}
+
+/// Once the server has had time to notice that its disk hangs, reads must be served and compaction
+/// must go on. [`demand_isolation`] judges ingest and durability.
+fn demand_progress(cluster: &mut Cluster, duration: u64) {
+    let without_disk = world::now() + HANG_NOTICE..world::now() + duration;
+    cluster.run_for(duration + READ_WITHOUT_DISK);
+    record(|record| {
+        let failed =
+            record.failed_reads.iter().filter(|it| without_disk.contains(&it.start)).count();
+        let slowest = record.reads.percentile(&without_disk, 100);
+        let is_served = failed == 0 && slowest < READ_WITHOUT_DISK;
+        demand!(
+            is_served,
+            "Progress",
+            "as the disk hung, {failed} reads failed and one took {slowest} ms"
+        );
+    });
+    let (host, (done, is_done)) = (Host::Client(1), std::sync::mpsc::channel());
+    let user = User::new(&cluster.machines.start(host), &cluster.plan, Duration::from_secs(60));
+    let tenant = user.client.tenant(&cluster.plan.tenants[0].name);
+    cluster.machines.spawn(host, async move {
+        demand!(tenant.compact().await.is_ok(), "Progress", "a compaction failed as the disk hung");
+        _ = done.send(());
+    });
+    run_until(cluster, "a compaction to end while the disk hangs", || is_done.try_recv().is_ok());
 }
 
 /// What the disturbance must not touch, from its beginning until the time to recover has passed.

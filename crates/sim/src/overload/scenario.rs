@@ -16,7 +16,12 @@ const MODEST_PAGES: u64 = 600;
 const BULK_PAGES: u64 = 64;
 
 pub fn is_overload_seed(seed: u64) -> bool {
-    seed % SEEDS_PER_RUN == SEEDS_PER_RUN - 1
+    seed % SEEDS_PER_RUN == SEEDS_PER_RUN - 1 || is_hang_seed(seed)
+}
+
+/// As many seeds again have a disk that hangs for their disturbance.
+fn is_hang_seed(seed: u64) -> bool {
+    seed % SEEDS_PER_RUN == SEEDS_PER_RUN - 2
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +30,8 @@ pub enum Disturbance {
     Pause,
     /// The disk takes [`Disturbance::SLOWDOWN`] times as long for everything.
     SlowDisk,
+    /// The disk hangs, in [this way](crate::disk::Health::hung), and the load must go on meanwhile.
+    HungDisk(u64),
     /// The store refuses every request. Only these runs have a bulk writer.
     StoreOutage,
     /// The clients send this many times as many reads.
@@ -40,6 +47,7 @@ impl Disturbance {
         match self {
             Disturbance::Pause => "the server paused",
             Disturbance::SlowDisk => "the disk ten times slower",
+            Disturbance::HungDisk(_) => "the disk hung",
             Disturbance::StoreOutage => "the store down beside a bulk writer",
             Disturbance::Surge(_) => "a surge of reads",
             Disturbance::LateReaders(_) => "readers fell behind for good",
@@ -75,6 +83,9 @@ impl Scenario {
     /// Consecutive overload seeds take the disturbances in turn, so any five have them all.
     pub fn draw(seed: u64) -> Scenario {
         let (disturbance, duration) = match seed / SEEDS_PER_RUN % 5 {
+            _ if is_hang_seed(seed) => {
+                (Disturbance::HungDisk(seed / SEEDS_PER_RUN), number(10_000..=15_000))
+            }
             0 => (Disturbance::Pause, number(1000..=3000)),
             1 => (Disturbance::SlowDisk, number(2000..=4000)),
             2 => (Disturbance::StoreOutage, number(3000..=5000)),
@@ -102,7 +113,7 @@ impl Scenario {
             Disturbance::Pause | Disturbance::StoreOutage => self.utilization,
             Disturbance::SlowDisk => self.utilization - 1.0 / Disturbance::SLOWDOWN,
             Disturbance::Surge(factor) => self.utilization * factor as f64 - 1.0,
-            Disturbance::LateReaders(_) => 0.0,
+            Disturbance::LateReaders(_) | Disturbance::HungDisk(_) => 0.0,
         };
         excess * self.duration as f64
     }

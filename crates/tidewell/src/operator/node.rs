@@ -140,6 +140,7 @@ fn describe(servers: &[ServerInfo]) -> String {
 
 pub(super) fn state(server: &ServerInfo) -> String {
     let health = match server.health {
+        Health::Well if server.status.disk_stalled => "disk stalled",
         Health::Well => "alive",
         Health::Silent => "silent",
         Health::Unreachable => "unreachable",

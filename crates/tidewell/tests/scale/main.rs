@@ -3,6 +3,7 @@
 //! Two sizes come from the environment, and their defaults keep the suite light:
 //! `TIDEWELL_TEST_LAYER_MB` (24) and `TIDEWELL_TEST_FILES` (3,000).
 
+mod bad_disk;
 mod clients;
 mod queues;
 mod restart;

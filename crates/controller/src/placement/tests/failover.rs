@@ -13,6 +13,8 @@ pub(super) enum Seems {
     /// The controller's questions are lost.
     Deaf,
     Storeless,
+    /// Its heartbeats say that its disk has stalled.
+    Stalled,
     /// It notices nothing until it is asked to try the store, which fails.
     IdleWithoutStore,
     /// Its link is so full that its heartbeats are lost and its answers are late.
@@ -79,7 +81,8 @@ impl World {
             (_, false) => StoreReach::Untested,
         };
         let has_clients = matches!(seems, Visited | MissedBySome | VisitedBehindFirewall);
-        let heartbeat = Heartbeat { store, has_clients, ..self.plain_heartbeat(server) };
+        let mut heartbeat = Heartbeat { store, has_clients, ..self.plain_heartbeat(server) };
+        heartbeat.status.disk_stalled = seems == Stalled;
         self.placement.heartbeat(&heartbeat, self.now);
     }
 
@@ -146,7 +149,7 @@ fn a_quick_restart_keeps_its_tenants() {
 
 #[test]
 fn a_fault_that_strikes_everybody_moves_nothing_nor_does_its_uneven_end() {
-    for fault in [Dead, Frozen, Mute, Deaf, Storeless] {
+    for fault in [Dead, Frozen, Mute, Deaf, Storeless, Stalled] {
         let mut world = World::with_tenants(&[2; 4], false);
         world.pass(10, &[Well; 4]);
         world.pass(60, &[fault; 4]);
@@ -154,6 +157,41 @@ fn a_fault_that_strikes_everybody_moves_nothing_nor_does_its_uneven_end() {
         world.pass(20, &[Well; 4]);
         assert_eq!(world.counts(), [2; 4]);
     }
+}
+
+#[test]
+fn a_server_whose_disk_stays_stalled_loses_its_tenants_and_is_given_no_others() {
+    let mut world = World::with_tenants(&[6, 3, 1], true);
+    world.pass(10, &[Well; 3]);
+    for _ in 0..5 {
+        world.pass(4, &[Stalled, Well, Well]);
+        world.pass(1, &[Well; 3]);
+    }
+    assert_eq!(world.counts(), [6, 3, 1]);
+    world.pass(6, &[Stalled, Well, Well]);
+    assert_eq!(world.counts(), [0, 5, 5]);
+
+    world.create(&name("new"), None);
+    world.pass(6, &[Stalled, Dead, Well]);
+    assert_eq!(world.counts(), [0, 0, 11]);
+}
+
+#[test]
+fn stalled_disks_move_nothing_unless_each_has_a_sound_server_to_go_to() {
+    for servers in [[Stalled; 3], [Stalled, Stalled, Well], [Stalled, Frozen, Frozen]] {
+        let mut world = World::with_tenants(&[2; 3], false);
+        world.pass(10, &[Well; 3]);
+        world.pass(60, &servers);
+        assert_eq!(world.counts(), [2; 3]);
+    }
+}
+
+#[test]
+fn a_server_whose_disk_has_stalled_still_takes_over_from_a_dead_one() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    world.pass(10, &[Stalled; 2]);
+    world.pass(6, &[Stalled, Dead]);
+    assert_eq!(world.counts(), [4, 0]);
 }
 
 #[test]

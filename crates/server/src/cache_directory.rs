@@ -1,0 +1,97 @@
+//! Takes the server's directory and opens the cache in it, or does without.
+//!
+//! The disk is only a cache, so one that is full, read-only, failing or hung does not keep a server
+//! from starting. A directory that the operator has got wrong does.
+
+use std::fs::{self, File};
+use std::io;
+use std::io::ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use tidewell_cache::{FileSystem, LayerCache, LocalFiles, NoFiles};
+use tidewell_net::acquire_when_released;
+use tidewell_remote::Store;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+use crate::config::Config;
+use crate::run::StartError;
+
+/// For each of the two steps. Listing a large cache on a slow disk can take tens of seconds.
+const START_LIMIT: Duration = Duration::from_secs(60);
+
+/// Locks the directory, and returns the lock and the file system to use. Without the lock another
+/// process may come to use the directory, so this one leaves it alone until it is started again.
+pub async fn take(
+    config: &Config,
+    pool: &Handle,
+) -> Result<(Option<File>, Arc<dyn FileSystem>), StartError> {
+    let attempt = || {
+        let (directory, layers, own) =
+            (config.dir.clone(), config.layers_directory(), pool.clone());
+        let take = move || Ok((lock(&directory)?, LocalFiles::with_pool(&layers, Some(own))));
+        in_time(|work| drop(pool.spawn_blocking(work)), take)
+    };
+    let is_in_use = |why: &io::Error| why.kind() == io::ErrorKind::WouldBlock;
+    match acquire_when_released(attempt, is_in_use).await {
+        Ok((lock, files)) => Ok((Some(lock), files)),
+        Err(why) if is_in_use(&why) => Err(StartError::DirectoryInUse(config.dir.clone())),
+        Err(why)
+            if matches!(
+                why.kind(),
+                PermissionDenied | NotADirectory | AlreadyExists | NotFound
+            ) =>
+        {
+            Err(StartError::Directory(config.dir.clone(), why))
+        }
+        Err(why) => Ok((None, do_without(&config.dir, &why))),
+    }
+}
+
+/// Opens the cache with what is on the disk, or else with no disk.
+pub async fn open_cache(
+    config: tidewell_cache::Config,
+    store: &Store,
+    background: &Handle,
+) -> Arc<LayerCache> {
+    let open = |config: tidewell_cache::Config| {
+        let (store, background) = (store.clone(), background.clone());
+        move || LayerCache::open(&config, store, background)
+    };
+    let opened = in_time(|work| config.files.run(background, work), open(config.clone())).await;
+    opened.unwrap_or_else(|why| {
+        let files = do_without(&config.directory, &why);
+        open(tidewell_cache::Config { files, ..config })().expect("there is nothing to list")
+    })
+}
+
+fn do_without(directory: &Path, error: &io::Error) -> Arc<dyn FileSystem> {
+    tracing::warn!(?directory, %error, "cannot use the disk; serving without it until a restart");
+    Arc::new(NoFiles)
+}
+
+/// Has `run` do `work`, which blocks, and gives up on it after [`START_LIMIT`].
+async fn in_time<T: Send + 'static>(
+    run: impl FnOnce(Box<dyn FnOnce() + Send>),
+    work: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (reply, done) = oneshot::channel();
+    run(Box::new(move || _ = reply.send(work())));
+    timeout(START_LIMIT, done).await?.map_err(io::Error::other)?
+}
+
+fn lock(directory: &Path) -> io::Result<File> {
+    fs::create_dir_all(directory)?;
+    let path = directory.join("lock");
+    let opened = File::options().append(true).create(true).open(&path);
+    // The files of a read-only disk still serve reads.
+    let lock = opened.or_else(|why| match why.kind() {
+        io::ErrorKind::ReadOnlyFilesystem => File::open(&path).map_err(|_| why),
+        _ => Err(why),
+    })?;
+    lock.try_lock()?;
+    Ok(lock)
+}

@@ -1,0 +1,102 @@
+//! A real server whose disk hangs, or is of no use at its start.
+
+use std::fs;
+
+use rustix::fs::{CWD, Mode, mkfifoat};
+use serde_json::json;
+use tidewell_client::WriterOptions;
+use tidewell_protocol::wire::Response;
+use tidewell_types::{Change, Entry, Lsn, PageNo};
+
+use crate::rig::{PATIENCE, Pattern, Rig, SERVER, eventually, for_all, read_request};
+use crate::wire::Wire;
+
+/// To open a pipe that has no writer blocks a thread, as a call to a disk that hangs does.
+#[tokio::test]
+async fn threads_that_wait_for_a_hung_disk_hold_up_no_read_append_or_stop() {
+    let rig = Rig::launch().await;
+    // Their tables are too large for a read thread, and there are more than the background has threads.
+    let with_a_large_table = async |number| {
+        let (tenant, mut random) =
+            (rig.create(&format!("t{number}"), None).await, fastrand::Rng::with_seed(1));
+        let pages = [0].into_iter().chain((0..20_000).map(|_| random.u64(1..1 << 30)));
+        let changes = pages.map(|page| (PageNo(page), Change::Patch { offset: 0, data: vec![7] }));
+        let writer = tenant.open_writer(WriterOptions::default()).await.unwrap();
+        writer.append(&Entry { lsn: Lsn(1), changes: changes.collect() }).await.unwrap();
+        writer.flush().await.unwrap();
+        tenant
+    };
+    let tenants = for_all(0..30, with_a_large_table).await;
+    rig.finish_writes().await;
+    rig.cluster.kill(SERVER).await;
+    for file in rig.files() {
+        fs::remove_file(&file).unwrap();
+        mkfifoat(CWD, &file, Mode::RUSR | Mode::WUSR).unwrap();
+    }
+    rig.start().await;
+
+    let routes = for_all(&tenants, async |tenant| {
+        tenant.flush().await.unwrap();
+        tenant.route().await.unwrap()
+    });
+    let (routes, mut wire) = (routes.await, Wire::open(&rig).await);
+    wire.send((1..).zip(routes.iter().map(|route| read_request(route, 1, [0])))).await;
+    for _ in &routes {
+        let (_, Response::Pages(pages)) = wire.next().await else { panic!("a read was refused") };
+        assert!(pages.iter().all(|page| page.0[..2] == [7, 0]));
+    }
+    assert!(rig.metric("disk_stalled").await > 0);
+    let is_reported = async || rig.client.servers().await.unwrap()[0].status.disk_stalled;
+    eventually("the controller heard of the stall", is_reported).await;
+
+    // A body this large is parsed on a blocking thread.
+    let calm = rig.create("calm", None).await;
+    let patch =
+        |page| json!({"page": page, "kind": "patch", "offset": 0, "data": "A".repeat(8000)});
+    let body = json!({"prev_lsn": 0, "entries": [{"lsn": 1, "changes": Vec::from_iter((0..100).map(patch))}]});
+    let url = format!("{}/v1/tenants/calm/log?wait_ms=60000", rig.cluster.url_of(SERVER));
+    let http = reqwest::Client::builder().no_proxy().timeout(PATIENCE).build().unwrap();
+    http.post(url).json(&body).send().await.unwrap().error_for_status().unwrap();
+    assert_eq!(calm.flush().await.unwrap().durable_lsn, Lsn(1));
+
+    rig.cluster.stop(SERVER).await;
+    assert_eq!(rig.cluster.ended(SERVER).await, "exit status 0");
+}
+
+#[tokio::test]
+async fn a_server_starts_and_serves_although_its_directories_cannot_be_made_or_locked() {
+    let rig = Rig::launch().await;
+    let tenant = rig.create("shop", None).await;
+    let (directory, mut pages) = (rig.cluster.dir_of(SERVER), 0);
+    let damages: [&dyn Fn() -> std::io::Result<()>; 3] = [
+        &|| {
+            fs::remove_dir_all(directory.join("layers/03"))
+                .and(fs::write(directory.join("layers/03"), ""))
+        },
+        &|| {
+            fs::remove_dir_all(directory.join("layers"))
+                .and(fs::write(directory.join("layers"), ""))
+        },
+        &|| fs::remove_file(directory.join("lock")).and(fs::create_dir(directory.join("lock"))),
+    ];
+    for damage in damages {
+        rig.cluster.kill(SERVER).await;
+        damage().unwrap();
+        rig.start().await;
+        Pattern::DENSE.save(&tenant, pages..pages + 10).await;
+        pages += 10;
+        Pattern::DENSE.check(&tenant, 0..pages).await;
+    }
+    let is_alarming = async || rig.metric("failed_disk_writes_total").await > 0;
+    eventually("a write failed", is_alarming).await;
+}
+
+#[tokio::test]
+async fn a_deleted_tenants_files_leave_the_disk() {
+    let rig = Rig::launch().await;
+    let tenant = rig.create("shop", None).await;
+    Pattern::DENSE.save(&tenant, 0..100).await;
+    eventually("the layer was written", async || !rig.files().is_empty()).await;
+    rig.client.delete_tenant(tenant.name()).await.unwrap();
+    eventually("the files were removed", async || rig.files().is_empty()).await;
+}

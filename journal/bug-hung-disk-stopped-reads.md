@@ -1,0 +1,33 @@
+# A disk that hung made its durable pages unreadable, and nobody noticed
+
+## How it showed
+
+With a block device that stopped answering, every read of a page on it was refused after 10 s, for as long as the hang lasted. The bucket and a second
+server were healthy. The server stayed `well`, logged nothing and raised no alert.
+
+## The cause
+
+No call to the disk had a deadline, and a read went to the store only after an error.
+
+## The fix
+
+One watchdog (`cache/disk/watchdog.rs`) knows every call that is in flight. The disk has stalled when a read has waited for 2 s, or a change for 4 s,
+in which no earlier call has ended. The age of a call was not used, since calls also grow old on a disk that is merely busy. The first version asked only
+whether the oldest call of the same kind had ended, and took a write that was queued behind a hundred slow reads for a stall. Reads and changes are judged apart, so a frozen
+file system or a slow sync sends no read to the store. The watchdog counts its own ticks, so a pause of the process is not blamed on the disk.
+
+While reads have stalled they fail with an error that condemns no file, and go to the store. So do those that already wait.
+
+The heartbeat's status has a new field, `disk_stalled`, and there are a gauge, a warning and an alert. After 4.5 s of such heartbeats the controller fails the server over, if it has a sound
+server for each one that has stalled. It is not a new kind of `health`: earlier clients could not parse that, and such a server must still be able to take over from a dead one.
+
+## The test
+
+`reads_go_round_a_disk_that_hangs_and_come_back_to_its_files` and `a_disk_that_is_merely_busy_has_not_stalled_and_sends_no_read_to_the_store` in `cache/tests/cache/stall.rs`;
+`a_server_whose_disk_stays_stalled_loses_its_tenants_and_is_given_no_others` and the two tests after it in the controller. The simulation's disks can now hang, and
+one seed in 200 demands reads, ingest, durability and compaction while one does.
+
+## What the fix cost
+
+Each call to the disk takes one more lock, twice. That was not measured. While reads have stalled, each miss of a file that is on the disk is a ranged request, with no merged download.
+A freeze of the file system for more than about 9 s, as for a snapshot, now causes a failover if the server writes meanwhile. Earlier controllers ignore the new field, and earlier servers lack it.
