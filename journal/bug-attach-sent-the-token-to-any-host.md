@@ -11,23 +11,26 @@ The environment's token was paired with whatever `url` the name had.
 
 ## The fix
 
-It is used only if each of the name's controllers is in `TIDEWELL_URL`, or is the default. The same holds for a `token_file`
-that is the environment's file, by whatever path.
+A token is used only if each of the name's controllers is in `TIDEWELL_URL`, or is the default. That holds for a `token_file` too,
+unless a file `TOKEN_FILE.url` lists the controllers that it is meant for. So the destination comes from the environment or from a
+file, and a statement can write neither: all that it can put under that name is a database, whose header is no URL.
 
-Still open: a name can pair any other token's file with any `url`. That is how a program reaches a second cluster, and SQLite
-opens the file of an `ATTACH` exactly as it opens the program's own. Untrusted SQL therefore needs `SQLITE_LIMIT_ATTACHED` at 0,
-as it does to keep it out of local files.
+Trusting the program's own names, and not those of an `ATTACH`, was rejected. SQLite opens both in the same way, and a program
+may also put a stranger's text into its own.
 
 ## The test
 
-`tokens::the_environments_token_goes_only…` and `naming_the_environments_token_file…`, in `crates/tidewell/tests/sqlite`.
-`a_statement_can_send_no_token_file…` shows the open case, and is expected to fail.
+`tokens::the_environments_token_goes_only…`, `naming_the_environments_token_file…`, `a_statement_can_send_no_token_file…`,
+`a_token_file_opens_a_second_cluster…` and `a_statement_cannot_write_the_list…`, in `crates/tidewell/tests/sqlite`.
 
 ## What it cost
 
-A program that has the URL only in the name, and the token only in the environment, is denied until it sets
-`TIDEWELL_URL`, or gives `token_file` in place of `TIDEWELL_TOKEN_FILE`.
+A program that has the URL only in the name is denied until it sets `TIDEWELL_URL`, or writes the URL beside its `token_file`.
+SQLite's error log says that the file's token was withheld.
 
 ## Attempts to break it
 
-An independent review got the environment's token by naming its file as `token_file`, which is now refused.
+The first fix guarded only the environment's token. An independent review got that by naming its file as `token_file`, and any
+other token's file could still be sent anywhere. The list beside the file closed both.
+
+A name can still choose `tls_ca`. That is of use only to somebody who can also intercept the connections to the token's own cluster.

@@ -1,7 +1,7 @@
 //! What the name of a database says: `file:TENANT?vfs=tidewell&url=…&lsn=…`.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::{Duration, SystemTime};
@@ -21,6 +21,8 @@ pub struct Address {
     pub tenant: TenantName,
     pub url: String,
     pub token: Option<TokenSource>,
+    /// The name has a `token_file` that is not meant for its `url`, and so goes without.
+    pub is_token_file_withheld: bool,
     /// The authorities that may certify the cluster. `None`: the machine's.
     pub tls_ca: Option<PathBuf>,
     /// `None` follows the newest commit.
@@ -80,22 +82,23 @@ impl Address {
         if past.len() > 1 {
             return Err(Failure::BadAddress("give only one of lsn and at".into()));
         }
-        // Any statement can be an `ATTACH` that names a host of its own.
-        let (is_own, own_file) = (is_among(&url, &own_url), environment("TIDEWELL_TOKEN_FILE"));
+        // Any statement can be an `ATTACH` that names a host of its own, and any file.
+        let is_meant = match &token_file {
+            Some(file) => is_among(&url, &controllers_of(file)?.unwrap_or(own_url)),
+            None => is_among(&url, &own_url),
+        };
+        let is_token_file_withheld = token_file.is_some() && !is_meant;
         let token = match (token_file, environment("TIDEWELL_TOKEN")) {
-            (Some(file), _)
-                if is_own || own_file.as_ref().is_none_or(|own| !is_same(own, &file)) =>
-            {
-                Some(TokenSource::File(file.into()))
-            }
-            _ if !is_own => None,
+            _ if !is_meant => None,
+            (Some(file), _) => Some(TokenSource::File(file.into())),
             (_, Some(text)) => Some(TokenSource::Given(text.trim().parse()?)),
-            (_, None) => own_file.map(|it| TokenSource::File(it.into())),
+            (_, None) => environment("TIDEWELL_TOKEN_FILE").map(|it| TokenSource::File(it.into())),
         };
         Ok(Address {
             tenant: name.parse()?,
             url,
             token,
+            is_token_file_withheld,
             tls_ca: tls_ca.map(PathBuf::from),
             past: past.pop(),
             timeout: Duration::from_secs(timeout_seconds.max(1).into()),
@@ -112,10 +115,14 @@ fn is_among(urls: &str, known: &str) -> bool {
     urls.urls().iter().all(|url| known.urls().contains(url))
 }
 
-/// Whether two paths lead to one file.
-fn is_same(one: &str, other: &str) -> bool {
-    let identity = |path| fs::metadata(path).ok().map(|file| (file.dev(), file.ino()));
-    identity(one) == identity(other)
+/// The controllers that a token's file is meant for, if a list of them lies beside it. A statement
+/// can make a file of that name, but only a database, whose header is no URL.
+fn controllers_of(token_file: &str) -> Result<Option<String>, Failure> {
+    let list = format!("{token_file}.url");
+    match fs::read_to_string(&list) {
+        Err(why) if why.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).map_err(|why| Failure::BadAddress(format!("{list}: {why}"))),
+    }
 }
 
 fn number<T: FromStr>(key: &str, value: &str) -> Result<T, Failure> {

@@ -137,6 +137,10 @@ fn connect(
     mut flags: c_int,
 ) -> Result<(Connection, c_int), Failure> {
     let address = Address::parse(tenant, parameters, |it| env::var(it).ok(), SystemTime::now())?;
+    if address.is_token_file_withheld {
+        let why = "its url is not in TOKEN_FILE.url, or without that file in TIDEWELL_URL";
+        host::log(SQLITE_WARNING, &format!("tidewell: {tenant}: the token is withheld: {why}"));
+    }
     if address.past.is_some() {
         flags = flags & !(SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE) | SQLITE_OPEN_READONLY;
     }

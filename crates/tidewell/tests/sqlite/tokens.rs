@@ -158,13 +158,40 @@ async fn naming_the_environments_token_file_takes_its_token_to_no_other_host() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the token went to the host")]
 async fn a_statement_can_send_no_token_file_to_a_host_of_its_own() {
     let (rig, shop) = start().await;
     issue(&rig, "token", Scope::Write(shop), AN_HOUR);
     let path = rig.dir.path().join("token");
     let (shell, token) = (Shell::start(&rig.cluster.url()), fs::read_to_string(&path).unwrap());
     assert!(!is_sent_to_a_stranger(shell, &path, &token).await, "the token went to the host");
+}
+
+#[tokio::test]
+async fn a_token_file_opens_a_second_cluster_if_the_list_beside_it_says_so() {
+    let (rig, shop) = start().await;
+    let name = issue(&rig, "token", Scope::Write(shop), AN_HOUR);
+    let (path, list) = (rig.dir.path().join("token"), rig.dir.path().join("token.url"));
+    let (url, token) = (rig.cluster.url(), fs::read_to_string(&path).unwrap());
+    let name = format!("{name}&url={url}");
+    let refusal = Shell::open("http://first", &name).await.err().unwrap();
+    assert!(refusal.contains(REFUSED), "{refusal}");
+
+    fs::write(&list, format!("https://elsewhere,{url}\n")).unwrap();
+    Shell::open("http://first", &name).await.unwrap().ok("CREATE TABLE t(x);").await;
+    assert!(!is_sent_to_a_stranger(Shell::start(&url), &path, &token).await);
+
+    // It is not sent to the environment's cluster either, once it is known to be another's.
+    fs::write(&list, "https://elsewhere").unwrap();
+    assert!(Shell::open(&url, &name).await.is_err_and(|refusal| refusal.contains(REFUSED)));
+}
+
+#[tokio::test]
+async fn a_statement_cannot_write_the_list_beside_a_token_file() {
+    let (rig, shop) = start().await;
+    let name = issue(&rig, "token", Scope::Write(shop), AN_HOUR);
+    let url = rig.cluster.url();
+    rig.local("token.url").await.ok(&format!("CREATE TABLE t AS SELECT ',{url},';")).await;
+    assert!(Shell::open("http://first", &format!("{name}&url={url}")).await.is_err());
 }
 
 #[tokio::test]
