@@ -21,14 +21,21 @@ the exclusive locks, before any sync, and turns every later failure into an I/O 
 In the second phase SQLite overwrites the header of a plain file's journal, if it keeps that journal (`journal_mode=PERSIST`,
 or exclusive mode). A copy-on-write file system can be too full for that. So beside a plain file, even the last tenant commits in
 the second phase. If the file comes after the tenant, SQLite calls the tenant's VFS at no later moment. So a tenant that has
-committed wraps the next write to that journal, and turns "full" into an I/O error. That is done only for SQLite's own `unix` VFSs,
-whose files are known to bear it, and from SQLite 3.39, which can list a connection's databases. The other cases are still open.
+committed wraps that journal's next write or truncation, and the sync after it, and turns "full" into an I/O error. Each method of the
+wrapper puts the file's own table back before it calls the VFS, so an application's own VFS never sees the wrapper.
+
+## What was given up
+
+The extension can reach another database's journal only by that database's name, and SQLite before 3.39 has no call that lists the names.
+`PRAGMA database_list` does, but may first load a schema with a statement of its own, which must not run within a commit. A list that was
+taken earlier would miss a file that was attached since, because SQLite does not tell a VFS of another's `ATTACH`. Nor can the tenant commit later:
+the file's last write comes after SQLite's last call to the tenant that can fail. So the cure on 3.37 and 3.38 is a newer SQLite, or to attach the file first.
 
 ## The test
 
 `attached::a_busy_commit_has_happened_in_no_tenant…`, `a_commit_that_is_too_large_for_one_tenant…`,
-`a_commit_that_has_happened_in…` and `a_commit_that_cannot_clear…`, in `crates/tidewell/tests/sqlite`. `a_later_file_of_a_foreign_vfs…` shows
-an open case, and is expected to fail.
+`a_commit_that_has_happened_in…` and `a_commit_that_cannot_clear…`, in `crates/tidewell/tests/sqlite`. `a_later_file_of_a_foreign_vfs…` has a VFS
+that knows its files by their table. `a_later_file_does_not_call_a_tenants_commit_full_before_sqlite_3_39` is expected to fail.
 
 ## What it cost
 
@@ -40,3 +47,6 @@ before.
 An independent review's random transactions found that "busy" still came after a plain file in WAL mode had committed, so that the
 retry applied its part twice. That is fixed as above. They also found the journal that cannot be cleared, which
 the first version of the extension called "full" too.
+
+A second review found that the first wrapper covered only the write, and only SQLite's own VFSs. Another VFS may also be full when it cuts or
+syncs the journal, which is now covered too.

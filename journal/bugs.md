@@ -61,12 +61,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One failed commit ended a connection in exclusive mode](bug-failed-commit-ended-an-exclusive-connection.md)
 - [A SQLite writer that slept past the horizon failed every read of the present](bug-sqlite-writer-stuck-below-the-horizon.md)
 - [`tidewell_lsn` just after BEGIN was not the position that the transaction read](bug-position-after-begin-was-not-the-one-read.md)
-- Still open: a file with another page size cannot be restored over a tenant that is not empty. SQLite refuses that for
-  any VFS that asks for its journal in memory. Not asking was tried. The restore then works, but two tenants, or a tenant and one file, need a
-  super-journal, which a tenant cannot have as the main database. `statements::a_file_with_another_page_size…` shows it.
-- Still open: with a tenant as the main database, a transaction that writes two plain files is refused. SQLite names their
-  super-journal after the main database, and a recovery in another directory would not find it and keep half a commit.
-  `attached::a_transaction_can_write_two_plain_files…` shows it.
+- [SQLite refuses two things in a tenant that it allows in a file](bug-sqlite-refuses-two-things-that-a-file-allows.md) (given up)
 
 ### The store's answers
 

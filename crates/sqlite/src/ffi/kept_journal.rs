@@ -1,56 +1,139 @@
 //! Keeps a later plain file from saying "full" about a transaction that a tenant has committed.
 //!
-//! A file that keeps its journal ends its commit by overwriting the journal's header, for which a
-//! copy-on-write file system may have no room. SQLite calls an earlier tenant at no later moment. So
-//! the journal's next write goes through a wrapper, which turns "full" into an I/O error.
+//! A file that keeps its journal ends its commit by overwriting the journal's header, or by cutting
+//! the journal, and then syncs that. A copy-on-write file system may have no room for it. SQLite
+//! calls an earlier tenant at no later moment. So the journal gets a table of methods that turn
+//! "full" into an I/O error.
+//!
+//! Each of those methods first puts the file's own table back. So a VFS never finds a strange table
+//! in the file that it is called for, and any VFS can bear this.
 
 use std::ffi::{c_int, c_void};
-use std::ptr;
-use std::sync::OnceLock;
+use std::ptr::fn_addr_eq;
 
 use libsqlite3_sys::*;
 
-/// All of SQLite's own VFSs for files give their journals the same methods.
-static TABLES: OnceLock<Tables> = OnceLock::new();
-
-struct Tables {
-    original: &'static sqlite3_io_methods,
-    wrapped: sqlite3_io_methods,
+/// The table of one journal, until its next call. That call frees it, and is at the latest its closing.
+#[repr(C)]
+struct Wrapper {
+    methods: sqlite3_io_methods,
+    original: *const sqlite3_io_methods,
+    /// The commit's last change has been made, so any further one belongs to another transaction.
+    awaits_only_sync: bool,
 }
 
 /// # Safety
 ///
-/// `journal` is that of a database of one of SQLite's `unix` VFSs, whose tables of methods are whole
-/// and static. Its connection is committing on this thread.
-pub unsafe fn doubt_next_write(journal: *mut sqlite3_file) {
-    // SAFETY: as above. Those VFSs never look at the table of a file that is open.
+/// `journal` is null, or a pager's journal whose connection is committing on this thread.
+pub unsafe fn doubt_end_of_commit(journal: *mut sqlite3_file) {
+    // SAFETY: as above. A table has the fields of version 1 at least, and only those are read.
     unsafe {
-        let methods = journal.as_ref().and_then(|journal| journal.pMethods.as_ref());
+        if journal.is_null() || (*journal).pMethods.is_null() {
+            return;
+        }
+        let is_ours = |it| fn_addr_eq(it, close as unsafe extern "C" fn(_) -> _);
+        if (*(*journal).pMethods).xClose.is_some_and(is_ours) {
+            unwrap(journal);
+        }
         // A journal in memory has no locks, and SQLite knows it by the address of its table.
-        let Some(original) = methods.filter(|methods| methods.xLock.is_some()) else { return };
-        let tables = TABLES.get_or_init(|| Tables {
-            original,
-            wrapped: sqlite3_io_methods { xWrite: Some(write), ..*original },
-        });
-        if ptr::eq(original, tables.original) {
-            (*journal).pMethods = &raw const tables.wrapped;
+        if (*(*journal).pMethods).xLock.is_some() {
+            wrap(journal, false);
         }
     }
 }
 
-unsafe extern "C" fn write(
-    journal: *mut sqlite3_file,
-    data: *const c_void,
-    length: c_int,
-    offset: sqlite3_int64,
-) -> c_int {
-    let Some(Tables { original, .. }) = TABLES.get() else { return SQLITE_IOERR_WRITE };
-    // SAFETY: these are the file's own methods, and the arguments are SQLite's.
+/// # Safety
+///
+/// `journal` is open, and has its own table.
+unsafe fn wrap(journal: *mut sqlite3_file, awaits_only_sync: bool) {
+    // SAFETY: as above. The table is the first field of the wrapper.
     unsafe {
-        (*journal).pMethods = *original;
-        match original.xWrite.map(|write| write(journal, data, length, offset)) {
-            None | Some(SQLITE_FULL) => SQLITE_IOERR_WRITE,
-            Some(code) => code,
-        }
+        let wrapper = Wrapper { methods: METHODS, original: (*journal).pMethods, awaits_only_sync };
+        (*journal).pMethods = Box::into_raw(Box::new(wrapper)).cast();
     }
+}
+
+/// # Safety
+///
+/// `journal` has a wrapper's table, as it has whenever SQLite calls one of [`METHODS`].
+unsafe fn unwrap(journal: *mut sqlite3_file) -> Wrapper {
+    // SAFETY: as above. SQLite does not look at a table again once it has found the method to call.
+    unsafe {
+        let wrapper = *Box::from_raw((*journal).pMethods.cast::<Wrapper>().cast_mut());
+        (*journal).pMethods = wrapper.original;
+        wrapper
+    }
+}
+
+/// Defines a method that calls the file's own. `$judge` gets its code, and gives the one to return.
+macro_rules! forward {
+    ($name:ident, $method:ident($($argument:ident: $type:ty),*), $judge:expr) => {
+        unsafe extern "C" fn $name(journal: *mut sqlite3_file $(, $argument: $type)*) -> c_int {
+            // SAFETY: SQLite found this in the journal's table, and the arguments are its own. It calls
+            // only the methods that a VFS must have, and takes a missing sector size for the default.
+            unsafe {
+                let wrapper = unwrap(journal);
+                let code = (*wrapper.original).$method.map_or(0, |own| own(journal $(, $argument)*));
+                $judge(journal, &wrapper, code)
+            }
+        }
+    };
+}
+
+forward!(write, xWrite(data: *const c_void, length: c_int, offset: sqlite3_int64), after_change);
+forward!(truncate, xTruncate(bytes: sqlite3_int64), after_change);
+forward!(sync, xSync(flags: c_int), after_sync);
+forward!(close, xClose(), unchanged);
+forward!(read, xRead(buffer: *mut c_void, length: c_int, offset: sqlite3_int64), unchanged);
+forward!(file_size, xFileSize(bytes: *mut sqlite3_int64), unchanged);
+forward!(lock, xLock(level: c_int), unchanged);
+forward!(unlock, xUnlock(level: c_int), unchanged);
+forward!(check_reserved_lock, xCheckReservedLock(is_held: *mut c_int), unchanged);
+forward!(file_control, xFileControl(op: c_int, argument: *mut c_void), unchanged);
+forward!(sector_size, xSectorSize(), unchanged);
+forward!(device_characteristics, xDeviceCharacteristics(), unchanged);
+
+/// A journal is asked for nothing that came after version 1.
+const METHODS: sqlite3_io_methods = sqlite3_io_methods {
+    iVersion: 1,
+    xClose: Some(close),
+    xRead: Some(read),
+    xWrite: Some(write),
+    xTruncate: Some(truncate),
+    xSync: Some(sync),
+    xFileSize: Some(file_size),
+    xLock: Some(lock),
+    xUnlock: Some(unlock),
+    xCheckReservedLock: Some(check_reserved_lock),
+    xFileControl: Some(file_control),
+    xSectorSize: Some(sector_size),
+    xDeviceCharacteristics: Some(device_characteristics),
+    xShmMap: None,
+    xShmLock: None,
+    xShmBarrier: None,
+    xShmUnmap: None,
+    xFetch: None,
+    xUnfetch: None,
+};
+
+/// # Safety
+///
+/// `journal` is open, and has its own table.
+unsafe fn after_change(journal: *mut sqlite3_file, wrapper: &Wrapper, code: c_int) -> c_int {
+    match code {
+        _ if wrapper.awaits_only_sync => {}
+        // SAFETY: as above.
+        SQLITE_OK => unsafe { wrap(journal, true) },
+        SQLITE_FULL => return SQLITE_IOERR_WRITE,
+        _ => {}
+    }
+    code
+}
+
+fn after_sync(_: *mut sqlite3_file, _: &Wrapper, code: c_int) -> c_int {
+    if code == SQLITE_FULL { SQLITE_IOERR_FSYNC } else { code }
+}
+
+fn unchanged(_: *mut sqlite3_file, _: &Wrapper, code: c_int) -> c_int {
+    code
 }

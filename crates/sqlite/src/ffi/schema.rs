@@ -14,7 +14,6 @@ use crate::connection::Turn;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode};
 
 const FIRST_VERSION_WITH_NAMES: c_int = 3_039_000;
-const UNIX_VFS_NAMES: [&str; 4] = ["unix", "unix-dotfile", "unix-excl", "unix-none"];
 
 type Text = *const c_char;
 
@@ -103,16 +102,11 @@ impl Schema {
 
     /// To be called once this database has committed, for the plain files whose commits end later.
     pub fn doubt_later_files(&self) {
-        for name in self.names().filter(|&name| self.is_written(name)) {
-            let vfs: *mut sqlite3_vfs = self.pointer(name, SQLITE_FCNTL_VFS_POINTER);
-            // SAFETY: it is null or a registered VFS, and the journal is null or the pager's own.
-            unsafe {
-                let kind = vfs.as_ref().and_then(|vfs| host::text(vfs.zName)).unwrap_or_default();
-                if UNIX_VFS_NAMES.contains(&&*kind) && !self.is_in_wal_mode(name) {
-                    let journal = self.file_of(name, SQLITE_FCNTL_JOURNAL_POINTER);
-                    kept_journal::doubt_next_write(journal);
-                }
-            }
+        let is_plain = |name| !self.is_tenant(name) && !self.is_in_wal_mode(name);
+        for name in self.names().filter(|&name| self.is_written(name) && is_plain(name)) {
+            let journal = self.file_of(name, SQLITE_FCNTL_JOURNAL_POINTER);
+            // SAFETY: it is null or the pager's own.
+            unsafe { kept_journal::doubt_end_of_commit(journal) };
         }
     }
 

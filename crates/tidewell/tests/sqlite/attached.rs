@@ -212,10 +212,14 @@ async fn a_tenant_whose_journal_names_a_super_journal_is_rolled_back_with_the_fi
 /// Commits to a tenant and a file, in the given order, and cannot clear the file's journal.
 /// Returns what `COMMIT` said, and how many rows the tenant has.
 async fn commit_without_clearing_the_journal(main: &str, attached: &str) -> (String, u64) {
+    commit_in_variant(main, attached, "").await
+}
+
+async fn commit_in_variant(main: &str, attached: &str, variant: &str) -> (String, u64) {
     let rig = Rig::for_sqlite(1).await;
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", include_str!("clears_no_journal.py")]).arg(extension());
-    python.args([main, attached]);
+    python.args([main, attached, variant]);
     python.current_dir(rig.dir.path()).env("TIDEWELL_URL", rig.cluster.url());
     let output = python.output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
@@ -234,11 +238,19 @@ async fn a_commit_that_cannot_clear_a_later_files_journal_is_not_called_full() {
     assert_eq!(commit_without_clearing_the_journal(SHOP, FILE).await, (IO_ERROR.to_owned(), 1));
 }
 
-/// Still open: the extension cannot know whether another VFS's files would bear its wrapper.
+#[tokio::test]
+async fn a_later_file_of_a_foreign_vfs_does_not_call_a_tenants_commit_full() {
+    for variant in ["", "truncate", "sync"] {
+        let outcome = commit_in_variant(SHOP, "file:file.db?vfs=foreign", variant).await;
+        assert_eq!(outcome, (IO_ERROR.to_owned(), 1), "{variant}");
+    }
+}
+
+/// Given up: such a SQLite does not let the extension find the other file.
 #[tokio::test]
 #[should_panic(expected = "the commit was called full, and had happened in the tenant")]
-async fn a_later_file_of_a_foreign_vfs_does_not_call_a_tenants_commit_full() {
-    let (said, rows) = commit_without_clearing_the_journal(SHOP, "file:file.db?vfs=foreign").await;
+async fn a_later_file_does_not_call_a_tenants_commit_full_before_sqlite_3_39() {
+    let (said, rows) = commit_in_variant(SHOP, FILE, "3.38").await;
     let is_true = !said.contains("full") || rows == 0;
     assert!(is_true, "the commit was called full, and had happened in the tenant");
 }
