@@ -31,9 +31,4 @@ Nothing.
 
 An independent review restarted the controller during a flood of 3,500 connections a second on a server of 500 MB.
 Each newcomer waited 2 to 4 s, and the server was failed over in one run of two. The unfixed server, with its larger port, took
-newcomers at once. So in a flood a stranger's grace is now cut, to as little as 90 ms, until the port takes 4,096 connections a second.
-That is `a_newcomer_behind_a_flood_waits_no_longer_at_a_small_port_than_at_a_large_one`. During such a flood, a distant client may lose its place before
-it has shown its token.
-
-A faster flood, or this one on a machine with eight times more work than cores, still overflows the kernel's queue, which a new connection of the controller must pass too, as
-`a_new_connection_of_the_controller_gets_past_ten_thousand_strangers_a_second` shows by failing. A cure needs a port for administration alone.
+newcomers at once. A shorter grace let the port take 4,096 connections a second, but [a faster flood still kept the controller out](bug-a-flood-filled-the-accept-queue.md).

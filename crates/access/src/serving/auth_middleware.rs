@@ -77,8 +77,8 @@ impl AuthMiddleware {
         let (middleware, mut connections) = (Arc::new(self), JoinSet::new());
         let accept = async {
             loop {
-                let (stream, _) = listener.accept().await;
-                let permit = middleware.limiter.acquire().await;
+                let (stream, peer) = listener.accept().await;
+                let permit = middleware.limiter.acquire(peer.ip()).await;
                 let eviction = permit.eviction();
                 let conversation = middleware.clone().converse(stream, permit, stop.clone());
                 connections.spawn(eviction.run_until_cancelled_owned(conversation));
@@ -117,7 +117,8 @@ impl AuthMiddleware {
         let mut response = match self.admit(&request, permit) {
             Ok(None) => self.route(request.map(|_| Body::empty())).await,
             Ok(Some((scope, time_left))) => {
-                let response = self.route_for(scope, time_left, request).await;
+                let eviction = permit.lock().eviction();
+                let response = self.route_for(scope, time_left, eviction, request).await;
                 may_stay_open = permit.lock().release();
                 response
             }
@@ -177,18 +178,24 @@ impl AuthMiddleware {
         claims.time_left((verifier.clock)()).map(|time_left| (claims.scope, time_left))
     }
 
-    async fn route_for(&self, scope: Scope, time_left: Duration, request: Request) -> Response {
+    async fn route_for(
+        &self,
+        scope: Scope,
+        time_left: Duration,
+        eviction: CancellationToken,
+        request: Request,
+    ) -> Response {
         let is_admin = scope == Scope::Admin;
         // It outlasts the body, since the handler keeps what it has made of that.
         let lease = (is_admin || self.keeps_large_bodies_of_tenants)
-            .then(|| Arc::new(Mutex::new(self.arriving.lease(&scope))));
+            .then(|| Arc::new(Mutex::new(self.arriving.lease(&scope, eviction.clone()))));
         let mut request = request.map(|body| metered(body, lease.clone()));
         request.extensions_mut().insert(scope.clone());
         let expired = |_| unauthenticated(Error::unauthorized("the token expired meanwhile"));
         let response = timeout(time_left, self.route(request)).await.unwrap_or_else(expired);
         match response.body().size_hint().exact() {
             Some(bytes) if bytes > SMALL_BODY_BYTES as u64 && !is_admin => {
-                let charged = charged(response, bytes, self.arriving.lease(&scope)).await;
+                let charged = charged(response, bytes, self.arriving.lease(&scope, eviction)).await;
                 charged.unwrap_or_else(|error| Refusal::from(error).into_response())
             }
             _ => response,

@@ -6,12 +6,19 @@
 //!
 //! Halving alone would let five floods leave too little for an ordinary append. So the last third of
 //! the budget is only for *modest* callers, who hold no more than one such append.
+//!
+//! A dozen more floods would fill that too. So a modest caller who finds no room *displaces* leases of
+//! the largest caller, whose connections are then closed. The last sixteenth is kept for such callers,
+//! so that they need not wait until that memory is free. Callers that each hold about one ordinary
+//! append do not displace each other, or on a slow link none of their appends might ever arrive.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tidewell_memory::PROCESS_MEMORY;
 use tidewell_types::Error;
+use tokio_util::sync::CancellationToken;
 
 use crate::scope::Scope;
 
@@ -23,13 +30,64 @@ const MODEST_BYTES: u64 = 5 << 20;
 #[derive(Clone, Debug)]
 pub struct Budget(Arc<Mutex<Accounts>>);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Accounts {
     limit: u64,
     used: u64,
     /// The part of `used` that is known to be resident.
     filled: u64,
-    scopes: HashMap<Scope, u64>,
+    /// The part of `used` whose leases have been displaced, and are in no share.
+    leaving: u64,
+    scopes: HashMap<Scope, Share>,
+    serial: u64,
+}
+
+/// The leases of one scope that have grown, by their serial numbers.
+#[derive(Debug, Default)]
+struct Share {
+    bytes: u64,
+    leases: BTreeMap<u64, (u64, CancellationToken)>,
+}
+
+impl Accounts {
+    /// Whether a caller may take `bytes` more, and then hold `own`. It displaces others if it may.
+    fn make_room(&mut self, bytes: u64, own: u64) -> bool {
+        if own > MODEST_BYTES {
+            let free = PROCESS_MEMORY.allow(self.limit).saturating_sub(self.used + bytes);
+            return free >= own.max(self.limit / 3);
+        }
+        while self.used - self.leaving + bytes + own.max(self.limit / 16) > self.limit {
+            if !self.displace_above(MODEST_BYTES.min(2 * own)) {
+                return false;
+            }
+        }
+        self.used + bytes <= self.limit
+    }
+
+    /// Displaces the newest lease of the largest scope, if that holds more than `most_bytes`.
+    fn displace_above(&mut self, most_bytes: u64) -> bool {
+        let newest = |(scope, share): (&Scope, &Share)| {
+            Some(((share.bytes, *share.leases.last_key_value()?.0), scope.clone()))
+        };
+        let above = self.scopes.iter().filter(|(_, share)| share.bytes > most_bytes);
+        let largest = above.filter_map(newest).max_by_key(|(rank, _)| *rank);
+        let removed = largest.and_then(|((_, serial), scope)| self.remove(&scope, serial));
+        let Some((bytes, eviction)) = removed else { return false };
+        self.leaving += bytes;
+        eviction.cancel();
+        true
+    }
+
+    /// Takes a lease out of its scope's share, if it is there.
+    fn remove(&mut self, scope: &Scope, serial: u64) -> Option<(u64, CancellationToken)> {
+        let share = self.scopes.get_mut(scope)?;
+        let lease = share.leases.remove(&serial)?;
+        share.bytes -= lease.0;
+        if share.leases.is_empty() {
+            self.scopes.remove(scope);
+        }
+        Some(lease)
+    }
 }
 
 /// Part of a [`Budget`], which is given back when this is dropped.
@@ -37,6 +95,8 @@ struct Accounts {
 pub struct Lease {
     budget: Budget,
     scope: Option<Scope>,
+    serial: u64,
+    eviction: CancellationToken,
     bytes: u64,
     filled_bytes: u64,
 }
@@ -44,7 +104,7 @@ pub struct Lease {
 impl Budget {
     /// A budget of which one caller can have half.
     pub fn new(limit: u64) -> Budget {
-        Budget(Arc::new(Mutex::new(Accounts { limit, used: 0, filled: 0, scopes: HashMap::new() })))
+        Budget(Arc::new(Mutex::new(Accounts { limit, ..Accounts::default() })))
     }
 
     /// How much is leased.
@@ -58,11 +118,14 @@ impl Budget {
         accounts.used - accounts.filled
     }
 
-    /// An empty lease. With the scope of administration, it is a caller of its own.
-    pub fn lease(&self, scope: &Scope) -> Lease {
+    /// An empty lease. If it is displaced, `eviction` is cancelled, and it must then be dropped.
+    /// With the scope of administration, it is a caller of its own, and is never displaced.
+    pub fn lease(&self, scope: &Scope, eviction: CancellationToken) -> Lease {
         Lease {
             budget: self.clone(),
             scope: (*scope != Scope::Admin).then(|| scope.clone()),
+            serial: 0,
+            eviction,
             bytes: 0,
             filled_bytes: 0,
         }
@@ -72,18 +135,23 @@ impl Budget {
 impl Lease {
     /// Takes more, or fails with `overloaded`.
     pub fn grow(&mut self, bytes: u64) -> Result<(), Error> {
-        let Accounts { limit, used, scopes, .. } = &mut *self.budget.0.lock();
-        let of_scope = self.scope.as_ref().and_then(|scope| scopes.get(scope));
-        let own = of_scope.unwrap_or(&self.bytes) + bytes;
-        let least_free = if own > MODEST_BYTES { own.max(*limit / 3) } else { own };
-        if least_free > limit.saturating_sub(*used + bytes) {
+        let accounts = &mut *self.budget.0.lock();
+        let share = self.scope.as_ref().and_then(|scope| accounts.scopes.get(scope));
+        let own = share.map_or(self.bytes, |share| share.bytes) + bytes;
+        if self.eviction.is_cancelled() || !accounts.make_room(bytes, own) {
             return Err(Error::overloaded("too many large requests are in progress"));
         }
-        if let Some(scope) = &self.scope {
-            scopes.insert(scope.clone(), own);
-        }
-        *used += bytes;
+        accounts.used += bytes;
         self.bytes += bytes;
+        if let Some(scope) = &self.scope {
+            if self.serial == 0 {
+                accounts.serial += 1;
+                self.serial = accounts.serial;
+            }
+            let share = accounts.scopes.entry(scope.clone()).or_default();
+            share.bytes += bytes;
+            share.leases.insert(self.serial, (self.bytes, self.eviction.clone()));
+        }
         Ok(())
     }
 
@@ -96,16 +164,11 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        let Accounts { used, filled, scopes, .. } = &mut *self.budget.0.lock();
-        *filled -= self.filled_bytes;
-        *used -= self.bytes;
-        if let Some(scope) = &self.scope
-            && let Some(own) = scopes.get_mut(scope)
-        {
-            *own -= self.bytes;
-            if *own == 0 {
-                scopes.remove(scope);
-            }
+        let accounts = &mut *self.budget.0.lock();
+        accounts.filled -= self.filled_bytes;
+        accounts.used -= self.bytes;
+        if self.scope.as_ref().is_some_and(|scope| accounts.remove(scope, self.serial).is_none()) {
+            accounts.leaving -= self.bytes;
         }
     }
 }
@@ -114,12 +177,16 @@ impl Drop for Lease {
 mod tests {
     use super::*;
 
+    fn lease_of(budget: &Budget, tenant: &str) -> Lease {
+        budget.lease(&Scope::Write(tenant.parse().unwrap()), CancellationToken::new())
+    }
+
     #[test]
     fn a_tenant_gets_half_however_many_leases_it_takes_and_gives_it_all_back() {
         let budget = Budget::new(1000);
         let flood = |name: &str| -> Vec<Lease> {
             let take = || {
-                let mut lease = budget.lease(&Scope::Write(name.parse().unwrap()));
+                let mut lease = lease_of(&budget, name);
                 lease.grow(10).ok().map(|()| lease)
             };
             std::iter::from_fn(take).collect()
@@ -135,23 +202,73 @@ mod tests {
         for piece_bytes in [64 << 10, 1 << 20, 4 << 20, 6 << 20] {
             let (budget, mut floods) = (Budget::new(192 << 20), Vec::new());
             for flood in 0..10 {
-                let mut lease = budget.lease(&Scope::Write(format!("t{flood}").parse().unwrap()));
+                let mut lease = lease_of(&budget, &format!("t{flood}"));
                 while lease.grow(piece_bytes).is_ok() {}
                 floods.push(lease);
             }
-            assert_eq!(budget.lease(&Scope::Write("calm".parse().unwrap())).grow(4 << 20), Ok(()));
+            assert_eq!(lease_of(&budget, "calm").grow(4 << 20), Ok(()));
+        }
+    }
+
+    /// Each of `floods` tenants takes all the leases of `piece_bytes` that it can, twice over. As in a
+    /// server, a lease is dropped once it has been displaced.
+    fn flood(budget: &Budget, floods: usize, piece_bytes: u64) -> Vec<Lease> {
+        let mut leases = Vec::<Lease>::new();
+        for flood in (0..floods).chain(0..floods) {
+            loop {
+                let mut lease = lease_of(budget, &format!("t{flood}"));
+                let is_granted = lease.grow(piece_bytes).is_ok();
+                assert!(budget.used() <= 192 << 20);
+                leases.retain(|lease| !lease.eviction.is_cancelled());
+                if !is_granted {
+                    break;
+                }
+                leases.push(lease);
+            }
+        }
+        leases
+    }
+
+    #[test]
+    fn twenty_floods_leave_room_for_an_ordinary_append() {
+        for (floods, piece_kib) in [20, 35].into_iter().flat_map(|floods| {
+            [64, 1 << 10, 4 << 10, 5 << 10, 6 << 10, 60 << 10].map(|piece_kib| (floods, piece_kib))
+        }) {
+            let budget = Budget::new(192 << 20);
+            let leases = flood(&budget, floods, piece_kib << 10);
+            assert_eq!(lease_of(&budget, "calm").grow(4 << 20), Ok(()), "{floods} {piece_kib}");
+            drop(leases);
+            let Accounts { used, leaving, scopes, .. } = &*budget.0.lock();
+            assert_eq!((*used, *leaving, scopes.len()), (0, 0, 0));
         }
     }
 
     #[test]
-    #[should_panic(expected = "too many large requests")]
-    fn twenty_floods_leave_room_for_an_ordinary_append() {
-        let (budget, mut floods) = (Budget::new(192 << 20), Vec::new());
-        for flood in 0..20 {
-            let mut lease = budget.lease(&Scope::Write(format!("t{flood}").parse().unwrap()));
-            while lease.grow(1 << 20).is_ok() {}
-            floods.push(lease);
+    fn five_hundred_floods_leave_room_for_a_small_append() {
+        for piece_bytes in [64 << 10, 300 << 10, 4 << 20] {
+            let budget = Budget::new(192 << 20);
+            let _leases = flood(&budget, 500, piece_bytes);
+            assert_eq!(lease_of(&budget, "calm").grow(128 << 10), Ok(()));
         }
-        budget.lease(&Scope::Write("calm".parse().unwrap())).grow(4 << 20).unwrap();
+    }
+
+    #[test]
+    fn ordinary_appends_do_not_displace_each_other() {
+        let budget = Budget::new(192 << 20);
+        let leases = Vec::from_iter((0..100).map(|writer| {
+            let mut lease = lease_of(&budget, &format!("t{writer}"));
+            _ = lease.grow((4 << 20) - 1000 * writer);
+            lease
+        }));
+        assert!(leases.iter().all(|lease| !lease.eviction.is_cancelled()));
+    }
+
+    /// Given up: they cannot be told from fifty writers on a slow link, and no more fit.
+    #[test]
+    #[should_panic(expected = "too many large requests")]
+    fn fifty_unfinished_appends_leave_room_for_another() {
+        let budget = Budget::new(192 << 20);
+        let _leases = flood(&budget, 50, 4 << 20);
+        lease_of(&budget, "calm").grow(4 << 20).unwrap();
     }
 }

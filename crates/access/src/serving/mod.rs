@@ -8,6 +8,7 @@ mod connection_limiter;
 mod pace;
 mod rules;
 mod server_keys;
+mod strangers;
 
 pub use auth_middleware::{AuthMiddleware, HTTP_CONNECTION_BYTES, forbidden};
 pub use budget::{Budget, Lease};

@@ -209,7 +209,7 @@ impl Caller {
             (_, Some(scope @ (Scope::Admin | Scope::Write(_)))) => scope,
             (Some(grants), _) => grants.writing_scope().ok_or_else(refusal)?,
         };
-        let mut lease = admission.arriving.lease(scope);
+        let mut lease = admission.arriving.lease(scope, self.account.permit.eviction());
         lease.grow(bytes as u64).map(|()| lease)
     }
 }

@@ -48,8 +48,8 @@ const FAREWELL_LIMIT: Duration = Duration::from_secs(2);
 pub async fn accept_connections(server: Arc<Server>, mut listener: Listener, limit: usize) {
     let limiter = ConnectionLimiter::new(limit);
     loop {
-        let (stream, _) = listener.accept().await;
-        let permit = limiter.acquire().await;
+        let (stream, peer) = listener.accept().await;
+        let permit = limiter.acquire(peer.ip()).await;
         let (eviction, caller) = (permit.eviction(), Caller::new(&server.admission, permit));
         tokio::spawn(eviction.run_until_cancelled_owned(serve(server.clone(), stream, caller)));
     }

@@ -12,7 +12,7 @@ use tidewell_types::{ErrorCode, Lsn};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
-use crate::floods::{begin_http, large_append, status_of};
+use crate::floods::{assert_bank_is_served, begin_http, large_append, status_of};
 use crate::memory::{BUDGET_MB, next_append, padding, start_small, start_with_a_held_writer};
 use crate::rig::{PATIENCE, Rig, SERVER, eventually, name};
 use crate::wire::{Wire, code, encoded};
@@ -117,6 +117,31 @@ async fn a_writer_gets_no_second_share_by_showing_a_token_to_read_first() {
     eventually("the first had come", async || rig.metric("arriving_bytes").await > 0).await;
     second.send(&frame[..100]).await;
     assert_eq!(second.try_next().await.map(|it| code(&it)), Some(Some(ErrorCode::Overloaded)));
+}
+
+#[tokio::test]
+async fn the_unfinished_frames_of_twenty_tenants_leave_room_for_an_ordinary_append() {
+    let rig = Rig::start().await;
+    let (frame, mut floods) = (large_append(&rig, 2 << 20).await, Vec::new());
+    // Each gets more connections than it can have frames: 48 for the first, 16, and then 2 each.
+    for (tenant, connections) in [50, 18].into_iter().chain([3; 18]).enumerate() {
+        let token = rig.token(Scope::Write(name(&format!("t{tenant}"))));
+        floods.push(join_all((0..connections).map(|_| Wire::with(&rig, &token))).await);
+    }
+    for wire in floods.iter_mut().flatten() {
+        let before = rig.metric("arriving_bytes").await;
+        wire.send(&frame[..100]).await;
+        // A frame is either refused, or leased, perhaps in the place of another.
+        let has_room = async || {
+            let bytes = rig.metric("arriving_bytes").await;
+            bytes != before || bytes > 170 << 20
+        };
+        tokio::select! {
+            _ = wire.try_next() => {}
+            () = eventually("it had come", has_room) => {}
+        }
+    }
+    assert_bank_is_served(&rig).await;
 }
 
 #[tokio::test]

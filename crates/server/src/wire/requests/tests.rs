@@ -133,7 +133,10 @@ impl Scene {
         tenant.flush(None, 10 * SECOND).await.unwrap();
         sleep(60 * SECOND).await;
 
-        let caller = Caller::new(&server.admission, ConnectionLimiter::new(1).acquire().await);
+        let caller = Caller::new(
+            &server.admission,
+            ConnectionLimiter::new(1).acquire([127, 0, 0, 1].into()).await,
+        );
         let requests = Requests::new(ServerRef::on(server), caller);
         Scene { bucket, tenant, requests, _directory: directory }
     }

@@ -1,0 +1,35 @@
+# A flood of strangers filled the kernel's queue, and kept a new connection of the controller out
+
+## How it showed
+
+A controller that restarts must open a new connection to probe a server. Under 12,000 bare connections a second, 7 of 11 new connections
+to a server of 500 MB had no answer within 2 s. A slower flood had got such a server failed over.
+
+## The cause
+
+Each stranger kept its place for a grace, so a port accepted at most 4,096 connections a second. The rest filled the kernel's queue, where nobody can be preferred.
+
+## The fix
+
+Once the strangers have all been replaced without showing a token, they get no grace, so the port accepts as fast as it can. The address with the most
+strangers loses its oldest (`access/src/serving/strangers.rs`), so a flood replaces only its own connections. An IPv6 network of 64 bits counts as one address.
+Against a flood with more addresses than the port has places, an address from which administration has called counts as having 16 strangers less.
+
+The same flood, from 3 addresses or from 50,000, now let all of 91 newcomers in, each within 0.14 s. A port for administration alone was rejected,
+since whoever can reach it can flood it too.
+
+## The test
+
+`a_new_connection_of_the_controller_gets_past_ten_thousand_strangers_a_second`, and the two tests `a_flood_from_…`, in `access/src/serving/connection_limiter/tests.rs`.
+
+## What it cost
+
+A client that shares the flood's address, as behind a proxy, has only the time in which the flood replaces all strangers: 10 ms in that run. On a machine with three times more work than cores, 37 of 46 such
+newcomers got in. The controller needs one in 9 s.
+
+A flood that is faster than the server's cores can accept still fills the queue, as one that fills the link loses packets. In one run with four times more work than cores, 6 of 10 newcomers failed.
+Only a filter in front of the server helps against that.
+
+## Attempts to break it
+
+The earlier rule also took newcomers that replaced idle connections for a flood, and cut their grace. Only replaced strangers count now (`newcomers_that_only_replace_idle…`).
