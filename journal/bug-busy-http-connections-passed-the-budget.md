@@ -15,9 +15,7 @@ bounded connections only by descriptors and that count.
 
 Both allow for 320 KiB. A controller takes 2,560 connections. Strangers get at most half of a port of over 1,024 places.
 
-The bounds of a server of 500 MB still add up to more than that, so several tenants' tokens together may pass it. One token
-now reached 437 MB, and four did no better in a few tries.
-`all_that_clients_can_keep_at_once_fits_in_the_least_budget`, in `server/src/config.rs`, fails for that sum.
+That still left [bounds that added up to more than the budget](bug-client-bounds-added-up-to-more-than-the-budget.md).
 
 ## The test
 
@@ -26,5 +24,5 @@ now reached 437 MB, and four did no better in a few tries.
 
 ## What it cost
 
-A server of 500 MB takes 381 HTTP connections, and one of 2,000 MB takes 1,525. A controller with more than 2,560
+A server of 500 MB took 381 HTTP connections after this fix, and one of 2,000 MB took 1,525. A controller with more than 2,560
 clients closes idle connections, so some lookups need a new one.

@@ -25,7 +25,7 @@ matters for the controller. The entries of a small append are copied out of the 
 ## What it cost
 
 One more copy of each append of up to 64 KiB. HTTP over TLS reads 4 KB at a time. A server of 500 MB takes 1,907 binary
-and 381 HTTP connections, and one of 2,000 MB takes 7,629 and 1,525. Speed was not measured.
+and 381 HTTP connections, and one of 2,000 MB takes 7,629 and 1,525; [a later fix](bug-client-bounds-added-up-to-more-than-the-budget.md) lowered those. Speed was not measured.
 
 ## Attempts to break it
 

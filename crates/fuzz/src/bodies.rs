@@ -12,6 +12,7 @@ use tidewell_protocol::http::{
     AppendLog, CreateTenant, ErrorBody, Flush, LayerInfo, Located, Migrate, RaiseHorizon,
     ServerInfo, TenantState,
 };
+use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_types::{Entry, Lsn, Mark, Redo, SyntheticRedo, scan_log};
 
 use crate::{Target, parts};
@@ -108,9 +109,16 @@ fn parses<T: Serialize + DeserializeOwned>(json: &[u8]) -> bool {
     true
 }
 
-/// An entry that encodes must be one that ingest can take apart.
+/// An entry that encodes must be one that ingest can take apart. A server, which encodes as it
+/// reads, must get the same log.
 fn log(json: &[u8]) -> bool {
-    let Ok(AppendLog { entries, .. }) = serde_json::from_slice(json) else { return false };
+    let servers = serde_json::from_slice(json).ok().map(|it: EncodedAppend| it.entries);
+    let Ok(AppendLog { entries, .. }) = serde_json::from_slice(json) else {
+        assert_eq!(servers, None);
+        return false;
+    };
+    let encode = |mut log, entry| Entry::try_from(entry).ok()?.encode(&mut log).ok().map(|()| log);
+    assert_eq!(servers, entries.iter().cloned().try_fold(Vec::new(), encode));
     for entry in entries.into_iter().flat_map(Entry::try_from) {
         let mut encoded = Vec::new();
         if entry.encode(&mut encoded).is_ok() && entry.lsn > Lsn(0) {

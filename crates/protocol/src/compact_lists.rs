@@ -30,7 +30,8 @@ pub(crate) fn changes<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<JsonChan
     }
 }
 
-struct Object<T>(T);
+/// A struct that must be written as an object.
+pub(crate) struct Object<T>(pub(crate) T);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
     fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {

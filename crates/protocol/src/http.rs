@@ -204,27 +204,31 @@ impl TryFrom<ChangeFields> for JsonChange {
     }
 }
 
+impl TryFrom<JsonChange> for (PageNo, Change<Bytes>) {
+    type Error = base64::DecodeError;
+
+    fn try_from(change: JsonChange) -> Result<Self, Self::Error> {
+        let bytes = |data: String| BASE64_STANDARD.decode(data).map(Bytes::from);
+        Ok(match change {
+            JsonChange::Image { page, data } => (page, Change::Image { data: bytes(data)? }),
+            JsonChange::Patch { page, offset, data } => {
+                (page, Change::Patch { offset, data: bytes(data)? })
+            }
+            JsonChange::Add { page, offset, value } => (page, Change::Add { offset, value }),
+            JsonChange::Shift { page, offset, data } => {
+                (page, Change::Shift { offset, data: bytes(data)? })
+            }
+        })
+    }
+}
+
 impl TryFrom<JsonEntry> for Entry {
     type Error = Error;
 
     fn try_from(JsonEntry { lsn, changes }: JsonEntry) -> Result<Entry, Error> {
-        let bytes = |data: String| match BASE64_STANDARD.decode(data) {
-            Ok(data) => Ok(Bytes::from(data)),
-            Err(why) => Err(Error::invalid(format!("data at {lsn} is not Base64: {why}"))),
-        };
-        let changes = changes.into_iter().map(|change| {
-            Ok(match change {
-                JsonChange::Image { page, data } => (page, Change::Image { data: bytes(data)? }),
-                JsonChange::Patch { page, offset, data } => {
-                    (page, Change::Patch { offset, data: bytes(data)? })
-                }
-                JsonChange::Add { page, offset, value } => (page, Change::Add { offset, value }),
-                JsonChange::Shift { page, offset, data } => {
-                    (page, Change::Shift { offset, data: bytes(data)? })
-                }
-            })
-        });
-        Ok(Entry { lsn, changes: changes.collect::<Result<_, Error>>()? })
+        let changes = changes.into_iter().map(TryInto::try_into).collect::<Result<_, _>>();
+        let unfit = |why| Error::invalid(format!("data at {lsn} is not Base64: {why}"));
+        Ok(Entry { lsn, changes: changes.map_err(unfit)? })
     }
 }
 

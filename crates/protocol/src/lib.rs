@@ -5,6 +5,8 @@ mod compact_lists;
 pub mod control;
 pub mod http;
 #[cfg(feature = "serving")]
+pub mod json_log;
+#[cfg(feature = "serving")]
 pub mod openapi;
 mod pages;
 pub mod peers;

@@ -1,6 +1,7 @@
 //! What the controller's and the servers' HTTP handlers share, so that both refuse alike.
 
 use std::collections::HashMap;
+use std::io::{self, BufReader, Cursor, Read};
 use std::net::IpAddr;
 
 use axum::Json;
@@ -109,14 +110,14 @@ fn unreadable(why: &(dyn std::error::Error + 'static)) -> Error {
 
 /// Reads a JSON body, whatever its content type, since `curl -d` names another. None counts as `{}`.
 pub async fn parse_body<T: DeserializeOwned>(body: Body, most_bytes: usize) -> Result<T, Error> {
-    parse_json(&read_body(body, most_bytes).await?.join())
+    read_body(body, most_bytes).await?.parse()
 }
 
 /// A whole body, which may be too large to be copied or decoded on a thread that others need.
 #[derive(Default)]
 pub struct ReceivedBody {
     /// Each but the last has [`PIECE_BYTES`].
-    pieces: Vec<Vec<u8>>,
+    pub(crate) pieces: Vec<Vec<u8>>,
     bytes: usize,
 }
 
@@ -127,13 +128,32 @@ impl ReceivedBody {
     }
 
     /// Puts it in one buffer, and frees each piece as soon as that is copied.
-    pub fn join(self) -> Vec<u8> {
+    pub(crate) fn join(self) -> Vec<u8> {
         let mut whole = Vec::with_capacity(self.bytes);
         self.pieces.into_iter().for_each(|piece| whole.extend_from_slice(&piece));
         whole
     }
 
-    fn extend(&mut self, mut part: &[u8]) {
+    /// Decodes it as [`parse_body`] does, and frees each piece as soon as that has been read.
+    pub fn parse<T: DeserializeOwned>(self) -> Result<T, Error> {
+        let text = self.pieces.iter().flatten();
+        // Serde's error would quote a misplaced string, at up to six times its length.
+        if self.bytes > MOST_STRING_BYTES && has_string_above(MOST_STRING_BYTES, text.clone()) {
+            let why = format!("the body has a string of more than {MOST_STRING_BYTES} bytes");
+            return Err(Error::invalid(why));
+        }
+        let parsed = match &self.pieces[..] {
+            _ if text.clone().all(u8::is_ascii_whitespace) => serde_json::from_slice(b"{}"),
+            [only] => serde_json::from_slice(only),
+            _ => {
+                let reader = Unread(Cursor::default(), self.pieces.into_iter());
+                serde_json::from_reader(BufReader::new(reader))
+            }
+        };
+        parsed.map_err(|why| Error::invalid(format!("the body is wrong: {why}")))
+    }
+
+    pub(crate) fn extend(&mut self, mut part: &[u8]) {
         while !part.is_empty() {
             let (at, filled) = (self.bytes / PIECE_BYTES, self.bytes % PIECE_BYTES);
             if filled == 0 {
@@ -160,30 +180,33 @@ pub async fn read_body(body: Body, most_bytes: usize) -> Result<ReceivedBody, Er
     Ok(received)
 }
 
-/// Decodes a body as [`parse_body`] does.
-pub fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
-    // Serde's error would quote a misplaced string, at up to six times its length.
-    if bytes.len() > MOST_STRING_BYTES && has_string_above(MOST_STRING_BYTES, bytes) {
-        let why = format!("the body has a string of more than {MOST_STRING_BYTES} bytes");
-        return Err(Error::invalid(why));
+/// The piece of a body that is being read, and those after it.
+struct Unread(Cursor<Vec<u8>>, std::vec::IntoIter<Vec<u8>>);
+
+impl Read for Unread {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.0.position() == self.0.get_ref().len() as u64 {
+            self.0 = Cursor::new(self.1.next().unwrap_or_default());
+        }
+        self.0.read(into)
     }
-    let json = if bytes.trim_ascii().is_empty() { b"{}" } else { bytes };
-    serde_json::from_slice(json).map_err(|why| Error::invalid(format!("the body is wrong: {why}")))
 }
 
 /// Whether any string or name in `json` is longer than `most_bytes`, as it is written there.
-fn has_string_above(most_bytes: usize, json: &[u8]) -> bool {
-    let mut at = 0;
-    while let Some(gap) = json[at..].iter().position(|&byte| byte == b'"') {
-        let start = at + gap + 1;
-        at = start;
-        while at < json.len() && json[at] != b'"' {
-            at += if json[at] == b'\\' { 2 } else { 1 };
+fn has_string_above<'a>(most_bytes: usize, json: impl IntoIterator<Item = &'a u8>) -> bool {
+    let mut json = json.into_iter();
+    while json.any(|&byte| byte == b'"') {
+        let mut bytes = 0;
+        while let Some(&byte) = json.next().filter(|&&byte| byte != b'"') {
+            bytes += 1;
+            if byte == b'\\' {
+                json.next();
+                bytes += 1;
+            }
+            if bytes > most_bytes {
+                return true;
+            }
         }
-        if at - start > most_bytes {
-            return true;
-        }
-        at = json.len().min(at + 1);
     }
     false
 }

@@ -12,6 +12,8 @@ use tidewell_protocol::peers::Peers;
 use tidewell_types::ServerId;
 
 const MB: u64 = 1_000_000;
+/// With a smaller budget, the process cannot keep to it.
+pub(crate) const LEAST_KEPT_MEMORY_BYTES: u64 = 500 * MB;
 /// About the most that a connection of the binary protocol can keep without being charged for it.
 const CONNECTION_BYTES: u64 = 64 << 10;
 
@@ -111,21 +113,31 @@ impl Config {
         u64::from(self.max_undurable_mb.unwrap_or(default_mb)) * MB
     }
 
-    /// The size of each budget for requests that wait.
-    pub fn waiting_bytes(&self) -> u64 {
-        (self.memory_bytes() / 16).clamp(16 * MB, 128 * MB)
+    /// What connections and waiting requests may keep. With large requests that is four fifths of the
+    /// memory. The rest is for the process itself, and for the tenants' budgets once those are cut.
+    fn client_bytes(&self) -> u64 {
+        self.memory_bytes().max(LEAST_KEPT_MEMORY_BYTES) / 5 * 4 - self.arriving_bytes()
     }
 
-    /// How many connections of the binary protocol, and of HTTP, fit in a quarter of the memory each.
-    /// Below 500 MB the process cannot keep to its budget anyway.
+    /// The size of each budget for requests that wait.
+    pub fn waiting_bytes(&self) -> u64 {
+        (self.memory_bytes() / 16).min(self.client_bytes() / 11).clamp(16 * MB, 128 * MB)
+    }
+
+    /// How many connections of the binary protocol, and of HTTP, fit in what waiting requests leave.
+    /// Neither kind gets more than a quarter of the memory.
     pub(crate) fn affordable_connections(&self) -> [u64; 2] {
-        let quarter = self.memory_bytes().max(500 * MB) / 4;
-        [quarter / CONNECTION_BYTES, quarter / HTTP_CONNECTION_BYTES]
+        // There are four budgets, and each can be passed by a quarter.
+        let waiting_bytes = (self.client_bytes() / 11).min(128 * MB) * 5;
+        let left = self.client_bytes() - waiting_bytes;
+        let quarter = self.memory_bytes().max(LEAST_KEPT_MEMORY_BYTES) / 4;
+        let binary = quarter.min(left / 8 * 5);
+        [binary / CONNECTION_BYTES, quarter.min(left - binary) / HTTP_CONNECTION_BYTES]
     }
 
     /// Memory for large requests, until they are answered. The largest must fit in one caller's half.
     pub(crate) fn arriving_bytes(&self) -> u64 {
-        self.waiting_bytes().max(2 * MAX_LOG_BODY_BYTES as u64)
+        (self.memory_bytes() / 16).max(2 * MAX_LOG_BODY_BYTES as u64)
     }
 
     pub(crate) fn link_bytes_per_second(&self) -> u64 {
@@ -177,16 +189,19 @@ mod tests {
 
     /// Each is bounded by itself, and nothing keeps several tenants from filling them all at once.
     #[test]
-    #[should_panic(expected = "clients can keep")]
     fn all_that_clients_can_keep_at_once_fits_in_the_least_budget() {
         use clap::{Args, Command, FromArgMatches};
 
-        let flags = "server --id 0 --dir . --store s3://b --memory-mb 500";
-        let flags = Config::augment_args(Command::new("server")).get_matches_from(flags.split(' '));
-        let config = Config::from_arg_matches(&flags).unwrap();
-        let [binary, http] = config.affordable_connections();
-        let connections = binary * CONNECTION_BYTES + http * HTTP_CONNECTION_BYTES;
-        let bytes = connections + config.arriving_bytes() + 4 * config.waiting_bytes();
-        assert!(bytes <= config.memory_bytes(), "clients can keep {bytes} bytes");
+        for memory_mb in (500..4000).step_by(50).chain([8000, 56_000]) {
+            let flags = format!("server --id 0 --dir . --store s3://b --memory-mb {memory_mb}");
+            let flags =
+                Config::augment_args(Command::new("server")).get_matches_from(flags.split(' '));
+            let config = Config::from_arg_matches(&flags).unwrap();
+            let [binary, http] = config.affordable_connections();
+            let connections = binary * CONNECTION_BYTES + http * HTTP_CONNECTION_BYTES;
+            let bytes = connections + config.arriving_bytes() + 5 * config.waiting_bytes();
+            assert!(bytes <= config.memory_bytes() / 5 * 4, "clients can keep {bytes} bytes");
+            assert!(binary >= 1024 && http >= 120, "{binary} and {http} at {memory_mb} MB");
+        }
     }
 }

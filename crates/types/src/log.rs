@@ -41,15 +41,17 @@ impl<D: AsRef<[u8]>> Entry<D> {
         }
         out.extend_from_slice(&self.lsn.0.to_le_bytes());
         out.extend_from_slice(&count.to_le_bytes());
-        for (page, change) in &self.changes {
-            out.extend_from_slice(&page.0.to_le_bytes());
-            out.extend_from_slice(&[0; 2]);
-            let start = out.len();
-            change.encode(out);
-            let length = (out.len() - start) as u16;
-            out[start - 2..start].copy_from_slice(&length.to_le_bytes());
-        }
+        self.changes.iter().for_each(|(page, change)| change.encode_in_entry(*page, out));
         Ok(())
+    }
+}
+
+impl<D: AsRef<[u8]>> Change<D> {
+    /// Appends what an entry's encoding has for this change to `page`. It must have been checked.
+    pub fn encode_in_entry(&self, page: PageNo, out: &mut Vec<u8>) {
+        out.extend_from_slice(&page.0.to_le_bytes());
+        out.extend_from_slice(&(self.encoded_bytes() as u16).to_le_bytes());
+        self.encode(out);
     }
 }
 

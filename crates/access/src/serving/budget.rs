@@ -16,7 +16,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidewell_memory::PROCESS_MEMORY;
 use tidewell_types::Error;
 use tokio_util::sync::CancellationToken;
 
@@ -38,6 +37,10 @@ struct Accounts {
     filled: u64,
     /// The part of `used` whose leases have been displaced, and are in no share.
     leaving: u64,
+    /// The part of `used` that was granted to callers who were not modest.
+    immodest: u64,
+    /// How much of `limit` is withheld, because the process is short of memory.
+    cut: u64,
     scopes: HashMap<Scope, Share>,
     serial: u64,
 }
@@ -53,8 +56,11 @@ impl Accounts {
     /// Whether a caller may take `bytes` more, and then hold `own`. It displaces others if it may.
     fn make_room(&mut self, bytes: u64, own: u64) -> bool {
         if own > MODEST_BYTES {
-            let free = PROCESS_MEMORY.allow(self.limit).saturating_sub(self.used + bytes);
-            return free >= own.max(self.limit / 3);
+            return self.used + bytes + own.max(self.limit / 3) + self.cut <= self.limit;
+        }
+        // One large append may be the cause of a cut, and is neither displaced for it nor held against others.
+        if self.cut > 0 && self.used - self.immodest + bytes + own + self.cut > self.limit {
+            return false;
         }
         while self.used - self.leaving + bytes + own.max(self.limit / 16) > self.limit {
             if !self.displace_above(MODEST_BYTES.min(2 * own)) {
@@ -99,6 +105,7 @@ pub struct Lease {
     eviction: CancellationToken,
     bytes: u64,
     filled_bytes: u64,
+    immodest_bytes: u64,
 }
 
 impl Budget {
@@ -118,6 +125,12 @@ impl Budget {
         accounts.used - accounts.filled
     }
 
+    /// Withholds this much of the budget from further leases, until it is called again.
+    pub fn cut_by(&self, percent: u64) {
+        let accounts = &mut *self.0.lock();
+        accounts.cut = accounts.limit / 100 * percent;
+    }
+
     /// An empty lease. If it is displaced, `eviction` is cancelled, and it must then be dropped.
     /// With the scope of administration, it is a caller of its own, and is never displaced.
     pub fn lease(&self, scope: &Scope, eviction: CancellationToken) -> Lease {
@@ -128,6 +141,7 @@ impl Budget {
             eviction,
             bytes: 0,
             filled_bytes: 0,
+            immodest_bytes: 0,
         }
     }
 }
@@ -143,6 +157,10 @@ impl Lease {
         }
         accounts.used += bytes;
         self.bytes += bytes;
+        if own > MODEST_BYTES {
+            accounts.immodest += bytes;
+            self.immodest_bytes += bytes;
+        }
         if let Some(scope) = &self.scope {
             if self.serial == 0 {
                 accounts.serial += 1;
@@ -167,6 +185,7 @@ impl Drop for Lease {
         let accounts = &mut *self.budget.0.lock();
         accounts.filled -= self.filled_bytes;
         accounts.used -= self.bytes;
+        accounts.immodest -= self.immodest_bytes;
         if self.scope.as_ref().is_some_and(|scope| accounts.remove(scope, self.serial).is_none()) {
             accounts.leaving -= self.bytes;
         }
@@ -261,6 +280,20 @@ mod tests {
             lease
         }));
         assert!(leases.iter().all(|lease| !lease.eviction.is_cancelled()));
+    }
+
+    #[test]
+    fn a_cut_bounds_further_leases_and_displaces_no_append_that_is_under_way() {
+        let budget = Budget::new(192 << 20);
+        let mut large = lease_of(&budget, "large");
+        large.grow(64 << 20).unwrap();
+        budget.cut_by(75);
+        let floods = flood(&budget, 100, 1 << 20);
+        assert!((40..=48).contains(&floods.len()) && !large.eviction.is_cancelled());
+        drop((floods, large));
+        assert!(lease_of(&budget, "large").grow(64 << 20).is_err());
+        budget.cut_by(0);
+        assert_eq!(lease_of(&budget, "large").grow(96 << 20), Ok(()));
     }
 
     /// Given up: they cannot be told from fifty writers on a slow link, and no more fit.

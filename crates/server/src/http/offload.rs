@@ -15,7 +15,7 @@ const INLINE_JSON_BYTES: usize = 256 << 10;
 /// go on after their clients have left.
 static TURNS: Semaphore = Semaphore::const_new(MOST_TURNS);
 const MOST_TURNS: usize = 4;
-/// Decoded JSON takes more memory than its text, so the largest body takes every turn.
+/// A body whose client has left is charged to nobody, so the largest takes every turn.
 const JSON_BYTES_PER_TURN: usize = MAX_LOG_BODY_BYTES / MOST_TURNS;
 
 /// Runs `work`, which decodes or encodes about `json_bytes` of JSON.

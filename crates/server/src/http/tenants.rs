@@ -12,14 +12,13 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tidewell_access::{Scope, highest_lsn_for_writer};
 use tidewell_protocol::http::{
-    AppendLog, DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, PageQuery,
-    RaiseHorizon, TargetQuery, TenantState,
+    DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, PageQuery, RaiseHorizon,
+    TargetQuery, TenantState,
 };
-use tidewell_protocol::serving::{
-    Named, Refusal, SMALL_BODY_BYTES, parse_body, parse_json, read_body,
-};
+use tidewell_protocol::json_log::EncodedAppend;
+use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
 use tidewell_tenant::{Progress, Tenant};
-use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName};
+use tidewell_types::{Error, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo, TenantName};
 use tokio::time::{Instant, timeout};
 
 use super::offload::run_json_work;
@@ -148,20 +147,12 @@ pub async fn read(
 
 pub async fn append(asked: Asked, Extension(scope): Extension<Scope>, body: Body) -> Answer {
     let body = read_body(body, MAX_LOG_BODY_BYTES).await?;
-    let body_bytes = body.bytes();
-    let decode = move || {
-        let AppendLog { prev_lsn, prev_digest, end_digest, entries } = parse_json(&body.join())?;
-        // Or a repeat of an append that was applied would pass for garbled, and not for a conflict.
-        if end_digest.is_some() && prev_digest.is_none() {
-            return Err(Error::invalid("an append with end_digest needs prev_digest too"));
-        }
-        let mut encoded = Vec::new();
-        for entry in entries {
-            Entry::try_from(entry)?.encode(&mut encoded)?;
-        }
-        Ok((prev_lsn, prev_digest, end_digest, encoded))
-    };
-    let (prev_lsn, prev_digest, end_digest, encoded) = run_json_work(body_bytes, decode).await?;
+    let EncodedAppend { prev_lsn, prev_digest, end_digest, entries: encoded } =
+        run_json_work(body.bytes(), move || body.parse()).await?;
+    // Or a repeat of an append that was applied would pass for garbled, and not for a conflict.
+    if end_digest.is_some() && prev_digest.is_none() {
+        return Err(Error::invalid("an append with end_digest needs prev_digest too").into());
+    }
     let highest = match scope {
         Scope::Admin => Lsn(u64::MAX),
         _ => highest_lsn_for_writer(prev_lsn, encoded.len()),

@@ -1,7 +1,7 @@
 //! The thread that keeps the process within its memory budget, by making the cache give way.
 //!
 //! [`PROCESS_MEMORY`] wakes it when less than the margin is free. If the cache has little left to
-//! give, the reclaimer cuts the budgets of the log, of compaction and of waiting requests too.
+//! give, the reclaimer cuts the budgets of the log, of compaction and of requests too.
 //!
 //! It also trims the heap. Left to itself, the allocator would do that on whichever thread next frees
 //! a block. After one large request that takes tens of milliseconds, in which the thread serves nobody.
@@ -17,6 +17,8 @@ use tidewell_access::serving::Budget;
 use tidewell_memory::PROCESS_MEMORY;
 use tidewell_tenant::{Fit, Host};
 use tokio::time::Instant;
+
+use crate::config::LEAST_KEPT_MEMORY_BYTES;
 
 /// Nothing signals that memory has been freed, so the process is measured this often while any
 /// budget is cut.
@@ -93,6 +95,10 @@ impl Reclaimer {
             let is_short = PROCESS_MEMORY.is_short();
             let is_exhausted = was_short && is_short && !fit.is_shrinking;
             PROCESS_MEMORY.report_reclaim(is_exhausted, cut_percent as u64);
+            // A smaller server may be short for ever, and would then refuse large appends for ever.
+            if self.budget_bytes >= LEAST_KEPT_MEMORY_BYTES {
+                self.arriving.cut_by(cut_percent as u64);
+            }
             if !fit.is_shrinking && (is_exhausted || !is_short) {
                 let must_poll = is_short || cut_percent > 0.0;
                 thread::park_timeout(if must_poll { SHORTAGE_POLL } else { trim_period });

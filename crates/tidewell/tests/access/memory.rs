@@ -112,6 +112,19 @@ async fn the_largest_body_of_the_smallest_entries_keeps_the_server_within_its_bu
 }
 
 #[tokio::test]
+async fn decoding_the_largest_body_does_not_take_its_size_again() {
+    let rig = start_small().await;
+    let (token, before_mb) = (rig.token(Scope::Write(name("shop"))), peak_mb(&rig));
+    let change = r#"{"kind":"add","page":1,"offset":0,"value":1}"#;
+    let changes = format!("{change},").repeat((95 << 20) / (change.len() + 1));
+    let body = format!(r#"{{"prev_lsn":7,"entries":[{{"lsn":9,"changes":[{changes}{change}]}}]}}"#);
+    let append = (&Method::POST, "/v1/tenants/shop/log", &*body);
+    assert_eq!(rig.ask(SERVER, append, Some(&token)).await.status(), 409);
+    // The text is 100 MB and the log 46. Freed memory may stay resident for a while.
+    assert!(peak_mb(&rig) < before_mb + 230, "from {before_mb} to {} MB", peak_mb(&rig));
+}
+
+#[tokio::test]
 async fn tiny_appends_that_are_held_do_not_keep_the_buffers_that_they_came_in() {
     let (rig, mut writer) = start_with_a_held_writer().await;
     let mut tiny = next_append(&rig, "shop", 1).await;
