@@ -38,3 +38,6 @@ An independent review found two gaps, and both are closed, with tests in `promis
   the index, and never served the sound tenant again. Objects now count only if their generation is above the index's (`an_earlier_tenant_whose_index…`).
 - A forced deletion took an old tombstone that had been put back for its own. It reported success and purged nothing, and the tenant came back as `corrupt`
   with the next loss of records. It now replaces that tombstone, at the cost of a listing whenever it finds one (`a_tenant_under_a_tombstone…`).
+
+A second review found that those leftovers then hid the earlier tenant's newer objects, since only the latest incarnation was looked at. A further rollback with lost records went unnoticed,
+and a generation could be used twice. The highest generation of any incarnation now counts (`census::the_leftovers_of_a_later_tenant…`, in `crates/remote/tests/remote`).

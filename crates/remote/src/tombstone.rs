@@ -249,7 +249,8 @@ pub async fn purge_dead(store: &Store, tenant: &TenantName) {
     purge(store, &Tombstone { tenant: tenant.clone(), generation }).await;
 }
 
-/// The latest incarnation that has an object under this name, and its latest generation that has.
+/// The latest incarnation that has an object under this name, and the latest generation that has.
+/// After an accepted rollback, that generation may be an earlier incarnation's.
 pub(crate) async fn newest_object(key: IndexKey<'_>) -> Option<(Incarnation, Generation)> {
     let (IndexKey { store, tenant }, prefix) = (key, keys::objects_of(key.tenant));
     let writer_of = |key: &str| {
@@ -258,7 +259,9 @@ pub(crate) async fn newest_object(key: IndexKey<'_>) -> Option<(Incarnation, Gen
         Some(((name.namespace.incarnation, name.generation), common))
     };
     let list = || store.list_groups(Some(tenant), &prefix, Tries::ForEver, writer_of);
-    insist(store, list).await.pop_last()
+    let writers = insist(store, list).await;
+    let generation = writers.iter().map(|&(_, generation)| generation).max()?;
+    writers.last().map(|&(incarnation, _)| (incarnation, generation))
 }
 
 /// Repeats a listing until it is whole.

@@ -2,6 +2,7 @@
 
 mod answers;
 mod attach;
+mod census;
 mod commit;
 mod deletion;
 mod integrity;
