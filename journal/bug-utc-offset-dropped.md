@@ -26,3 +26,5 @@ Nothing.
 An independent review gave one moment to `tenant lsn-at` and to `?at=` in 31 spellings, with offsets from -23:59 to +23:59.
 Every valid one was right. But the library also skips a few bytes after a `Z`, so `15:08:47Z02:00` and `15:08:47Z EET` were
 read as UTC. Anything after a `Z` is now refused, and the test has those cases.
+
+A later review tried 400,000 garbled times, most of them in the fraction or the zone. Each of the 60,375 that were accepted gave the second that a separate parser gave.
