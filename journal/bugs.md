@@ -75,6 +75,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A large tenant with a damaged index could never be deleted](bug-large-tenant-never-deleted.md)
 - [One key that could not be deleted stopped all deletions](bug-one-locked-key-stopped-deletions.md)
 - [On a very slow link, uploads timed out for ever](bug-uploads-timed-out-on-a-slow-link.md)
+- [Two tenants with stuck uploads stopped every tenant's durability](bug-stuck-uploads-stopped-other-tenants.md)
+- [A modest tenant's upload waited behind all bulk writers'](bug-modest-uploads-waited-behind-bulk.md)
 
 ### Which bucket, and which index
 
@@ -126,6 +128,9 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One valid append took a server past its memory](bug-one-append-passed-the-memory-budget.md)
 - [Large appends took undurable log past its limit](bug-large-appends-passed-the-undurable-limit.md)
 - [The cuts of many tenants took a server past its memory](bug-cuts-passed-the-memory-budget.md)
+- [Small commits that outran the disk took a server past its memory](bug-small-commits-outran-the-disk.md)
+- [Memory grew without bound in an outage of the store](bug-memory-grew-in-an-outage.md)
+- [Idle tenants kept up to 9 MB each for ever](bug-idle-tenants-kept-memory.md)
 - [A wrong page in the cache became a durable image](bug-a-wrong-cached-page-became-durable.md)
 - [A packed page showed a state from the middle of an entry](bug-packed-page-showed-the-middle-of-an-entry.md)
 - [Cold reads of long chains took a server past its memory budget](bug-cold-reads-passed-the-memory-budget.md)
@@ -149,6 +154,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
   (`an_eviction_does_not_wait_for_a_disk_that_hangs_and_is_carried_out_later`).
 - After `SIGTERM`, a server with a thread inside a call to a hung disk does not exit until the disk answers. No fix is possible in the process, since the kernel does not end such a thread.
   The server has saved its log, closed its ports and unlocked its directory by then.
+- [Uploads were read back from the local disk, so a bad disk stopped durability](bug-uploads-were-read-from-the-disk.md)
+- [Writes that waited for a slow or hung disk held every tenant's appends](bug-writes-to-the-disk-held-appends.md)
 
 ### Compaction
 

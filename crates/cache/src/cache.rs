@@ -20,7 +20,6 @@ use tidewell_layer::{Block, Layer, LayerId, Table};
 use tidewell_remote::{Priority, Store};
 use tidewell_types::{Lsn, Malformed, TenantName};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 
 pub use self::excerpt::TableExcerpt;
 use crate::decode_limiter::DecodeLimiter;
@@ -42,7 +41,7 @@ use crate::memory::cache::{CachedIndex, MemoryCache};
 use crate::memory::page_cache::PageCache;
 use crate::memory::record_cache::RecordCache;
 use crate::metrics::Metrics;
-use crate::staging::{Stage, Staging};
+use crate::staging::{Stage, Staging, WriteBehind};
 use tidewell_memory::ChunkPool;
 use tidewell_memory::Meter;
 
@@ -64,7 +63,7 @@ pub struct Config {
     pub disk_bytes: u64,
     /// The most that tables, blocks and pages may ever take in memory.
     pub cache_bytes: u64,
-    /// What downloads on their way to the disk may take, and as much again for uploads from it.
+    /// What downloads on their way to the disk may take. Writes of flushed layers that have begun take half as much.
     pub buffer_bytes: u64,
     /// How many files may stay open.
     pub open_files: usize,
@@ -165,10 +164,13 @@ impl LayerCache {
             memory: memory.clone(),
             held: Meter::default(),
             background: background.clone(),
+            unuploaded: Meter::default(),
             unwritten: Meter::default(),
-            stalled: Meter::default(),
+            slow: Meter::default(),
             buffer_bytes: buffer_bytes / 2,
-            write_turns: Semaphore::new(writes_in_flight.clamp(1, concurrent_changes(&background))),
+            write_behind: WriteBehind::new(
+                writes_in_flight.clamp(1, concurrent_changes(&background)),
+            ),
             skipped_bytes: metrics.skipped_write_bytes.clone(),
             writes: Mutex::default(),
         };
@@ -270,7 +272,7 @@ impl LayerCache {
 
     /// Resolves when every layer that has been staged so far has finished its writes to the disk.
     pub fn finish_writes(&self) -> impl Future<Output = ()> + use<> {
-        join_all(self.stage.writes.lock().values().cloned()).map(drop)
+        join_all(self.stage.writes.lock().values().map(|(writes, _)| writes.clone())).map(drop)
     }
 
     /// Drops a layer from memory and, unless it is pinned, from the disk.
@@ -282,9 +284,10 @@ impl LayerCache {
             self.memory.remove(layer.id);
             keys.extend(Extent::all(layer).map(|extent| extent.key));
         }
-        let Some(writes) = self.stage.writes.lock().get(&layer.id).cloned() else {
+        let Some((writes, drop_writes)) = self.stage.writes.lock().get(&layer.id).cloned() else {
             return self.disk_cache.evict(keys.into_iter()).left_future();
         };
+        drop_writes.cancel();
         let disk_cache = self.disk_cache.clone();
         let evict = writes.then(move |()| disk_cache.evict(keys.into_iter()));
         self.background.spawn(evict).map(drop).right_future()
@@ -380,7 +383,20 @@ impl LayerCache {
         self.stage.held.bytes()
     }
 
-    /// The part of that which waits to be written to the disk.
+    /// The part of that which waits to be uploaded, and so cannot be given up.
+    pub fn unuploaded_bytes(&self) -> u64 {
+        self.stage.unuploaded.bytes()
+    }
+
+    /// Says how much of the memory for log is unused, which is negative if that is overdrawn. Writes
+    /// of uploaded layers are dropped rather than take more, or pile up in the way of readers.
+    pub fn limit_write_behind(&self, unused_bytes: i64, is_disk_busy: bool) {
+        let is_behind = is_disk_busy || self.stage.slow.bytes() > 0;
+        let most_bytes = if is_behind { self.stage.buffer_bytes } else { u64::MAX };
+        self.stage.write_behind.set_room(unused_bytes, most_bytes);
+    }
+
+    /// The part of [`LayerCache::staged_bytes`] which waits to be written to the disk.
     pub fn unwritten_bytes(&self) -> u64 {
         self.stage.unwritten.bytes()
     }

@@ -38,8 +38,3 @@ impl Error {
         Error::Unavailable("a fetch was interrupted".into())
     }
 }
-
-/// The disk lost part of a layer before it was uploaded. Its log must be sent again.
-#[derive(Clone, Debug, thiserror::Error)]
-#[error("the only copy of {0} was damaged before it was uploaded")]
-pub struct OnlyCopyLost(pub ObjectName);

@@ -24,7 +24,7 @@ mod staging;
 
 pub use cache::{Config, LayerCache, Sourced, TableExcerpt};
 pub use disk::eviction_guards::LayerGuard;
-pub use error::{Error, OnlyCopyLost};
+pub use error::Error;
 pub use extent::{EXTENT_BYTES, ExtentFile};
 pub use fetch::prefetcher::Prefetcher;
 pub use io::file_system::{FileSystem, LocalFiles, OpenFile};

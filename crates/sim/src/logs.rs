@@ -15,7 +15,6 @@ use crate::{etcd, model, store, world};
 /// Part of a message, and what it shows.
 const BRANCHES: &[(&str, &str)] = &[
     ("fenced by a higher generation", "reached: an owner found itself fenced"),
-    ("giving up the attachment", "reached: an only copy was lost, and its attachment given up"),
     ("failing over", "reached: a failover"),
     ("moving without a flush", "reached: a move went on without its flush"),
     (
@@ -64,8 +63,8 @@ impl<S: Subscriber> Layer<S> for Listener {
         if line.contains("has gone back") && store::with(|store| store.is_rolled_back) {
             return count("reached: an index that had gone back was refused");
         }
-        // A disk may damage a layer before its upload. Nothing else here is beyond repair.
-        demand!(level != Level::ERROR || line.contains("only copy"), "Logs", "an error:{line}");
+        // No fault here is beyond repair.
+        demand!(level != Level::ERROR, "Logs", "an error:{line}");
     }
 }
 

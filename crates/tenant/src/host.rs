@@ -499,6 +499,7 @@ impl Host {
             let disk_wait = self.context.metrics.reads.disk_wait();
             let is_saturated = self.context.disk_pressure.update(disk_wait, last.elapsed());
             self.context.cache.set_disk_saturated(is_saturated);
+            self.context.limit_write_behind();
             last = Instant::now();
             let memory_target = PROCESS_MEMORY.allow(config.open_memory_target());
             if self.context.layer_memory.bytes() > memory_target {

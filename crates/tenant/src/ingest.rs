@@ -24,7 +24,7 @@ use crate::memtable::{Memtable, PageCounter, ParsedBatch, most_bytes_for_record}
 use crate::shared::context::Context;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::{Attachment, Progress};
-use crate::state::log::{ActiveMemtable, Log};
+use crate::state::log::{ActiveMemtable, Log, MARK_BYTES, MEMTABLE_BYTES};
 use crate::write::admission::{Admission, Need, try_admit};
 use crate::write::backpressure::{Decision, WritePressure, decide};
 use crate::write::flush;
@@ -244,6 +244,7 @@ fn finish_insert(attachment: &Arc<Attachment>, reached: Mark, undurable: Charge)
     let stretch = log.open.as_mut().expect("a layer is not frozen during an insertion");
     stretch.undurable[0].absorb(undurable);
     stretch.undurable[1].add(log_bytes);
+    stretch.add_bookkeeping(MARK_BYTES);
     let is_full = stretch.undurable[0].bytes() >= flush_bytes(attachment);
     (log.ingested, log.is_inserting) = (reached, false);
     log.marks.push_back(reached);
@@ -283,6 +284,7 @@ fn open_stretch<'a>(
         ActiveMemtable {
             layer,
             undurable: [context.undurable.charge(0), attachment.undurable.charge(0)],
+            bookkeeping: attachment.charge_bookkeeping(MEMTABLE_BYTES),
         }
     })
 }

@@ -165,7 +165,7 @@ impl DiskCache {
     }
 
     pub fn drop_damaged(self: &Arc<Self>, key: ExtentKey, why: &dyn std::error::Error) {
-        let removal = self.extent_table().condemn(key);
+        let removal = self.extent_table().evict(key);
         if let Some(removal) = removal {
             tracing::warn!(file = %removal, %why, "dropping a damaged local copy");
             self.metrics.damaged_files.inc();

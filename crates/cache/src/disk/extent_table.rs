@@ -4,9 +4,9 @@
 //!           begin_fetch            hold              reserve           written
 //! (store) ──────────────► Arriving ────► InMemory ───────────► Writing ───────► OnDisk
 //!    ▲ ▲ ▲   fetch_failed    │            ▲ │  ▲   write_failed   │               │
-//!    │ │ └───────────────────┘  hold_new ─┘ │  └──────────────────┘               │ reserve,
-//!    │ └────────────────────────────────────┘ release, unpin                      │ evict,
-//!    └────────────────────────────────────────────────────── Leaving ◄────────────┘ condemn
+//!    │ │ └───────────────────┘  hold_new ─┘ │  └──────────────────┘               │
+//!    │ └────────────────────────────────────┘ release, unpin                      │ reserve,
+//!    └────────────────────────────────────────────────────── Leaving ◄────────────┘ evict
 //!                            removed
 //! ```
 //!
@@ -14,7 +14,7 @@
 //! - An eviction that a read-only disk refuses is taken back: `reinstate` leads from Leaving to OnDisk.
 //! - A reader of a file holds its `Arc<ExtentFile>`, and a [`Removal`] waits for it to let go.
 //! - An extent that is leaving cannot be fetched, so a late unlink never hits a newer file.
-//! - A *pinned* extent is the only copy. It leaves only if it is found damaged.
+//! - A *pinned* extent is the only copy. It does not leave, and is read from memory even if it has a file.
 
 #[cfg(test)]
 mod tests;
@@ -50,12 +50,13 @@ struct Entry<A> {
     state: State<A>,
     bytes: u64,
     heat: AccessStats,
-    pinned: bool,
+    /// Its bytes, for as long as it is pinned.
+    pinned: Option<Box<Bytes>>,
 }
 
 impl<A> Entry<A> {
     fn is_evictable(&self) -> bool {
-        !self.pinned && matches!(self.state, State::OnDisk(_))
+        self.pinned.is_none() && matches!(self.state, State::OnDisk(_))
     }
 }
 
@@ -151,7 +152,11 @@ impl<A: Clone> ExtentTable<A> {
     }
 
     pub fn location(&self, key: ExtentKey) -> ExtentLocation<A> {
-        match self.entries.get(&key).map(|entry| &entry.state) {
+        let entry = self.entries.get(&key);
+        if let Some(data) = entry.and_then(|entry| entry.pinned.as_deref()) {
+            return ExtentLocation::Memory(data.clone());
+        }
+        match entry.map(|entry| &entry.state) {
             Some(State::OnDisk(file)) => ExtentLocation::Disk(file.clone()),
             Some(State::InMemory(data) | State::Writing(data)) => {
                 ExtentLocation::Memory(data.clone())
@@ -241,7 +246,7 @@ impl<A: Clone> ExtentTable<A> {
         self.used_bytes += self.bundles.cost(&file);
         self.bundles.add(&file);
         let state = State::OnDisk(Arc::new(file));
-        self.entries.insert(key, Entry { state, bytes, heat, pinned: false });
+        self.entries.insert(key, Entry { state, bytes, heat, pinned: None });
         Ok(())
     }
 
@@ -260,7 +265,7 @@ impl<A: Clone> ExtentTable<A> {
         let heat = self.ghosts.swap_remove(&extent.key).unwrap_or_default().heat;
         let (state, bytes) = (State::Arriving(arrival), extent.bytes());
         self.arriving_bytes += footprint(bytes);
-        self.entries.insert(extent.key, Entry { state, bytes, heat, pinned: false });
+        self.entries.insert(extent.key, Entry { state, bytes, heat, pinned: None });
         true
     }
 
@@ -290,6 +295,7 @@ impl<A: Clone> ExtentTable<A> {
     pub fn hold_new(&mut self, key: ExtentKey, data: Bytes, pinned: bool) {
         self.now.tick(self.entries.len());
         let (bytes, heat) = (data.len() as u64, AccessStats::fresh(self.now));
+        let pinned = pinned.then(|| Box::new(data.clone()));
         let entry = Entry { state: State::InMemory(data), bytes, heat, pinned };
         assert!(self.entries.insert(key, entry).is_none(), "a layer's identity is never reused");
     }
@@ -335,7 +341,7 @@ impl<A: Clone> ExtentTable<A> {
 
     /// Lets go of an extent that is only in memory, unless it is pinned.
     pub fn release(&mut self, key: ExtentKey) {
-        if let Some(Entry { state: State::InMemory(_), pinned: false, .. }) = self.entries.get(&key)
+        if let Some(Entry { state: State::InMemory(_), pinned: None, .. }) = self.entries.get(&key)
         {
             self.forget(key);
         }
@@ -344,14 +350,9 @@ impl<A: Clone> ExtentTable<A> {
     /// The extent is no longer the only copy, or no longer wanted.
     pub fn unpin(&mut self, key: ExtentKey) {
         if let Some(entry) = self.entries.get_mut(&key) {
-            entry.pinned = false;
+            entry.pinned = None;
             self.release(key);
         }
-    }
-
-    /// Begins to remove an extent's file, if it has one and is not pinned.
-    pub fn evict(&mut self, key: ExtentKey) -> Option<Removal> {
-        if self.entries.get(&key)?.pinned { None } else { self.condemn(key) }
     }
 
     /// Begins to remove a file while the disk is over its budget, as after a smaller one was set.
@@ -359,9 +360,9 @@ impl<A: Clone> ExtentTable<A> {
         if self.used_bytes > self.budget_bytes { self.evict_least_worthy() } else { None }
     }
 
-    /// Begins to remove an extent's file even if it is pinned, because it is damaged.
-    pub fn condemn(&mut self, key: ExtentKey) -> Option<Removal> {
-        let entry = self.entries.get_mut(&key)?;
+    /// Begins to remove an extent's file, if it has one and is not pinned.
+    pub fn evict(&mut self, key: ExtentKey) -> Option<Removal> {
+        let entry = self.entries.get_mut(&key).filter(|entry| entry.pinned.is_none())?;
         let State::OnDisk(file) = &entry.state else { return None };
         let removal = Removal(file.clone());
         entry.state = State::Leaving;
@@ -434,7 +435,7 @@ impl<A: Clone> ExtentTable<A> {
             self.least_worthy();
             self.next_to_go.first().copied()
         });
-        let removal = self.condemn(key?)?;
+        let removal = self.evict(key?)?;
         self.emptying = removal.0.slot.map(|slot| slot.bundle);
         Some(removal)
     }

@@ -20,6 +20,8 @@ pub(super) struct Activity {
     pub extents: AtomicU32,
     /// Everything that can still pin or write one of them.
     pub users: TaskTracker,
+    /// Says that no upload needs the extents any more.
+    pub uploaded: CancellationToken,
     /// Drops the writes that have not begun.
     pub drop_writes: CancellationToken,
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use tidewell_cache::Error;
 use tidewell_remote::testing::Faults;
 
-use crate::rig::{LARGE, Rig, SMALL, TINY, faults, settle};
+use crate::rig::{LARGE, Rig, SMALL, TINY, build, faults, settle};
 
 /// Damages the first file of a layer of each size, and reads the layer until it is local again.
 async fn assert_repaired(damage: impl Fn(&Path)) {
@@ -139,13 +139,15 @@ async fn a_missing_object_is_an_error() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_only_copy_is_never_handed_to_the_upload() {
-    let rig = Rig::with(|config| config.buffer_bytes = 0);
+async fn a_layer_is_read_and_uploaded_from_memory_until_it_is_in_the_store() {
+    let rig = Rig::with(|config| (config.cache_bytes, config.buffer_bytes) = (0, 0));
     let staged = rig.stage(1, LARGE, true).await;
-    rewrite(&rig.files()[1], |bytes| bytes[100] ^= 4);
-    assert!(staged.piece(0).await.is_ok());
-    assert!(staged.piece(1).await.is_err());
-    assert_eq!(rig.counter("damaged_files"), 1);
+    assert_eq!(rig.files().len(), 4);
+    rig.files().iter().for_each(|file| rewrite(file, |bytes| bytes.fill(4)));
+    rig.stampede(staged.layer(), LARGE, 200).all_served().await;
+    assert_eq!(Vec::from_iter(staged.pieces()).concat(), build(1, LARGE).rest);
+    assert_eq!(rig.counter("disk_reads"), 0);
+    assert_eq!(rig.cache.unuploaded_bytes(), staged.layer().bytes);
 }
 
 #[tokio::test(start_paused = true)]

@@ -16,9 +16,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::rig::{LARGE, LATENCY, Rig, SMALL, TINY, build, settle};
 
-async fn assert_uploadable(staged: &Staged) {
-    let pieces = join_all((0..staged.pieces()).map(|number| staged.piece(number))).await;
-    let pieces: Vec<_> = pieces.into_iter().map(Result::unwrap).collect();
+fn assert_uploadable(staged: &Staged) {
+    let pieces = Vec::from_iter(staged.pieces());
     assert_eq!(checksum(&pieces.concat()), staged.layer().checksum);
 }
 
@@ -96,7 +95,7 @@ async fn a_disk_full_of_unsaved_layers_holds_up_no_download_eviction_or_upload()
         tokio::join!(rig.cache.evict(&wanted), rig.cache.evict(&pinned));
         stampede.all_served().await;
         rig.stampede(&pinned, LARGE, 500).all_served().await;
-        assert_uploadable(&unsaved).await;
+        assert_uploadable(&unsaved);
     };
     timeout(1000 * LATENCY, work).await.unwrap();
     assert!(files.iter().all(|file| file.exists()));
@@ -130,7 +129,7 @@ async fn a_disk_that_refuses_writes_stops_no_read_or_upload_and_is_used_again_on
     let (unsaved, remote) = (rig.stage(1, SMALL, true).await, rig.remote(2, LARGE));
     rig.stampede(unsaved.layer(), SMALL, 50).all_served().await;
     rig.stampede(&remote, LARGE, 500).all_served().await;
-    assert_uploadable(&unsaved).await;
+    assert_uploadable(&unsaved);
     assert_eq!(rig.cache.staged_bytes(), unsaved.layer().bytes);
     drop(unsaved);
     settle().await;

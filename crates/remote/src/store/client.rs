@@ -170,7 +170,7 @@ impl Store {
     {
         let mut setbacks = Setbacks::default();
         loop {
-            let slot = self.admit(request).await?;
+            let slot = self.admit(request, setbacks).await?;
             match self.attempt(request, setbacks, send()).await {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => {
@@ -182,7 +182,11 @@ impl Store {
     }
 
     /// Waits for a turn, a connection and room on the link.
-    pub(super) async fn admit(&self, request: Request<'_>) -> Result<Slot, Failure> {
+    pub(super) async fn admit(
+        &self,
+        request: Request<'_>,
+        setbacks: Setbacks,
+    ) -> Result<Slot, Failure> {
         let turn = self.outage(request).turn();
         if request.tries == Tries::Few {
             let down = |_| Failure::Unsettled("the store is down".into());
@@ -190,12 +194,13 @@ impl Store {
         } else {
             turn.await;
         }
-        let slot = self.0.link.slot(request.lane, request.tenant).await;
+        let mut slot = self.0.link.slot(request, setbacks.timeouts > 0).await;
         let pace = match request.operation {
             Operation::Put => &self.0.outbound,
             _ => &self.0.inbound,
         };
         pace.admit(request.lane, request.bytes).await;
+        slot.has_the_link();
         Ok(slot)
     }
 

@@ -155,7 +155,7 @@ impl Stream {
                 Some(connection) => Ok(connection),
                 None => {
                     store.0.turns.wait_to_request(request.tenant, bytes as u64).await;
-                    self.connect(request, store.admit(request).await?).await
+                    self.connect(request, store.admit(request, self.setbacks).await?).await
                 }
             };
             let received = match connection {

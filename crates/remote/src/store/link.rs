@@ -3,6 +3,7 @@
 //! A request passes three fair queues, always in this order: its tenant's share of its lane, the
 //! lane, and the pool. No lane can fill the pool, and the bulk lanes together fill half of it, so a
 //! commit or a small read finds a connection however many uploads wait. No tenant can fill a lane.
+//! Uploads have [a queue of their own](super::upload_queue) in the place of the first two.
 //!
 //! A slot lasts for one attempt, and nobody asks for one while holding another.
 
@@ -12,7 +13,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tidewell_types::TenantName;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::client::Request;
 use super::options::StoreOptions;
+use super::upload_queue::{Ticket, UploadQueue};
 
 /// Tenants are hashed into this many shares, which needs no record of who is active.
 pub(super) const SHARES: usize = 251;
@@ -44,23 +47,32 @@ struct LaneQueues {
 
 pub(super) struct Link {
     lanes: [LaneQueues; 5],
+    uploads: UploadQueue,
     pool: Arc<Semaphore>,
     waiting: AtomicUsize,
 }
 
 /// The right to have one request in flight.
-pub(super) struct Slot([OwnedSemaphorePermit; 3]);
+pub(super) struct Slot([OwnedSemaphorePermit; 3], Option<Ticket>);
+
+impl Slot {
+    /// Says that the request no longer waits for the link.
+    pub(super) fn has_the_link(&mut self) {
+        self.1.iter_mut().for_each(Ticket::has_the_link);
+    }
+}
 
 impl Link {
     pub(super) fn new(options: &StoreOptions) -> Self {
         let queue = |limit: usize| Arc::new(Semaphore::new(limit.clamp(1, 1 << 20)));
         let most = options.connections - options.connections / 8;
-        let limits = [most, most, options.uploads, options.downloads, options.background];
+        let limits = [most, most, usize::MAX, options.downloads, options.background];
         let lanes = limits.map(|limit| LaneQueues {
             shares: (0..SHARES).map(|_| queue(limit / 2)).collect(),
             all: queue(limit),
         });
-        Link { lanes, pool: queue(options.connections), waiting: AtomicUsize::new(0) }
+        let uploads = UploadQueue::new(options.uploads, options.part_bytes);
+        Link { lanes, uploads, pool: queue(options.connections), waiting: AtomicUsize::new(0) }
     }
 
     fn queues(&self, lane: Lane, tenant: Option<&TenantName>) -> [Arc<Semaphore>; 3] {
@@ -68,25 +80,30 @@ impl Link {
         [&lane.shares[share_of(tenant)], &lane.all, &self.pool].map(Arc::clone)
     }
 
-    pub(super) async fn slot(&self, lane: Lane, tenant: Option<&TenantName>) -> Slot {
+    pub(super) async fn slot(&self, request: Request<'_>, has_timed_out: bool) -> Slot {
         struct Waiting<'a>(&'a AtomicUsize);
         impl Drop for Waiting<'_> {
             fn drop(&mut self) {
                 self.0.fetch_sub(1, Ordering::Relaxed);
             }
         }
+        let Request { lane, tenant, bytes, .. } = request;
+        let ticket = match lane {
+            Lane::Upload => Some(self.uploads.turn(tenant, bytes, has_timed_out).await),
+            _ => None,
+        };
         self.waiting.fetch_add(1, Ordering::Relaxed);
         let _waiting = Waiting(&self.waiting);
         let pass =
             |queue: Arc<Semaphore>| async { queue.acquire_owned().await.expect("never closed") };
         let [share, lane, pool] = self.queues(lane, tenant);
-        Slot([pass(share).await, pass(lane).await, pass(pool).await])
+        Slot([pass(share).await, pass(lane).await, pass(pool).await], ticket)
     }
 
     /// A slot, if one is free now.
     pub(super) fn spare_slot(&self, lane: Lane, tenant: Option<&TenantName>) -> Option<Slot> {
         let [share, lane, pool] = self.queues(lane, tenant).map(|q| q.try_acquire_owned().ok());
-        Some(Slot([share?, lane?, pool?]))
+        Some(Slot([share?, lane?, pool?], None))
     }
 
     /// Whether another request may be waiting for this slot.

@@ -20,6 +20,7 @@ mod requests;
 mod s3;
 mod signing;
 mod turns;
+mod upload_queue;
 
 pub use bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, Receipt, UnfinishedUpload, Version,

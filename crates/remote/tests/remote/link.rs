@@ -77,6 +77,67 @@ async fn background_reads_get_only_what_readers_leave_of_the_link() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_modest_upload_passes_the_backlog_of_bulk_writers_on_a_slow_link() {
+    // One part takes half a second, and the backlog over a minute.
+    for modest_bytes in [100, 40_000] {
+        let (bucket, body) = (TestBucket::new(1), noise(400_000));
+        let (link_bytes_per_second, part_bytes) = (200_000, 100_000);
+        let options = StoreOptions { link_bytes_per_second, part_bytes, ..bucket.options() };
+        let (store, mut bulk) = (Store::new(bucket.clone(), options), JoinSet::new());
+        for tenant in 0..40 {
+            let Owner { store, committer } = create(&store, tenant).await;
+            let (object, body) = (committer.names().next(), body.clone());
+            bulk.spawn(async move { upload(&store, object, &body).await.unwrap() });
+        }
+        sleep(Duration::from_secs(3)).await;
+        let (object, body) =
+            (create(&store, 99).await.committer.names().next(), noise(modest_bytes));
+        timeout(Duration::from_secs(2), upload(&store, object, &body)).await.unwrap().unwrap();
+        assert_eq!(bulk.join_all().await.len(), 40);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_keep_timing_out_leave_connections_to_the_others() {
+    let bucket = TestBucket::new(1);
+    let (store, mut stuck) = (bucket.store(), JoinSet::new());
+    let _hung = bucket
+        .hold(|it| it.is_write() && it.key.starts_with("objects/") && !it.key.contains("/t999/"));
+    for tenant in 0..100 {
+        let Owner { store, committer } = create(&store, tenant).await;
+        stuck.spawn(async move { upload(&store, committer.names().next(), &noise(10)).await });
+    }
+    let names = create(&store, 999).await.committer.names();
+    // By then each has timed out once.
+    sleep(Duration::from_secs(10)).await;
+    for _ in 0..300 {
+        let body = noise(10);
+        let upload = upload(&store, names.next(), &body);
+        timeout(Duration::from_secs(5), upload).await.unwrap().unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_uploads_that_fill_the_link_do_not_starve_a_large_one() {
+    let bucket = TestBucket::new(1);
+    let options = StoreOptions { link_bytes_per_second: 1_000_000, ..bucket.options() };
+    let (store, mut flood) = (Store::new(bucket.clone(), options), JoinSet::new());
+    for tenant in 0..4 {
+        let Owner { store, committer } = create(&store, tenant).await;
+        flood.spawn(async move {
+            let body = noise(20_000);
+            loop {
+                upload(&store, committer.names().next(), &body).await.unwrap();
+            }
+        });
+    }
+    sleep(Duration::from_secs(3)).await;
+    let (object, body) = (create(&store, 99).await.committer.names().next(), noise(1_000_000));
+    timeout(Duration::from_secs(10), upload(&store, object, &body)).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_merge_of_open_downloads_into_an_upload_finishes_with_every_limit_at_one() {
     let (bucket, body) = (TestBucket::new(1), noise(1000));
     let options = StoreOptions { part_bytes: 100, ..bucket.options().one_at_a_time() };

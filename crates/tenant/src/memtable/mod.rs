@@ -55,6 +55,25 @@ pub struct CarryOver {
     /// For pages that are being written, how many records they have had since their last base.
     chains: HashMap<PageNo, u8>,
     pages: usize,
+    _charge: Option<Charge>,
+}
+
+impl CarryOver {
+    /// Whether it is so small that an idle tenant may keep it.
+    pub fn is_small(&self) -> bool {
+        self.pages <= 32
+    }
+
+    /// Counts it against `meter`, or gives it up if that would pass `limit_bytes`.
+    pub fn charged(self, meter: &Meter, limit_bytes: u64) -> CarryOver {
+        // The table has a byte of its own for each slot, and an eighth of the slots are spare.
+        let bytes = self.chains.capacity() / 7 * 8 * (size_of::<(PageNo, u8)>() + 1);
+        let charge = Some(meter.charge(bytes as u64));
+        if meter.bytes() > limit_bytes {
+            return CarryOver { pages: self.pages, ..CarryOver::default() };
+        }
+        CarryOver { _charge: charge, ..self }
+    }
 }
 
 #[repr(align(128))]
@@ -347,6 +366,7 @@ impl Memtable {
         CarryOver {
             chains: chains.into_iter().collect(),
             pages: self.writer.lock().pages.min(MAX_INHERITED_PAGES),
+            _charge: None,
         }
     }
 

@@ -29,8 +29,6 @@ pub struct Config {
     pub layer_bytes: u64,
     /// How many flushes build their layers at once.
     pub concurrent_flushes: usize,
-    /// Memory for layers that are being uploaded.
-    pub upload_memory_bytes: u64,
     /// Memory for the tables and blocks that clients' reads are loading.
     pub load_memory_bytes: u64,
     /// Memory for compactions.
@@ -64,7 +62,6 @@ impl Config {
             layer_bytes: 64 << 20,
             // Each fills one extent at a time. More than the threads would only all finish later.
             concurrent_flushes: threads.min((percent(4) / EXTENT_BYTES) as usize).max(1),
-            upload_memory_bytes: percent(4),
             load_memory_bytes: memory_bytes / 16,
             compaction_memory_bytes: percent(6),
             compaction_delay: Duration::from_secs(5),

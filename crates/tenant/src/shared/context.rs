@@ -17,7 +17,7 @@ use crate::shared::config::Config;
 use crate::shared::core_yield::yield_core;
 use crate::shared::load_memory::LoadMemory;
 use crate::shared::metrics::Metrics;
-use crate::shared::pace::{DiskPressure, Pool};
+use crate::shared::pace::DiskPressure;
 use crate::write::overdraft::Overdraft;
 
 /// A failover asks for thousands of heat maps at once, and readers need the connections more.
@@ -49,6 +49,11 @@ pub struct Context {
     /// Memory in copies of the log that only save work: flushed memtables that late reads still
     /// use. They are given up when the log needs the room.
     pub retained_memory: Meter,
+    /// Memory that log which is not durable takes beside its bytes: its marks, and the tasks,
+    /// requests and descriptions of its flushes.
+    pub bookkeeping: Meter,
+    /// Memory in what frozen memtables leave to the next ones.
+    pub carry_over_memory: Meter,
     /// Log that has been admitted and is not durable.
     pub undurable: Meter,
     /// An append waits until memtables hold less log than this. The host resets it when it looks.
@@ -59,7 +64,6 @@ pub struct Context {
 
     // No job holds one of these while it waits for another, so none can deadlock.
     pub flush_turns: Semaphore,
-    pub upload_memory: Pool,
     pub compactions: CompactionScheduler,
     pub disk_pressure: DiskPressure,
     pub compaction_paused: watch::Sender<bool>,
@@ -93,12 +97,13 @@ impl Context {
             overdraft: Overdraft::default(),
             reserved_memory: Meter::default(),
             retained_memory: Meter::default(),
+            bookkeeping: Meter::default(),
+            carry_over_memory: Meter::default(),
             undurable: Meter::default(),
             wanted_open_log_bytes: AtomicU64::new(u64::MAX),
             load_memory: LoadMemory::new(config.load_memory_bytes),
             memory_wanted: Notify::new(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
-            upload_memory: Pool::new(config.upload_memory_bytes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),
             disk_pressure: DiskPressure::new(config.busy_disk_queue),
             compaction_paused: watch::Sender::new(false),
@@ -111,21 +116,37 @@ impl Context {
         }
     }
 
-    /// Memory that holds log which cannot be given up: memtables, and flushed layers that wait for
-    /// their upload or their write to the disk.
+    /// Memory for log that cannot be given up: memtables, flushed layers that wait for their upload,
+    /// and the bookkeeping of both.
     pub fn needed_log_memory_bytes(&self) -> u64 {
-        self.layer_memory.bytes() + self.overdraft.memory.bytes() + self.cache.staged_bytes()
+        self.layer_memory.bytes()
+            + self.overdraft.memory.bytes()
+            + self.cache.unuploaded_bytes()
+            + self.bookkeeping.bytes()
     }
 
     /// The part of that which counts against the limit. The overdraft has lent the rest.
     pub fn limited_log_memory_bytes(&self) -> u64 {
-        let staged_bytes = self.cache.staged_bytes();
-        self.layer_memory.bytes() + self.overdraft.unlent_bytes(staged_bytes)
+        let unlent_bytes = self.overdraft.unlent_bytes(self.cache.unuploaded_bytes());
+        self.layer_memory.bytes() + unlent_bytes + self.bookkeeping.bytes()
     }
 
-    /// All the memory that holds log.
+    /// All the memory for log.
     pub fn log_memory_bytes(&self) -> u64 {
-        self.needed_log_memory_bytes() + self.retained_memory.bytes()
+        self.needed_log_memory_bytes() + self.spare_log_memory_bytes()
+    }
+
+    /// The part of that which can be given up.
+    fn spare_log_memory_bytes(&self) -> u64 {
+        let write_behind = self.cache.staged_bytes().saturating_sub(self.cache.unuploaded_bytes());
+        self.retained_memory.bytes() + self.carry_over_memory.bytes() + write_behind
+    }
+
+    /// Drops the writes of uploaded layers to the disk if the log needs their memory.
+    pub fn limit_write_behind(&self) {
+        let used_bytes = self.limited_log_memory_bytes() + self.spare_log_memory_bytes();
+        let unused_bytes = self.log_limit_bytes() as i64 - used_bytes as i64;
+        self.cache.limit_write_behind(unused_bytes, self.disk_pressure.is_high());
     }
 
     /// The limit on that, which is lower while the process is out of memory.

@@ -1,35 +1,9 @@
-//! The pool that uploads borrow their buffers from, and the measure of how busy the disk is.
+//! The measure of how busy the disk is.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SemaphorePermit};
-
-/// A pool of memory that jobs borrow from.
-pub struct Pool {
-    kibibytes: Semaphore,
-    largest_loan: u64,
-}
-
-impl Pool {
-    pub fn new(bytes: u64) -> Pool {
-        let kibibytes = (bytes >> 10).clamp(2, u32::MAX.into());
-        Pool { kibibytes: Semaphore::new(kibibytes as usize), largest_loan: kibibytes / 2 }
-    }
-
-    /// A pool of half the size. A tenant that borrows from its own half first cannot take all of
-    /// this one, however many slow jobs it has.
-    pub fn half(&self) -> Pool {
-        Pool { kibibytes: Semaphore::new(self.largest_loan as usize), ..*self }
-    }
-
-    /// No loan counts for more than half, so any job fits and no slow job stops all the others.
-    pub async fn borrow(&self, bytes: u64) -> SemaphorePermit<'_> {
-        let loan = bytes.div_ceil(1024).min(self.largest_loan) as u32;
-        self.kibibytes.acquire_many(loan).await.expect("the pool is never closed")
-    }
-}
 
 /// Whether readers need so much of the disk that background work should leave it to them.
 ///

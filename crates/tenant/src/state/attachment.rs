@@ -23,7 +23,6 @@ use tokio_util::task::TaskTracker;
 use crate::compact;
 use crate::heat::Heat;
 use crate::shared::context::Context;
-use crate::shared::pace::Pool;
 use crate::state::cancel_flag::CancelFlag;
 use crate::state::damage::Damage;
 use crate::state::lag::Lag;
@@ -66,6 +65,8 @@ pub struct Attachment {
     pub appending: Arc<tokio::sync::Mutex<()>>,
     /// This tenant's share of [`Context::undurable`].
     pub undurable: Meter,
+    /// This tenant's share of [`Context::bookkeeping`].
+    pub bookkeeping: Meter,
     pub committer: tokio::sync::Mutex<Committer>,
     /// Held by the one compaction that may touch the bottom of the history.
     pub compacting: tokio::sync::Mutex<()>,
@@ -74,8 +75,6 @@ pub struct Attachment {
     pub backlog_end: Mutex<Lsn>,
     /// Held while chains are being cut.
     pub imaging: tokio::sync::Mutex<()>,
-    /// How much of [`Context::upload_memory`] this tenant may hold.
-    pub upload_share: Pool,
     /// The reads that are waiting for the disk or the store.
     pub storage_reads: TaskTracker,
     pub wake: Wakers,
@@ -118,7 +117,6 @@ impl Attachment {
         let page_cache = Some(context.cache.page_cache(durable.lsn));
         let record_cache = Some(context.cache.record_cache());
         Attachment {
-            upload_share: context.upload_memory.half(),
             context,
             namespace: index.namespace().clone(),
             generation: index.generation(),
@@ -129,6 +127,7 @@ impl Attachment {
             log: Mutex::new(Log { ingested: durable, ..Log::default() }),
             appending: Arc::default(),
             undurable: Meter::default(),
+            bookkeeping: Meter::default(),
             committer: tokio::sync::Mutex::new(committer),
             compacting: tokio::sync::Mutex::default(),
             damage: Damage::default(),
@@ -193,6 +192,11 @@ impl Attachment {
     ) -> Result<Progress, Error> {
         let _ = tokio::time::timeout_at(deadline, self.ended.run_until_cancelled(wait)).await;
         self.check_live().map(|()| self.progress())
+    }
+
+    /// Counts `bytes` as bookkeeping, for the server and for this tenant.
+    pub fn charge_bookkeeping(&self, bytes: u64) -> [Charge; 2] {
+        [self.context.bookkeeping.charge(bytes), self.bookkeeping.charge(bytes)]
     }
 
     /// The size that this tenant's layers aim for.

@@ -11,18 +11,36 @@ use tokio::time::Instant;
 
 use crate::memtable::{CarryOver, Memtable};
 
+/// What an open memtable takes beside its records and its directory.
+pub const MEMTABLE_BYTES: u64 = 1 << 10;
+/// What a flush takes until its commit beside the bytes of one layer: its task and the layer's upload.
+pub const FLUSH_BYTES: u64 = 6 << 10;
+/// The same for each further layer.
+pub const LAYER_BYTES: u64 = 5 << 10;
+/// What an append takes until its commit: its mark in a queue that grows by doubling, and in that commit.
+pub const MARK_BYTES: u64 = 3 * size_of::<Mark>() as u64;
+
 /// A memtable, with the account of the log in it.
 pub struct ActiveMemtable {
     pub layer: Arc<Memtable>,
     /// Its bytes of log, counted as undurable for the server and for the tenant.
     pub undurable: [Charge; 2],
+    /// Its bookkeeping, likewise.
+    pub bookkeeping: [Charge; 2],
 }
 
 /// A flushed stretch whose layers are all in the store.
 pub struct Ready {
     pub stratum: Stratum,
     pub uploaded: Vec<Uploaded>,
-    pub undurable: [Charge; 2],
+    /// What it counts for until it is committed.
+    pub charges: Vec<Charge>,
+}
+
+impl ActiveMemtable {
+    pub fn add_bookkeeping(&mut self, bytes: u64) {
+        self.bookkeeping.iter_mut().for_each(|charge| charge.add(bytes));
+    }
 }
 
 #[derive(Default)]

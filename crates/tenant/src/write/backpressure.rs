@@ -58,12 +58,11 @@ impl WritePressure {
         let is_overdrawn =
             all_bytes > context.log_limit_bytes() + context.config.compaction_memory_bytes;
         let used_bytes = if is_overdrawn { all_bytes } else { needed_bytes };
-        // A tenant's part of the memory is taken to be its part of the undurable log. Layers that
-        // wait for the disk may be durable already, and are then nobody's.
-        let undurable_memory = used_bytes.saturating_sub(context.cache.unwritten_bytes());
+        // A tenant's part of the bytes in memory is taken to be its part of the undurable log.
         let part = undurable.own_bytes as f64 / undurable.used_bytes.max(1) as f64;
-        let memory =
-            Share { own_bytes: (part * undurable_memory as f64) as u64, used_bytes, limit_bytes };
+        let log_bytes = used_bytes.saturating_sub(context.bookkeeping.bytes());
+        let own_bytes = (part * log_bytes as f64) as u64 + attachment.bookkeeping.bytes();
+        let memory = Share { own_bytes, used_bytes, limit_bytes };
         let debt = compact::debt_against_ingest(attachment);
         WritePressure { undurable, memory, debt, layer_bytes: context.config.layer_bytes }
     }

@@ -7,40 +7,64 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use tidewell_cache::{EXTENT_BYTES, Staged};
+use futures::{StreamExt, TryStreamExt, stream};
+use tidewell_cache::Staged;
 use tidewell_memory::PROCESS_MEMORY;
 use tidewell_remote::{Edit, Upload, UploadError, Uploaded};
 use tidewell_types::{Error, Lsn, PageNo};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::memtable::Memtable;
-use crate::shared::context::Context;
 use crate::state::attachment::Attachment;
-use crate::state::log::{ActiveMemtable, Log, Ready};
+use crate::state::log::{ActiveMemtable, FLUSH_BYTES, LAYER_BYTES, Log, Ready};
 use crate::write::inline_image::write_deferred_images;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 
 /// Cutting chains may need the store, and a flush must not.
 const DEFERRED_IMAGES_LIMIT: Duration = Duration::from_secs(1);
-/// An upload holds a few parts at a time.
-const UPLOAD_BUFFER_BYTES: u64 = 5 * EXTENT_BYTES;
+/// How many layers of one flush are uploaded at once. No tenant gets more connections than this.
+const CONCURRENT_UPLOADS: usize = 64;
+/// A large carry-over is dropped if no append has taken it by then.
+const CARRY_OVER_LIFE: Duration = Duration::from_secs(5);
+/// All of them together may take this share of the memory for log.
+const CARRY_OVER_SHARE: u64 = 16;
 /// How many versions are copied before the output is drained.
 const VERSIONS_PER_STEP: usize = 64;
-/// Flushes that are asked for wait while this many are unfinished, and then go together.
+/// Flushes that are asked for wait while this many are unfinished, and then go together. While the
+/// memory for log is full, they wait for any unfinished one.
 const MAX_UNSAVED: usize = 8;
 
 /// Closes the memtable, if there is one, and starts to flush it. If an append is adding records
 /// to the layer, this happens when that append ends.
 pub fn freeze(attachment: &Arc<Attachment>, log: &mut Log) {
     log.is_freeze_due = log.is_inserting;
-    if let Some(stretch) = log.open.take_if(|_| !log.is_inserting) {
+    if let Some(mut stretch) = log.open.take_if(|_| !log.is_inserting) {
         let end = log.ingested.lsn;
         stretch.layer.freeze(end);
-        log.carry_over = stretch.layer.carry_over();
+        stretch.add_bookkeeping(FLUSH_BYTES);
+        leave_carry_over(attachment, log, &stretch.layer);
         drop(attachment.spawn(|attachment| flush(attachment, stretch, end)));
         attachment.wake.page_cache_refresh.notify_one();
     }
+}
+
+/// The carry-over is only a hint for cuts, so a tenant that goes idle does not keep it.
+fn leave_carry_over(attachment: &Arc<Attachment>, log: &mut Log, frozen: &Memtable) {
+    let (context, carry_over, end) = (&attachment.context, frozen.carry_over(), log.ingested);
+    if carry_over.is_small() {
+        log.carry_over = carry_over;
+        return;
+    }
+    let limit_bytes = context.log_limit_bytes() / CARRY_OVER_SHARE;
+    log.carry_over = carry_over.charged(&context.carry_over_memory, limit_bytes);
+    drop(attachment.spawn(|attachment| async move {
+        sleep(CARRY_OVER_LIFE).await;
+        let mut log = attachment.log.lock();
+        let unused = (log.ingested == end).then(|| std::mem::take(&mut log.carry_over));
+        // Readers take this lock, and freeing megabytes takes time.
+        drop((log, unused));
+        Ok(())
+    }));
 }
 
 /// Makes the log durable up to `lsn`, which has been ingested.
@@ -54,7 +78,10 @@ pub async fn flush_through(
         if durable >= lsn {
             return Ok(());
         }
-        if attachment.view.load().unsaved.len() <= MAX_UNSAVED {
+        let context = &attachment.context;
+        let has_room =
+            context.limited_log_memory_bytes() + FLUSH_BYTES <= context.needed_log_limit_bytes();
+        if attachment.view.load().unsaved.len() <= if has_room { MAX_UNSAVED } else { 1 } {
             let mut log = attachment.log.lock();
             if log.open.as_ref().is_some_and(|open| open.layer.start() < lsn) {
                 freeze(attachment, &mut log);
@@ -73,6 +100,9 @@ pub async fn flush_through(
 /// Each tenant has its own moment in the period. A timer that began with the first write would
 /// make tenants that start together flush together for ever. A flush for want of memory moves the
 /// moment to its own, or the timer would pay for a second, nearly empty flush soon after it.
+///
+/// A flush that is due waits for the tenant's earlier ones, before which it could not be committed
+/// anyway. So however long the store is down, the timer leaves a tenant with one unfinished flush.
 pub async fn flush_by_age(attachment: Arc<Attachment>) -> Result<(), Error> {
     let context = &attachment.context;
     let period = context.config.flush_period();
@@ -84,12 +114,24 @@ pub async fn flush_by_age(attachment: Arc<Attachment>) -> Result<(), Error> {
         }
         loop {
             sleep_until(due).await;
+            Box::pin(wait_for_earlier_flushes(&attachment)).await?;
             let mut log = attachment.log.lock();
             match log.flushed_for_memory_at.take() {
                 Some(flushed_for_memory_at) => due = flushed_for_memory_at + period,
                 None => break freeze(&attachment, &mut log),
             }
         }
+    }
+}
+
+async fn wait_for_earlier_flushes(attachment: &Attachment) -> Result<(), Error> {
+    loop {
+        let durable = attachment.progress().durable.lsn;
+        if attachment.log.lock().open.as_ref().is_none_or(|open| open.layer.start() <= durable) {
+            return Ok(());
+        }
+        let deadline = Instant::now() + attachment.context.config.flush_period();
+        attachment.wait_for_commit(deadline, durable).await?;
     }
 }
 
@@ -100,28 +142,35 @@ pub fn flush_for_memory(attachment: &Arc<Attachment>) {
     freeze(attachment, &mut log);
 }
 
+/// Each step is boxed, so that a flush which waits for the store keeps only the state of its uploads.
 async fn flush(
     attachment: Arc<Attachment>,
     stretch: ActiveMemtable,
     end: Lsn,
 ) -> Result<(), Error> {
-    let (ActiveMemtable { layer, undurable }, context) = (stretch, &attachment.context);
+    let (ActiveMemtable { layer, undurable, mut bookkeeping }, context) =
+        (stretch, &attachment.context);
     // The cuts that are left need bytes from the disk, where they would queue behind the readers.
     if !context.disk_pressure.is_high() {
-        let _ = timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)).await;
+        let _ =
+            Box::pin(timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)))
+                .await;
     }
-    let Written { stratum, waiting, copies, .. } = write(&attachment, &layer, end).await;
+    let Written { stratum, waiting, copies, .. } = Box::pin(write(&attachment, &layer, end)).await;
+    let further_layers = waiting.len().saturating_sub(1) as u64;
+    bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
     attachment.view.rcu(|view| view.with_flushed(&stratum));
     layer.charge_to(&context.retained_memory);
     drop(layer);
     context.metrics.flushes.inc();
     context.metrics.flushed_bytes.inc_by(stratum.bytes());
 
-    let uploads = waiting.into_iter().map(|(staged, begun)| upload(&attachment, staged, begun));
-    let uploads: Vec<_> = uploads.collect();
-    let uploaded = try_join_all(uploads).await?;
+    let upload = |(staged, begun)| Box::pin(upload(&attachment, staged, begun));
+    let uploads = stream::iter(waiting.into_boxed_slice()).map(upload);
+    let uploaded = uploads.buffer_unordered(CONCURRENT_UPLOADS).try_collect().await?;
     attachment.keep_copies(copies);
-    attachment.log.lock().ready.insert(stratum.start(), Ready { stratum, uploaded, undurable });
+    let charges = undurable.into_iter().chain(bookkeeping).collect();
+    attachment.log.lock().ready.insert(stratum.start(), Ready { stratum, uploaded, charges });
     commit_ready(&attachment).await
 }
 
@@ -154,21 +203,16 @@ async fn upload(
     staged: Staged,
     mut upload: Upload,
 ) -> Result<Uploaded, Error> {
-    let Context { upload_memory, store, disk_pressure, .. } = &*attachment.context;
-    let buffer_bytes = staged.layer().bytes.min(UPLOAD_BUFFER_BYTES);
-    let _share = attachment.upload_share.borrow(buffer_bytes).await;
-    let _memory = upload_memory.borrow(buffer_bytes).await;
     loop {
-        for number in 0..staged.pieces() {
-            let piece = staged.piece(number).await.map_err(|lost| attachment.abandon(&lost))?;
+        for piece in staged.pieces() {
             upload.push(piece).await;
         }
         match upload.finish(staged.layer().clone()).await {
             Ok(uploaded) => {
-                staged.release(disk_pressure.is_high());
+                attachment.context.limit_write_behind();
                 return Ok(uploaded);
             }
-            Err(UploadError::PartsLost(object)) => upload = store.upload(object),
+            Err(UploadError::PartsLost(object)) => upload = attachment.context.store.upload(object),
             Err(error) => return Err(attachment.abandon(&error)),
         }
     }
@@ -180,11 +224,11 @@ async fn commit_ready(attachment: &Attachment) -> Result<(), Error> {
     if ready.is_empty() {
         return Ok(());
     }
-    let (mut edit, mut undurable_until_committed) = (Edit { marks, ..Edit::default() }, Vec::new());
-    for Ready { stratum, uploaded, undurable } in ready {
+    let (mut edit, mut until_committed) = (Edit { marks, ..Edit::default() }, Vec::new());
+    for Ready { stratum, uploaded, charges } in ready {
         edit.add.push(stratum);
         edit.uploaded.extend(uploaded);
-        undurable_until_committed.extend(undurable);
+        until_committed.extend(charges);
     }
-    attachment.commit_with(&mut committer, edit, undurable_until_committed).await
+    Box::pin(attachment.commit_with(&mut committer, edit, until_committed)).await
 }

@@ -93,7 +93,7 @@ fn deltas_under_a_damaged_one_hold_no_ingest_back_and_are_compacted_once_it_is_p
 }
 
 #[test]
-fn a_fetch_from_before_a_layers_upload_does_not_make_it_corrupt_for_later_readers() {
+fn a_fetch_from_before_a_layers_upload_is_never_made_even_if_its_local_copy_is_lost() {
     simulate(async {
         let server = Server::new(Setup { buffer_bytes: 0, ..Setup::manual() }.without_cache());
         let mut checked = Checked::create(&server, "a").await;
@@ -103,21 +103,13 @@ fn a_fetch_from_before_a_layers_upload_does_not_make_it_corrupt_for_later_reader
         assert_eq!(refusal(checked.tenant.flush(None, SECOND).await), ErrorCode::Unavailable);
         server.local_files().into_iter().for_each(|file| std::fs::write(file, []).unwrap());
 
-        let fetches = server.bucket.hold_replies(move |it| is_layer(it) && !it.is_write());
         let read = || checked.try_check(PageNo(0), checked.tip());
-        let later = async {
-            fetches.caught(1).await;
-            uploads.release();
-            checked.tenant.flush(None, MINUTE).await.unwrap();
-            let release = async {
-                sleep(SECOND / 10).await;
-                fetches.release();
-            };
-            tokio::join!(read(), release).0
-        };
-        for outcome in <[_; 2]>::from(tokio::join!(read(), later)) {
-            assert!(outcome.as_ref().err().is_none_or(|it| it.code.is_retryable()), "{outcome:?}");
-        }
+        server.bucket.take_log();
+        read().await.unwrap();
+        assert!(server.bucket.take_log().iter().all(|it| it.is_write() || !is_layer(it)));
+        uploads.release();
+        let (flushed, meanwhile) = tokio::join!(checked.tenant.flush(None, MINUTE), read());
+        flushed.and(meanwhile).unwrap();
         read().await.unwrap();
     });
 }

@@ -49,37 +49,32 @@ fn nothing_is_reported_durable_before_its_commit_is_confirmed() {
 }
 
 #[test]
-fn an_only_copy_that_is_damaged_before_its_upload_is_never_made_durable() {
+fn damage_to_the_disk_before_an_upload_stops_neither_reads_nor_durability_and_is_never_saved() {
     simulate(async {
-        // With no spare copies in memory, a layer that waits for its turn is only on the disk.
-        let setup = Setup { buffer_bytes: 0, ..Setup::manual() }.without_cache();
-        let server = Server::new(setup.with(|config| config.upload_memory_bytes = 1));
+        // The upload waits in its first extent, while the others reach the disk.
+        let setup =
+            Setup { disk_bytes: 64 << 20, buffer_bytes: 0, part_bytes: 1 << 20, ..Setup::manual() };
+        let mut server = Server::new(setup.without_cache());
         let mut checked = Checked::create(&server, "a").await;
         let uploads = server.bucket.hold(is_layer_write);
-        let mut flush_in_vain = async || {
-            checked.fill(0..4).await;
-            assert_eq!(refusal(checked.tenant.flush(None, SECOND).await), ErrorCode::Unavailable);
-            checked.tip()
-        };
-        flush_in_vain().await;
-        let sound_end = flush_in_vain().await;
-        let sound = server.local_files();
-        flush_in_vain().await;
-        for file in server.local_files().into_iter().filter(|file| !sound.contains(file)) {
-            let mut bytes = std::fs::read(&file).unwrap();
-            bytes[100] ^= 1;
-            std::fs::write(file, bytes).unwrap();
+        checked.fill(0..2500).await;
+        assert_eq!(refusal(checked.tenant.flush(None, MINUTE).await), ErrorCode::Unavailable);
+        checked.tenant.finish_disk_writes().await;
+        assert!(server.local_files().len() >= 3);
+        for file in server.local_files() {
+            let bytes = std::fs::read(&file).unwrap();
+            std::fs::write(file, Vec::from_iter(bytes.iter().map(|byte| byte ^ 1))).unwrap();
         }
+        let tip = checked.tip();
+        checked.check_at(tip).await;
         uploads.release();
 
-        assert_eq!(refusal(checked.tenant.flush(None, WAIT).await), ErrorCode::Moved);
-        settle().await;
-        assert_eq!(server.host.take_losses().len(), 1, "the controller must hear of it");
-        checked.reattach(&server).await;
-        assert!(checked.tip() <= sound_end);
-        checked.fill(0..4).await;
         checked.flush().await;
-        checked.check_history().await;
+        assert!(server.host.take_losses().is_empty());
+        checked.check_at(tip).await;
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_at(tip).await;
         server.assert_bucket_is_tidy().await;
     });
 }

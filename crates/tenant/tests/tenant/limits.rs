@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tidewell_cache::EXTENT_BYTES;
 use tidewell_remote::Expect;
-use tidewell_tenant::Tenant;
+use tidewell_tenant::{Config, Tenant};
 use tidewell_types::{ErrorCode, Generation, Lsn, TenantSettings};
 use tokio::time::{Instant, sleep};
 
@@ -155,12 +155,11 @@ fn an_outage_holds_ingest_back_within_each_budget_and_its_end_releases_it() {
 
 #[test]
 fn a_tenant_whose_uploads_are_stuck_does_not_stop_a_healthy_one() {
-    for upload_memory_bytes in [1, 256 << 10] {
+    for layer_bytes in [1, 64 << 10] {
         simulate(async {
-            let setup = Setup::roomy().layers_of(64 << 10).with(|config| {
+            let setup = Setup::roomy().layers_of(layer_bytes).with(|config| {
                 config.max_undurable_bytes = 2 << 20;
                 config.concurrent_flushes = 1;
-                config.upload_memory_bytes = upload_memory_bytes;
             });
             let server = Server::new(setup);
             let mut stuck = Checked::create(&server, "stuck").await;
@@ -177,6 +176,29 @@ fn a_tenant_whose_uploads_are_stuck_does_not_stop_a_healthy_one() {
             uploads.release();
             stuck.flush().await;
             stuck.check_history().await;
+        });
+    }
+}
+
+#[test]
+fn however_many_layers_a_few_tenants_have_stuck_another_saves_its_log_at_once() {
+    for (stuck_tenants, layer_bytes, pages) in [(2, 64 << 20, 1500), (8, 1, 100)] {
+        simulate(async {
+            let config = Config::for_memory(500_000_000, 2, 1);
+            let setup = Setup { config, ..Setup::manual() }.layers_of(layer_bytes);
+            let server = Server::new(setup.without_disk());
+            let _stuck = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("/stuck"));
+            let mut tenants = Vec::new();
+            for number in 0..stuck_tenants {
+                let mut stuck = Checked::create(&server, &format!("stuck{number}")).await;
+                stuck.fill(0..pages).await;
+                stuck.tenant.flush(None, SECOND / 100).await.unwrap_err();
+                tenants.push(stuck);
+            }
+            let mut healthy = Checked::create(&server, "healthy").await;
+            healthy.fill(0..4).await;
+            // That is before any of the stuck requests times out.
+            healthy.tenant.flush(None, SECOND / 10).await.unwrap();
         });
     }
 }

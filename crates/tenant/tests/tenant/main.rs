@@ -8,6 +8,7 @@ mod crash;
 mod damage;
 mod depth;
 mod durability;
+mod footprint;
 mod horizon;
 mod images;
 mod large_requests;

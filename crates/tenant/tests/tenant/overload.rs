@@ -128,6 +128,31 @@ fn writes_that_queued_before_the_disk_was_known_to_have_stalled_are_dropped_too(
 }
 
 #[test]
+fn writes_that_wait_for_a_slow_or_hung_disk_hold_no_append_however_small_the_logs_memory() {
+    const LIMIT: u64 = 4 << 20;
+    let slow: fn(_) -> _ = |files| TimedDisk::wrap(files, SECOND / 2);
+    for wrap_files in [slow, |files| TimedDisk::wrap(files, HOUR)] {
+        simulate(async {
+            let setup = Setup { disk_bytes: 64 << 20, wrap_files, ..Setup::manual() };
+            let server = Server::new(setup.with(|config| config.log_memory_bytes = LIMIT));
+            let mut bulk = Checked::create(&server, "bulk").await;
+            let mut modest = Checked::create(&server, "modest").await;
+            for _ in 0..100 {
+                let entries = bulk.images(0..16);
+                bulk.try_append(entries, Duration::ZERO).await.unwrap();
+                bulk.tenant.flush(None, WAIT).await.unwrap();
+                let entries = modest.deltas([0]);
+                modest.try_append(entries, Duration::ZERO).await.unwrap();
+                assert!(server.host.usage().log_memory_bytes <= LIMIT);
+                sleep(STEP / 10).await;
+            }
+            assert!(server.cache.unwritten_bytes() > 0);
+            bulk.check_at(bulk.tip()).await;
+        });
+    }
+}
+
+#[test]
 fn an_eviction_or_a_detach_during_a_layers_write_leaves_no_file() {
     for detaches in [false, true] {
         simulate(async {

@@ -95,7 +95,6 @@ impl Setup {
             max_undurable_bytes: 1,
             layer_bytes: 1,
             concurrent_flushes: 1,
-            upload_memory_bytes: 1,
             load_memory_bytes: 1,
             compaction_memory_bytes: 1,
             concurrent_attaches: 1,

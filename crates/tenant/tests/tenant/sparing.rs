@@ -57,7 +57,8 @@ fn a_spared_flush_leaves_no_file_and_every_position_is_exact_at_every_stage() {
             begin_flush(&checked).await;
             // The memtable is gone, so the staged extents are the only copy.
             let staged_bytes = server.cache.staged_bytes();
-            assert!(staged_bytes > 0 && server.host.usage().log_memory_bytes == staged_bytes);
+            let bookkeeping_bytes = server.host.usage().log_memory_bytes - staged_bytes;
+            assert!(staged_bytes > 0 && bookkeeping_bytes < 16 << 10);
             if !stage.starts_with("unsaved") {
                 drop(uploads);
                 checked.flush().await;
@@ -96,17 +97,21 @@ fn a_crash_before_a_spared_flush_is_uploaded_loses_only_what_was_not_durable() {
 }
 
 #[test]
-fn while_the_store_is_down_spared_flushes_spill_to_the_disk_and_memory_stays_bounded() {
-    const BUFFER_BYTES: u64 = 2 << 20;
+fn while_the_store_is_down_spared_flushes_stay_readable_and_memory_stays_bounded() {
+    const LIMIT_BYTES: u64 = 8 << 20;
     simulate(async {
-        let server = Server::new(Setup { buffer_bytes: BUFFER_BYTES, ..busy() });
+        let server = Server::new(busy().with(|config| config.log_memory_bytes = LIMIT_BYTES));
         let mut checked = keeping(&server, "a", PAGES).await;
         let uploads = server.bucket.hold(is_layer_write);
-        for round in 1..=8 {
+        for round in 1.. {
             begin_flush(&checked).await;
-            assert_eq!((spared(&server), server.local_files().is_empty()), (round, round == 1));
-            assert!(server.host.usage().log_memory_bytes <= BUFFER_BYTES);
-            checked.fill(0..PAGES).await;
+            assert_eq!((spared(&server), server.local_files().len()), (round, 0));
+            assert!(server.host.usage().log_memory_bytes <= LIMIT_BYTES / 2);
+            let entries = checked.images(0..PAGES);
+            if let Err(refusal) = checked.try_append(entries, SECOND).await {
+                assert!(refusal.code == ErrorCode::Overloaded && round > 3, "round {round}");
+                break;
+            }
         }
         checked.tenant.evict().await;
         checked.check_history().await;

@@ -164,12 +164,7 @@ impl Shared {
             Actor::Read => self.read(true),
             Actor::CancelledRead => self.read(false),
             Actor::Fetch | Actor::FailedFetch | Actor::FetchOntoBrokenDisk => self.fetch(actor),
-            Actor::Evict => self.remove(self.at_once(evict)),
-            Actor::Damage => self.remove(self.at_once(|world| {
-                let removal = world.extent_table.condemn(CONTESTED)?;
-                world.is_only_copy = false;
-                Some(world.duty(removal))
-            })),
+            Actor::Evict | Actor::Damage => self.remove(self.at_once(evict)),
             Actor::Detach => self.at_once(World::unpin),
             Actor::Delete => {
                 self.at_once(World::unpin);
@@ -295,6 +290,7 @@ fn a_late_unlink_never_hits_a_newer_file() {
 #[test]
 fn the_only_copy_stays_until_it_is_unpinned() {
     race(Start::PinnedOnDisk, [Actor::Detach, Actor::Evict, Actor::KeepRival]);
+    race(Start::PinnedOnDisk, [Actor::Detach, Actor::Damage, Actor::Read]);
     race(Start::PinnedInMemory, [Actor::Detach, Actor::Keep, Actor::KeepRival]);
     race(Start::PinnedInMemory, [Actor::Delete, Actor::Keep, Actor::Read]);
 }

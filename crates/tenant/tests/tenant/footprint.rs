@@ -1,0 +1,220 @@
+//! What flushes and idle tenants keep in memory is bounded and counted. The allocator is the judge.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::time::Duration;
+
+use tidewell_types::{
+    Change, Entry, Error, ErrorCode, Lsn, PAGE_BYTES, PageNo, Retention, TenantSettings,
+};
+use tokio::time::sleep;
+
+use crate::checked::{Checked, WAIT};
+use crate::server::{MINUTE, SECOND, Server, Setup, settle, simulate};
+use crate::timed_disk::TimedDisk;
+
+const MB: i64 = 1 << 20;
+const LOG_BYTES: i64 = 4 * MB;
+
+thread_local!(static ALLOCATED_BYTES: Cell<i64> = const { Cell::new(0) });
+
+/// Counts for each thread. Under [`simulate`], and with a [`TimedDisk`], a test has only one.
+struct CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+#[expect(unsafe_code, reason = "an allocator cannot be written without it")]
+// SAFETY: every call is passed on unchanged to the system's allocator.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size() as i64);
+        // SAFETY: the caller's guarantees are those that `System` needs.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() - layout.size() as i64);
+        // SAFETY: `pointer` came from `System`, with this layout.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+fn small_server() -> Setup {
+    let wrap_files = |files| TimedDisk::wrap(files, Duration::ZERO);
+    Setup { wrap_files, ..Setup::manual() }
+        .without_cache()
+        .with(|config| config.log_memory_bytes = LOG_BYTES as u64)
+}
+
+async fn create(server: &Server, count: usize) -> Vec<Checked> {
+    let mut tenants = Vec::new();
+    for number in 0..count {
+        tenants.push(Checked::create(server, &format!("t{number}")).await);
+    }
+    settle().await;
+    tenants
+}
+
+async fn patch(checked: &Checked, pages: impl IntoIterator<Item = u64>) -> Result<(), Error> {
+    append(checked, pages, Change::Patch { offset: 0, data: vec![1] }).await
+}
+
+/// Makes `change` to each of `pages`, behind the back of the model, which would take memory too.
+async fn append(
+    checked: &Checked,
+    pages: impl IntoIterator<Item = u64>,
+    change: Change<Vec<u8>>,
+) -> Result<(), Error> {
+    let change = |page| (PageNo(page), change.clone());
+    let (end, mut encoded) = (checked.tenant.progress().ingested, Vec::new());
+    let changes = pages.into_iter().map(change).collect();
+    Entry { lsn: Lsn(end.lsn.0 + 1), changes }.encode(&mut encoded).unwrap();
+    checked.tenant.append(end.lsn, Some(end.digest), &encoded, Duration::ZERO).await.map(drop)
+}
+
+/// Fails unless what has been allocated since `before` is within the log's budget, and is counted.
+fn assert_counted(server: &Server, before: i64) {
+    drop(server.bucket.take_log());
+    let taken = ALLOCATED_BYTES.get() - before;
+    let counted = server.host.usage().log_memory_bytes as i64;
+    assert!(taken <= counted + MB / 2, "{taken} bytes are taken, and {counted} are counted");
+    assert!(counted <= LOG_BYTES, "{counted} bytes are counted");
+}
+
+async fn assert_all_becomes_durable(server: &Server, tenants: &[Checked]) {
+    server.bucket.set_down(false);
+    // This is less than the period of the flush timer.
+    settle().await;
+    for checked in tenants {
+        let progress = checked.tenant.progress();
+        assert_eq!(progress.durable, progress.ingested);
+    }
+    assert_eq!(server.host.usage().log_memory_bytes, 0);
+}
+
+#[test]
+fn modest_tenants_write_through_an_hours_outage_within_the_logs_memory() {
+    simulate(async {
+        let server = Server::new(small_server());
+        let tenants = create(&server, 100).await;
+        server.bucket.set_down(true);
+        let before = ALLOCATED_BYTES.get();
+        for _ in 0..60 {
+            for checked in &tenants {
+                patch(checked, [0]).await.unwrap();
+            }
+            sleep(MINUTE).await;
+            assert_counted(&server, before);
+        }
+        assert_all_becomes_durable(&server, &tenants).await;
+    });
+}
+
+#[test]
+fn flushes_that_are_asked_for_in_an_outage_stay_within_the_logs_memory() {
+    simulate(async {
+        let server = Server::new(small_server());
+        let tenants = create(&server, 200).await;
+        server.bucket.set_down(true);
+        let before = ALLOCATED_BYTES.get();
+        for _ in 0..10 {
+            for checked in &tenants {
+                drop(patch(checked, [0]).await);
+                drop(checked.tenant.flush(None, Duration::ZERO).await);
+            }
+            sleep(MINUTE).await;
+            assert_counted(&server, before);
+        }
+        assert_all_becomes_durable(&server, &tenants).await;
+    });
+}
+
+#[test]
+fn tiny_appends_in_an_outage_stay_within_the_logs_memory_and_hold_only_their_tenant() {
+    simulate(async {
+        let server = Server::new(small_server());
+        let tenants = create(&server, 2).await;
+        server.bucket.set_down(true);
+        let before = ALLOCATED_BYTES.get();
+        for _ in 0..200 {
+            for _ in 0..1000 {
+                drop(patch(&tenants[0], [0]).await);
+            }
+            sleep(SECOND).await;
+            assert_counted(&server, before);
+        }
+        assert_eq!(patch(&tenants[0], [0]).await.unwrap_err().code, ErrorCode::Overloaded);
+        patch(&tenants[1], [0]).await.unwrap();
+    });
+}
+
+#[test]
+fn tiny_layers_in_an_outage_stay_within_the_logs_memory() {
+    simulate(async {
+        let server = Server::new(small_server());
+        let tenants = create(&server, 4).await;
+        let settings = TenantSettings { layer_bytes: Some(1), ..TenantSettings::default() };
+        for checked in &tenants {
+            checked.tenant.configure(settings).await.unwrap();
+        }
+        server.bucket.set_down(true);
+        let before = ALLOCATED_BYTES.get();
+        for _ in 0..20 {
+            for checked in &tenants {
+                // Each of these takes a few bytes in memory, and is a layer of its own.
+                let zeros = Change::Image { data: vec![0; PAGE_BYTES] };
+                drop(append(checked, 0..20, zeros).await);
+                sleep(SECOND).await;
+                assert_counted(&server, before);
+            }
+        }
+        assert_all_becomes_durable(&server, &tenants).await;
+    });
+}
+
+#[test]
+fn small_commits_that_outrun_the_disk_stay_within_the_logs_memory_and_are_not_held() {
+    simulate(async {
+        let wrap_files = |files| TimedDisk::wrap(files, SECOND / 2);
+        let server = Server::new(Setup { wrap_files, ..small_server() });
+        let tenants = create(&server, 1).await;
+        // Retention keeps the bucket small, which is in this thread's memory too.
+        let retention = Retention::Positions { positions: 1, min_seconds: 0 };
+        let settings = TenantSettings { retention, ..TenantSettings::default() };
+        tenants[0].tenant.configure(settings).await.unwrap();
+        for _ in 0..3000 {
+            patch(&tenants[0], [0]).await.unwrap();
+            tenants[0].tenant.flush(None, WAIT).await.unwrap();
+            sleep(Duration::from_millis(1)).await;
+        }
+        drop(server.bucket.take_log());
+        let (allocated, counted) = (ALLOCATED_BYTES.get(), server.host.usage().log_memory_bytes);
+        tenants[0].tenant.finish_disk_writes().await;
+        let freed = allocated - ALLOCATED_BYTES.get();
+        assert!(freed <= counted as i64, "the writes took {freed} bytes, and {counted} counted");
+        assert!(counted <= LOG_BYTES as u64);
+    });
+}
+
+#[test]
+fn tenants_that_have_gone_idle_keep_nothing_of_their_memtables() {
+    simulate(async {
+        let server = Server::new(small_server().with(|config| config.log_memory_bytes = 64 << 20));
+        let tenants = create(&server, 20).await;
+        // The bucket is in this thread's memory too, so it is the detach that shows what was kept.
+        for checked in &tenants {
+            patch(checked, (0..40_000).map(|number| number / 4)).await.unwrap();
+            checked.tenant.flush(None, WAIT).await.unwrap();
+        }
+        settle().await;
+        let allocated = ALLOCATED_BYTES.get();
+        assert_eq!(server.host.usage().log_memory_bytes, 0);
+        for Checked { tenant, .. } in tenants {
+            server.host.detach(&tenant.namespace().tenant, tenant.generation()).await;
+        }
+        sleep(10 * MINUTE).await;
+        let freed = allocated - ALLOCATED_BYTES.get();
+        assert!(freed <= MB, "twenty idle tenants kept {freed} bytes");
+    });
+}

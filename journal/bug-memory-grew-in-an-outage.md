@@ -1,0 +1,31 @@
+# Memory grew without bound in an outage of the store
+
+## How it showed
+
+4,000 tenants wrote a few bytes each while the store was down. A server of 500 MB took 658 MB after 270 s, of which it counted 4 MB as log.
+
+## The cause
+
+The timer froze every tenant's memtable in every period, however many of its flushes were unfinished. Each of those kept about 24 KB that no budget
+counted, mostly because its task had room for the largest of its steps. The mark of each append was not counted either, nor the upload of each
+layer, and a tenant can ask for a layer for every page.
+
+## The fix
+
+- A flush that is due by age waits until the tenant's earlier flushes are committed, and then goes at once. It could not be committed before them anyway.
+- A flush's steps are boxed, so one that waits for the store keeps about 6 KB. At most 64 of its layers are being uploaded at once.
+- Memtables, flushes, layers and marks are charged that *bookkeeping*, as memory for log and to their own tenant. So back-pressure bounds them, and
+  holds the tenant that has most.
+- While the memory for log is full, a flush that is asked for waits for the tenant's unfinished one.
+
+Nothing refuses a tenant's first flush, so the count can pass the log's budget by 6 KiB for each tenant. The cache gives way to that.
+
+## The test
+
+In `tenant/tests/tenant/footprint.rs`, which compares the charges with what the allocator counts: `modest_tenants_write_through_an_hours_outage…`,
+`flushes_that_are_asked_for_in_an_outage…`, `tiny_appends_in_an_outage…` and `tiny_layers_in_an_outage…`.
+
+## What it cost
+
+A flush by age no longer overlaps with an earlier upload of its tenant. After an outage a tenant needs two commits in a row to catch up, and gets
+two layers where it used to get one for each period. A tenant that makes very many tiny appends or flushes in an outage is now held.
