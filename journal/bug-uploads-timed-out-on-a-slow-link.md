@@ -25,8 +25,4 @@ After five timeouts in a row, a large request that vanishes is waited for longer
 An independent review flushed 1.15 MB to an emulator that gave each request 20 KB/s. The upload timed out six times, ended
 after 189 s, and was read back.
 
-**With 20 KB/s for the whole link, it had not ended after ten minutes, and that is still open.** The emulator goes on reading
-what abandoned attempts left in its buffers, as a proxy may, so a new attempt can find TCP's window shut for over 30 s. Its
-connection was seen to end 30 s after its last progress, which is the HTTP library's default for `TCP_USER_TIMEOUT`. No
-deadline of ours lengthens that, and each such attempt leaves more bytes in the way of the next.
-`an_upload_that_a_slow_proxy_holds_back_is_ended_only_by_its_deadline` (`remote`) shows the cut, and is expected to fail.
+With 20 KB/s for the whole link, it had not ended after ten minutes. That was [another bug](bug-a-slow-proxy-cut-uploads-off.md).

@@ -75,6 +75,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A large tenant with a damaged index could never be deleted](bug-large-tenant-never-deleted.md)
 - [One key that could not be deleted stopped all deletions](bug-one-locked-key-stopped-deletions.md)
 - [On a very slow link, uploads timed out for ever](bug-uploads-timed-out-on-a-slow-link.md)
+- [Behind a slow proxy, an upload was cut off after 30 s and never ended](bug-a-slow-proxy-cut-uploads-off.md)
 - [Two tenants with stuck uploads stopped every tenant's durability](bug-stuck-uploads-stopped-other-tenants.md)
 - [A modest tenant's upload waited behind all bulk writers'](bug-modest-uploads-waited-behind-bulk.md)
 

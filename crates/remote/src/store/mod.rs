@@ -6,6 +6,7 @@ mod client;
 mod damage;
 mod download;
 mod hedge;
+mod http_client;
 mod link;
 mod listing;
 mod metrics;

@@ -12,7 +12,6 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
@@ -28,6 +27,7 @@ use super::answer::{ExpectedHeader, classify, status_of, unsettled, was_redirect
 use super::bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, Receipt, UnfinishedUpload, Version,
 };
+use super::http_client;
 use super::listing;
 use super::payload::Payload;
 use super::signing::{
@@ -435,7 +435,8 @@ struct Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let inner = ReqwestConnector::default().connect(options)?;
+        let unusable = |source| object_store::Error::Generic { store: "HTTP client", source };
+        let inner = HttpClient::new(http_client::build(options).map_err(unusable)?);
         let date = LatestDate::default();
         *self.date.lock() = date.clone();
         let client =

@@ -295,9 +295,8 @@ async fn a_census_finds_the_names_that_have_objects_and_no_index() {
     assert_eq!(census(&s3.store("s3://tidewell/prod")).await.unwrap(), living);
 }
 
-/// The kernel's own timer is at fault, so the wait is real. It ends after about 30 s.
+/// It is a timer of the kernel's that would cut it off, so the wait is real.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "an upload was cut off below the store's deadlines")]
 async fn an_upload_that_a_slow_proxy_holds_back_is_ended_only_by_its_deadline() {
     // The kernel accepts the connection, and shuts its window once the buffer is full.
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();

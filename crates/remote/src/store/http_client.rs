@@ -1,0 +1,97 @@
+//! The HTTP client that reaches the store.
+//!
+//! `object_store` would build the same one, except that it leaves `TCP_USER_TIMEOUT` at 30 s and has no
+//! option for it. The kernel then cuts off an upload that a slow proxy holds back for that long, however
+//! long its deadline is. Here only the deadlines end a request.
+
+use std::error::Error;
+use std::time::Duration;
+
+use object_store::{ClientConfigKey as Key, ClientOptions};
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use reqwest::{Certificate, Client, NoProxy, Proxy};
+
+type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
+
+const USER_AGENT: &str = concat!("tidewell/", env!("CARGO_PKG_VERSION"));
+
+/// Builds a client by those `options` that the `AWS_*` variables can set.
+pub(super) fn build(options: &ClientOptions) -> Outcome<Client> {
+    let text = |key| options.get_config_value(&key);
+    let flag = |key| text(key).map_or(Ok(false), |it| parse_flag(&it));
+    let time = |key| text(key).map(|it| humantime::parse_duration(&it)).transpose();
+    let mut builder = Client::builder()
+        .user_agent(text(Key::UserAgent).as_deref().unwrap_or(USER_AGENT))
+        .https_only(!flag(Key::AllowHttp)?)
+        .danger_accept_invalid_certs(flag(Key::AllowInvalidCertificates)?)
+        .http2_keep_alive_interval(time(Key::Http2KeepAliveInterval)?)
+        .http2_keep_alive_while_idle(flag(Key::Http2KeepAliveWhileIdle)?)
+        .http2_max_frame_size(text(Key::Http2MaxFrameSize).map(|it| it.parse::<u32>()).transpose()?)
+        // A body that is decompressed on the way would not have the object's length.
+        .no_gzip()
+        .no_brotli()
+        .no_zstd()
+        .no_deflate();
+    #[cfg(target_os = "linux")]
+    {
+        builder = builder.tcp_user_timeout(None);
+    }
+    let timers: [(_, fn(_, Duration) -> _); 5] = [
+        (Key::Timeout, reqwest::ClientBuilder::timeout),
+        (Key::ConnectTimeout, reqwest::ClientBuilder::connect_timeout),
+        (Key::ReadTimeout, reqwest::ClientBuilder::read_timeout),
+        (Key::PoolIdleTimeout, reqwest::ClientBuilder::pool_idle_timeout),
+        (Key::Http2KeepAliveTimeout, reqwest::ClientBuilder::http2_keep_alive_timeout),
+    ];
+    for (key, set) in timers {
+        if let Some(time) = time(key)? {
+            builder = set(builder, time);
+        }
+    }
+    if let Some(most) = text(Key::PoolMaxIdlePerHost) {
+        builder = builder.pool_max_idle_per_host(most.parse()?);
+    }
+    let mut certificates = Vec::new();
+    if let Some(url) = text(Key::ProxyUrl) {
+        let excluded = text(Key::ProxyExcludes).and_then(|it| NoProxy::from_string(&it));
+        builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded));
+        let pem = text(Key::ProxyCaCertificate);
+        certificates.extend(pem.map(|it| Certificate::from_pem(it.as_bytes())).transpose()?);
+    }
+    builder = match flag(Key::NoSystemCertificates)? {
+        true => builder.tls_certs_only(certificates),
+        false => builder.tls_certs_merge(certificates),
+    };
+    if flag(Key::Http1Only)? {
+        builder = builder.http1_only();
+    }
+    if flag(Key::Http2Only)? {
+        builder = builder.http2_prior_knowledge();
+    }
+    if flag(Key::RandomizeAddresses)? {
+        builder = builder.dns_resolver(ShufflingResolver);
+    }
+    Ok(builder.build()?)
+}
+
+fn parse_flag(text: &str) -> Outcome<bool> {
+    match &*text.to_ascii_lowercase() {
+        "1" | "true" | "on" | "yes" | "y" => Ok(true),
+        "0" | "false" | "off" | "no" | "n" => Ok(false),
+        _ => Err(format!("{text} is neither true nor false").into()),
+    }
+}
+
+/// Spreads the connections over all of the store's addresses.
+struct ShufflingResolver;
+
+impl Resolve for ShufflingResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            // The client replaces the port.
+            let mut addresses = Vec::from_iter(tokio::net::lookup_host((name.as_str(), 0)).await?);
+            fastrand::shuffle(&mut addresses);
+            Ok(Box::new(addresses.into_iter()) as Addrs)
+        })
+    }
+}
