@@ -60,8 +60,8 @@ impl Overdraft {
             return None;
         }
         queue.pop_front();
-        // With its table, a layer of tiny records to scattered pages is a little larger than its log.
-        self.layer_bytes.store(log_bytes + log_bytes / 4, Relaxed);
+        // With its table, a layer of tiny records to scattered pages takes 19 bytes for 14 of log.
+        self.layer_bytes.store(log_bytes + log_bytes / 5 * 2, Relaxed);
         Some(Loan(self.layer_bytes.clone()))
     }
 
