@@ -31,9 +31,7 @@ earlier versions pass over it. After a change of owner, the last commit may be d
 ## Attempts to break it
 
 An independent review found that a store whose clock stays a few minutes behind dated a slow commit by when it was sent, after a crash. The attach now
-adds that lag to `Last-Modified` (`a_store_whose_clock_stays_minutes_behind…`). If the store's clock has been corrected meanwhile, or the store was slow
-after dating the root, nothing records when the commit landed. Dating it by the attach would then be the only safe choice, and would make every idle
-tenant's last commit too new. `a_slow_commit_that_the_store_dated_too_early…` is expected to fail.
+adds that lag to `Last-Modified` (`a_store_whose_clock_stays_minutes_behind…`). A lag that had been corrected by then [needed another fix](bug-store-lag-was-forgotten.md).
 
 An earlier version attached, read and committed on an index with a pending stamp, and gave no position that was too late.
 

@@ -57,14 +57,5 @@ machine that ran for eight hours a day expired nothing, ever. After an hour an o
 Ninety days on real processes, with restarts and moves, expired nothing early. So did a `Date` that was missing or years off, with days passing on
 the monotonic clock too. A run that lets days pass by stepping only the wall clocks sees nothing expire, as intended.
 
-What remains has tests that are expected to fail, in `remote/tests/remote/retention/known_issues.rs`:
-
-- **Both clocks are ahead at a start, and for over a day.** A process cannot tell that from a long time without an owner. Retention could be made
-  safe by counting only time that owners have measured, and storing that count. That needs a new format, and has not been done. The same count
-  would let history expire when no attachment lasts an hour.
-- **Both clocks are ahead at one start, and a day further ahead at the next.** The second step looks like a day without an owner, during which
-  the first has lasted, so history expires after an hour. The owner waited a day here until it learnt to believe the time before the gaps. That
-  count would close this too.
-- **Both clocks are behind at a start.** Every input is that of a right clock at an earlier time, so no server can give `lsn-at` the true one.
-- **Both clocks are ahead at a start, and are then put right.** Every input is that of right clocks that then go wrong, so one of the two cases must
-  get a wrong time. This one gets a position that is too early, since a position that is too late also expires history.
+A new owner's wait has since given way to [measured time](bug-clocks-ahead-from-a-start-erased-history.md), which also covers clocks that are
+wrong from a start and stay so. What such clocks still do to `lsn-at` is [on its own page](bug-lsn-at-cannot-know-the-time.md).

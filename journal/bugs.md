@@ -94,7 +94,11 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One wrong clock erased history for good](bug-wrong-clock-erased-history.md)
 - [A wrong `Date` spoiled `lsn-at` for all earlier history](bug-wrong-date-spoiled-lsn-at.md)
 - [`lsn-at` gave a position that was not durable by then](bug-lsn-at-too-new.md)
-- [A new owner dates nothing after a clock was briefly ahead](bug-new-owner-dates-nothing.md) (open)
+- [A new owner dates nothing after a clock was briefly ahead](bug-new-owner-dates-nothing.md)
+- [Clocks that were ahead from a start erased history](bug-clocks-ahead-from-a-start-erased-history.md)
+- [A store's lag was forgotten with the owner that had seen it](bug-store-lag-was-forgotten.md)
+- [`lsn-at` gave positions that were too old, and did not say so](bug-lsn-at-hid-its-doubts.md)
+- [`lsn-at` cannot know a time that every clock gets wrong](bug-lsn-at-cannot-know-the-time.md) (given up)
 - [A time's offset from UTC was dropped](bug-utc-offset-dropped.md)
 - [Log that was sent again waited a whole new period to be saved](bug-resent-log-was-saved-late.md)
 

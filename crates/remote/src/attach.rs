@@ -4,13 +4,12 @@
 //! still committing lasts one round trip however large the tenant is. The chunks are read
 //! afterwards, when the old owner can no longer drop any of them.
 
-use parking_lot::Mutex;
 use tidewell_layer::Namespace;
 use tidewell_types::{Floor, Generation, Incarnation, Malformed, TenantName, TenantSettings};
 
 use crate::clock::Tenure;
 use crate::commit::Committer;
-use crate::index::{Decoded, Head, Root, encode_root};
+use crate::index::{Decoded, Head, Root, Timeline, encode_root};
 use crate::keys;
 use crate::store::{Store, Tries, Version};
 use crate::stored::{Corruption, Found, IndexError, IndexKey};
@@ -84,14 +83,10 @@ pub async fn attach(
     let key = IndexKey { store, tenant };
     // This comes before any read, which could be answered with a version from before a later floor.
     let floor = store.floors().of(tenant, generation);
-    let attach =
-        Attach { key, generation, nonce: store.nonce(), expect, floor, tenure: Mutex::default() };
+    let attach = Attach { key, generation, nonce: store.nonce(), expect, floor };
     let (version, root) = attach.fence().await?;
     store.floors().raise(tenant, root.head.floor());
-    let tenure = attach
-        .tenure
-        .lock()
-        .map_or_else(|| Tenure::begin(store, &root.head.timeline), Tenure::renewed);
+    let tenure = Tenure::begin(store, &root.head.timeline);
     loop {
         match key.load(root.clone(), Tries::ForEver).await {
             Ok(index) => return Ok(Committer::new(store.clone(), index, version, tenure)),
@@ -110,8 +105,6 @@ struct Attach<'a> {
     generation: Generation,
     nonce: u128,
     expect: Expect,
-    /// By the stamps in the root that the last proposal replaces.
-    tenure: Mutex<Option<Tenure>>,
     /// `None` if a rollback has been accepted.
     floor: Option<Floor>,
 }
@@ -178,11 +171,11 @@ impl Attach<'_> {
     }
 
     fn decide(&self, found: Found<Decoded>) -> Result<Step, AttachError> {
-        let Attach { key, generation, nonce, expect, floor, .. } = *self;
+        let Attach { key, generation, nonce, expect, floor } = *self;
         let create = |settings| {
             let (tenant, incarnation) = (key.tenant.clone(), Incarnation(generation.0));
-            let seconds = key.store.creation_seconds();
-            let head = Head::first(Namespace { tenant, incarnation }, nonce, settings, seconds);
+            let now = Tenure::begin(key.store, &Timeline::default()).now(key.store);
+            let head = Head::first(Namespace { tenant, incarnation }, nonce, settings, now);
             Ok(Step::Propose(Root {
                 head,
                 chunks: Vec::new(),
@@ -219,11 +212,9 @@ impl Attach<'_> {
             (Decoded::Live(root), _) => {
                 let sequence = root.head.sequence.wrapping_add(1);
                 let mut head = Head { generation, nonce, sequence, ..root.head };
-                let tenure = Tenure::begin(key.store, &head.timeline);
-                let (now, durable) = (tenure.stamp_time(key.store), head.durable().lsn);
-                let modified = root.modified_seconds.map(|at| key.store.corrected_for_lag(at));
-                head.timeline.inherit(now, modified, durable);
-                *self.tenure.lock() = Some(tenure);
+                let now = Tenure::begin(key.store, &head.timeline).now(key.store);
+                let (lag_seconds, durable) = (key.store.lag_seconds(), head.durable().lsn);
+                head.timeline.inherit(now, root.modified_seconds, lag_seconds, durable);
                 Ok(Step::Propose(Root { head, ..root }))
             }
         }

@@ -1,14 +1,15 @@
 //! Time for retention and for `lsn-at`, from clocks that may be wrong.
 //!
 //! There are three: the local wall clock, the store's, and the monotonic one, which tells no time
-//! but shows when the wall clock steps. A position is dated by the latest time that any of them
-//! allows, and judged by the earliest. So a wrong clock makes history seem younger than it is.
+//! but measures it, and shows when the wall clock steps.
 //!
-//! - While the two wall clocks disagree, nothing is dated.
+//! - History expires only once it is old by both wall clocks, and by the time that its owners have
+//!   measured. So no wall clock can erase it, however wrong and for however long.
+//! - A position is dated by the latest time that any clock allows. While the two wall clocks
+//!   disagree, or are behind an earlier owner's, it is dated afterwards by measured time.
 //! - A step of both is believed only once it has lasted as long as it is large. Until then the time
 //!   may be that from before the step, or that from after it.
-//! - A process cannot see a step that came before its start. So an attachment never dates a position
-//!   earlier than a stamp that it inherited, and expires only what its [`Tenure`] allows.
+//! - `lsn-at` refuses a time if the next position may have been durable well before it.
 
 use std::time::Duration;
 
@@ -16,18 +17,24 @@ use parking_lot::Mutex;
 use tidewell_types::Lsn;
 use tokio::time::Instant;
 
-use crate::index::{Index, StampTime, Timeline};
+use crate::index::{Index, Timeline, UNDATED};
 use crate::store::Store;
 
 const HOUR_SECONDS: u64 = 60 * 60;
 const DAY_SECONDS: u64 = 24 * HOUR_SECONDS;
 /// S3 refuses a request from a clock that is further off than this.
 pub(crate) const MOST_SKEW_SECONDS: u64 = 15 * 60;
+/// Times that differ by no more than this are taken for a little skew, and not for a wrong clock.
+pub(crate) const TOLERANCE_SECONDS: u64 = 60;
+/// An idle owner saves its measured time within this, and then whenever it has held the tenant twice
+/// as long, but at least daily. That is 14 requests a second for 4,000 tenants that attach together.
+const FIRST_SAVE: Duration = Duration::from_mins(10);
+const LONGEST_UNSAVED: Duration = Duration::from_secs(DAY_SECONDS);
 /// Wall clocks tell whole seconds, so readings of one steady clock differ by less than this.
 const JITTER_MS: u64 = 2000;
 /// A smaller step forward is taken as possibly true even after it has been undone, since a machine
 /// that was suspended for a moment and then set back a little would look the same.
-const LEAST_EXCURSION_MS: i64 = 60_000;
+const LEAST_EXCURSION_MS: i64 = 1000 * TOLERANCE_SECONDS as i64;
 const MOST_EXCURSIONS: usize = 16;
 
 /// One process's record of how its wall clock has stepped.
@@ -85,78 +92,113 @@ impl Steps {
 /// What the clocks say, in Unix seconds.
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
-    /// A time that has certainly been reached. It takes both wall clocks to know one.
-    earliest: Option<u64>,
+    /// The earlier wall clock.
+    earliest: u64,
+    /// The later wall clock.
+    latest: u64,
+    /// The time if a recent step of the clocks was a fault. Otherwise about the same.
+    believed: u64,
     /// `None` while the wall clocks disagree.
-    stamp: Option<StampTime>,
+    wall: Option<WallTime>,
 }
 
-/// What an attachment may do with time, given the stamps that it inherited.
+/// The time by wall clocks that agree, in Unix seconds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WallTime {
+    /// A time that has certainly not been passed.
+    pub(crate) seconds: u64,
+    /// The same, less the difference between the two clocks.
+    pub(crate) reached_seconds: u64,
+    /// How far the store's clock is behind `seconds`, unless whole seconds can explain that.
+    pub(crate) store_lag_seconds: u64,
+}
+
+/// When something happens to a tenant, by every clock.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Moment {
+    /// How long the tenant's owners have measured since its creation.
+    pub(crate) measured_ms: u64,
+    /// `None` if the wall clocks disagree, or are behind `floor_seconds`.
+    pub(crate) wall: Option<WallTime>,
+    /// The earlier wall clock, right or wrong.
+    pub(crate) earliest_seconds: u64,
+    /// The time if a recent step of the clocks was a fault.
+    pub(crate) believed_seconds: u64,
+    /// What an earlier owner's clocks had reached.
+    pub(crate) floor_seconds: u64,
+}
+
+impl Moment {
+    /// The time for a stamp.
+    pub(crate) fn seconds(&self) -> u64 {
+        let undated = UNDATED + (self.measured_ms / 1000).min(UNDATED - 1);
+        self.wall.map_or(undated, |wall| wall.seconds)
+    }
+}
+
+/// An attachment's count of time, which goes on from that in the root that it took over.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Tenure {
     began: Instant,
-    /// The last inherited stamp before any gap that is in doubt.
-    undoubted_seconds: u64,
-    /// How long it doubts the time since then, which is only the clocks' word.
-    probation_seconds: u64,
+    inherited_ms: u64,
     /// It dates nothing earlier than this, for its own clocks may be the ones that are wrong.
     floor_seconds: u64,
 }
 
 impl Tenure {
-    /// That of an attachment which begins now, and found this timeline.
-    ///
-    /// A gap after a stamp may be a step of the clocks. It is in doubt for as long as it is large, but
-    /// at most a day, counted from its end. So a commit and a restart do not shorten the wait.
+    /// That of an attachment which begins now. The timeline must have been written before now, so
+    /// that no time is counted twice.
     pub(crate) fn begin(store: &Store, inherited: &Timeline) -> Tenure {
-        let (now, inherited_seconds) = (store.latest_wall_seconds(), inherited.last_seconds());
-        let times = Vec::from_iter(inherited.times().chain([now]));
-        let (mut undoubted_seconds, mut probation_seconds) = (inherited_seconds, HOUR_SECONDS);
-        for (&start, &end) in times.iter().zip(&times[1..]) {
-            let gap_seconds = end.saturating_sub(start).min(DAY_SECONDS);
-            let doubt_seconds = gap_seconds.saturating_sub(now.saturating_sub(end));
-            if doubt_seconds > HOUR_SECONDS {
-                undoubted_seconds = undoubted_seconds.min(start);
-                probation_seconds = probation_seconds.max(doubt_seconds);
-            }
-        }
+        let written = inherited.written();
+        let is_vouched_for = store.options().drops_future_stamps;
         Tenure {
             began: Instant::now(),
-            undoubted_seconds,
-            probation_seconds,
-            floor_seconds: if store.options().drops_future_stamps { 0 } else { inherited_seconds },
+            inherited_ms: written.measured_ms,
+            floor_seconds: if is_vouched_for { 0 } else { written.reached_seconds },
         }
     }
 
-    /// The same, counted from now.
-    pub(crate) fn renewed(self) -> Tenure {
-        Tenure { began: Instant::now(), ..self }
+    pub(crate) fn now(&self, store: &Store) -> Moment {
+        let Reading { earliest, believed, wall, .. } = store.read_clocks();
+        Moment {
+            measured_ms: self.inherited_ms.saturating_add(self.began.elapsed().as_millis() as u64),
+            wall: wall.filter(|wall| wall.seconds >= self.floor_seconds),
+            earliest_seconds: earliest,
+            believed_seconds: believed,
+            floor_seconds: self.floor_seconds,
+        }
     }
 
-    /// The time to date a position with that is durable now, if one can be trusted.
-    pub(crate) fn stamp_time(&self, store: &Store) -> Option<StampTime> {
-        store.read_clocks().stamp.filter(|time| time.seconds >= self.floor_seconds)
-    }
-
-    /// Whether a missing [`Tenure::stamp_time`] means a wrong clock, and not just a little skew.
+    /// Whether a missing [`Moment::wall`] means a wrong clock, and not just a little skew.
     pub(crate) fn meets_a_wrong_clock(&self, store: &Store) -> bool {
-        let skew_seconds = LEAST_EXCURSION_MS as u64 / 1000;
-        let is_close = |time: StampTime| time.seconds + skew_seconds >= self.floor_seconds;
-        !store.read_clocks().stamp.is_some_and(is_close)
+        let is_close = |wall: WallTime| wall.seconds + TOLERANCE_SECONDS >= self.floor_seconds;
+        !store.read_clocks().wall.is_some_and(is_close)
     }
+}
 
-    /// The time by which history is judged when the clocks have reached `earliest`.
-    ///
-    /// A period that is no longer than the probation is counted by the monotonic clock alone. After
-    /// an hour the time before the gaps is believed, as it is when there are none. Otherwise a machine
-    /// that is off for longer than it is on would keep all history for ever.
-    fn expiry_seconds(&self, earliest: u64, period_seconds: u64) -> Option<u64> {
-        let held_seconds = self.began.elapsed().as_secs();
-        if held_seconds >= period_seconds.min(self.probation_seconds) {
-            return Some(earliest);
-        }
-        (held_seconds >= HOUR_SECONDS).then(|| earliest.min(self.undoubted_seconds + held_seconds))
+impl Index {
+    /// When its owner should commit, if only to save the time that it has measured. A change of
+    /// owner then loses at most ten minutes of that, or else at most half and at most a day.
+    pub fn measured_time_due(&self) -> Option<Instant> {
+        let (tenure, head) = (self.tenure()?, self.head());
+        let saved_ms = head.timeline.written().measured_ms.saturating_sub(tenure.inherited_ms);
+        let saved = Duration::from_millis(saved_ms);
+        // The nonce is random, and keeps tenants that were attached together from committing together.
+        let share = 512 + (head.nonce % 512) as u32;
+        Some(tenure.began + saved + saved.clamp(FIRST_SAVE, LONGEST_UNSAVED) * share / 1024)
     }
+}
+
+/// `lsn-at` has no answer that it can vouch for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the position at that time is not known, because a clock was wrong or the index was copied: \
+     the next commit may have been made at any time from Unix second {from_seconds} on; ask for \
+     an earlier time, or give a position"
+)]
+pub struct TimeInDoubt {
+    /// The earliest time at which a later position may have been durable.
+    pub from_seconds: u64,
 }
 
 /// Whether `lsn-at` finds an index's durable position.
@@ -177,34 +219,37 @@ impl Store {
     ///
     /// The answer is between the index's horizon and its durable position.
     pub fn retention_horizon(&self, index: &Index) -> Lsn {
-        let period_seconds = index.settings().retention.min_seconds();
-        let known = index.tenure().zip(self.read_clocks().earliest);
-        let now = known.and_then(|(tenure, now)| tenure.expiry_seconds(now, period_seconds));
-        index.retention_horizon(now)
+        // It takes both wall clocks to know a time that has been reached.
+        let tenure = index.tenure().filter(|_| self.bucket().clock_seconds().is_some());
+        index.retention_horizon(tenure.map(|tenure| tenure.now(self)))
+    }
+
+    /// What [`Index::lsn_at`] gives, unless a doubt about the time of a commit may make that too old by
+    /// more than a tenth of its age. It makes no request.
+    pub fn lsn_at(&self, index: &Index, unix_seconds: u64) -> Result<Option<Lsn>, TimeInDoubt> {
+        let Reading { earliest, latest, .. } = self.read_clocks();
+        let allowed_seconds = earliest.saturating_sub(unix_seconds) / 10;
+        match index.head().timeline.doubt_at(unix_seconds, latest) {
+            Some(from_seconds) if unix_seconds.saturating_sub(from_seconds) >= allowed_seconds => {
+                Err(TimeInDoubt { from_seconds })
+            }
+            _ => Ok(index.lsn_at(unix_seconds)),
+        }
     }
 
     /// Whether the durable position of an attachment's index has a time. It makes no request.
     pub fn dating(&self, index: &Index) -> Dating {
         let is_found_at = |seconds| index.lsn_at(seconds) == Some(index.durable().lsn);
-        let Reading { earliest, stamp } = self.read_clocks();
-        let reached = stamp.map(|time| time.believed_seconds).or(earliest);
+        let Reading { believed, wall, .. } = self.read_clocks();
         // A stamp is always a little later than the earliest clock.
-        if reached.is_some_and(|seconds| is_found_at(seconds + LEAST_EXCURSION_MS as u64 / 1000)) {
+        if is_found_at(believed.saturating_add(TOLERANCE_SECONDS).min(UNDATED - 1)) {
             return Dating::Done;
         }
-        match index.tenure().and_then(|tenure| tenure.stamp_time(self)) {
-            Some(time) if !is_found_at(time.seconds) => Dating::Due,
-            _ if stamp.is_none() && index.lsn_at(u64::MAX) != Some(index.durable().lsn) => {
-                Dating::AwaitsAgreement
-            }
+        match index.tenure().and_then(|tenure| tenure.now(self).wall) {
+            Some(wall) if !is_found_at(wall.seconds) => Dating::Due,
+            _ if wall.is_none() && !is_found_at(UNDATED - 1) => Dating::AwaitsAgreement,
             _ => Dating::AwaitsTime,
         }
-    }
-
-    /// The time to date a new tenant with. Nothing is lost if the empty log is dated too early.
-    pub(crate) fn creation_seconds(&self) -> u64 {
-        let Reading { earliest, stamp } = self.read_clocks();
-        stamp.map(|time| time.seconds).or(earliest).unwrap_or(0)
     }
 
     /// The later of the two wall clocks, right or wrong.
@@ -212,12 +257,11 @@ impl Store {
         (self.options().wall_clock)().max(self.bucket().clock_seconds().unwrap_or(0))
     }
 
-    /// A time that the store gave earlier, by the local clock if the store's is now behind that.
-    pub(crate) fn corrected_for_lag(&self, store_seconds: u64) -> u64 {
+    /// How far the store's clock is behind the local one, if that is more than jitter and they still agree.
+    pub(crate) fn lag_seconds(&self) -> u64 {
         let (local, remote) = ((self.options().wall_clock)(), self.bucket().clock_seconds());
         let lag_seconds = local.saturating_sub(remote.unwrap_or(local));
-        let is_lag = (JITTER_MS / 1000..=MOST_SKEW_SECONDS).contains(&lag_seconds);
-        store_seconds.saturating_add(if is_lag { lag_seconds } else { 0 })
+        if (JITTER_MS / 1000..=MOST_SKEW_SECONDS).contains(&lag_seconds) { lag_seconds } else { 0 }
     }
 
     /// Reads all three clocks, and notes any step.
@@ -226,22 +270,27 @@ impl Store {
         let mut steps = clock.steps.lock();
         // In this order, a delay between the readings cannot pass for a step forward.
         let (local, remote) = ((self.options().wall_clock)(), self.bucket().clock_seconds());
-        let uptime = clock.origin.elapsed();
+        let (remote, uptime) = (remote.unwrap_or(local), clock.origin.elapsed());
         let uptime_ms = uptime.as_millis() as i64;
         let seconds_at = |offset: i64| (offset + uptime_ms).max(0) as u64 / 1000;
-        let agree = remote.is_none_or(|remote| remote.abs_diff(local) <= MOST_SKEW_SECONDS);
+        let (earliest, latest) = (local.min(remote), local.max(remote));
+        let agree = latest - earliest <= MOST_SKEW_SECONDS && latest < UNDATED / 2;
         if agree {
-            let offset = local.min(1 << 40) as i64 * 1000 - uptime_ms;
+            let offset = local as i64 * 1000 - uptime_ms;
             steps.get_or_insert_with(|| Steps::believing(offset, uptime)).observe(offset, uptime);
         }
-        let Some(steps) = &*steps else { return Reading { earliest: None, stamp: None } };
-        let believed_seconds = seconds_at(steps.believed);
-        // An offset lacks the fraction of its second, which matters once the wall clock is behind it.
-        let counted = seconds_at(steps.highest);
-        let seconds = (counted + u64::from(counted > local)).max(local).max(remote.unwrap_or(0));
-        Reading {
-            earliest: remote.map(|remote| remote.min(local).min(believed_seconds)),
-            stamp: agree.then_some(StampTime { seconds, believed_seconds }),
-        }
+        let wall = steps.as_ref().filter(|_| agree).map(|steps| {
+            // An offset lacks the fraction of its second, which matters once the wall clock is behind it.
+            let counted = seconds_at(steps.highest);
+            let seconds = (counted + u64::from(counted > local)).max(latest);
+            let lag_seconds = Some(seconds - remote).filter(|&lag| lag > JITTER_MS / 1000);
+            WallTime {
+                seconds,
+                reached_seconds: seconds - (latest - earliest),
+                store_lag_seconds: lag_seconds.unwrap_or(0),
+            }
+        });
+        let believed = steps.as_ref().map_or(earliest, |steps| seconds_at(steps.believed));
+        Reading { earliest, latest, believed, wall }
     }
 }

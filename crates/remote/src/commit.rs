@@ -187,7 +187,7 @@ impl Committer {
             marks: &edit.marks,
             horizon: edit.horizon,
             settings: edit.settings,
-            now: self.tenure.stamp_time(&self.store),
+            now: self.tenure.now(&self.store),
         };
         let (names, mut claims) = (self.names(), Vec::new());
         let plan = plan(&self.index, &self.image_uses, &change, || {
@@ -233,8 +233,8 @@ impl Committer {
 
     /// Stamps an index whose commit has just been confirmed, which no proposal can do for itself.
     fn dated(&mut self, index: Index) -> Index {
-        let now = self.tenure.stamp_time(&self.store);
-        if now.is_none() && self.tenure.meets_a_wrong_clock(&self.store) {
+        let now = self.tenure.now(&self.store);
+        if now.wall.is_none() && self.tenure.meets_a_wrong_clock(&self.store) {
             self.store.note_undated_commit();
             if !std::mem::replace(&mut self.has_warned_of_clocks, true) {
                 let tenant = &index.namespace().tenant;

@@ -32,7 +32,7 @@ mod upload;
 
 pub use attach::{AttachError, Expect, attach};
 pub use census::{Identity, census, identify, identify_with_objects};
-pub use clock::Dating;
+pub use clock::{Dating, TimeInDoubt};
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
 pub use deleter::{Deleter, Deletion};
 pub use floors::Floors;

@@ -75,8 +75,8 @@ pub struct Config {
     /// Runs even on a store that verifies no upload, where one that is garbled loses durable data
     #[arg(long, env = "TIDEWELL_ACCEPT_UNVERIFIED_UPLOADS")]
     pub accept_unverified_uploads: bool,
-    /// Vouch for the clocks, and drop time stamps that are later than now. With clocks that are
-    /// behind, history then expires early
+    /// Vouch for the clocks, and date anew the commits whose time stamps are later than now. With
+    /// clocks that are behind, lsn-at then gives positions that are too new
     #[arg(long)]
     pub drop_future_stamps: bool,
     /// For tests: a file that says how many seconds ahead the clock is that retention goes by

@@ -355,17 +355,20 @@ impl Nemesis {
         let (what, servers, strikes_the_store) = match number(0..3) {
             0 => ("a server's", vec![cluster.plan.any_server()], false),
             1 => ("the store's", Vec::new(), true),
-            _ => ("every", all, true),
+            _ => ("every", all.clone(), true),
         };
         trace!("{what} by {skew} s");
         count(&format!("fault: {what} clock was {}", if skew < 0 { "behind" } else { "ahead" }));
-        model::clocks::stepped(if strikes_the_store { skew } else { 0 });
-        let clocks = Vec::from_iter(servers.iter().map(|&it| cluster.node(it).clock_skew.clone()));
+        let mut clock = |host| cluster.node(host).clock_skew.clone();
+        let clocks = Vec::from_iter(servers.into_iter().map(&mut clock));
+        let all_clocks = Vec::from_iter(all.into_iter().map(clock));
         let set = move |skew| {
             clocks.iter().for_each(|clock| clock.store(skew, Relaxed));
             if strikes_the_store {
                 store::with(|store| store.contents.clock_skew = skew);
             }
+            let least = all_clocks.iter().map(|clock| clock.load(Relaxed)).min().unwrap_or(0);
+            model::clocks::stepped(store::with(|store| store.contents.clock_skew), least);
         };
         set(skew);
         self.undo_later(move |_| set(0));

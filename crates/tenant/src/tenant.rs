@@ -161,6 +161,14 @@ impl Tenant {
         self.0.view.load().index.clone()
     }
 
+    /// The newest position that is known to have been durable by the end of this Unix second.
+    pub fn lsn_at(&self, unix_seconds: u64) -> Result<Lsn, Error> {
+        let index = self.index();
+        let found = self.0.context.store.lsn_at(&index, unix_seconds);
+        let kept = found.map_err(Error::unavailable)?.filter(|&lsn| lsn >= index.horizon());
+        kept.ok_or_else(|| Error::below_horizon("that time is before the history that is kept"))
+    }
+
     /// The size of its log that is not durable.
     pub fn undurable_bytes(&self) -> u64 {
         self.0.undurable.bytes()

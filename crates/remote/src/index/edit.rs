@@ -14,7 +14,7 @@ use super::format::{decode_chunk, encode_chunk};
 use super::layout::{Run, arrange};
 use super::map::{Chunk, ChunkRef, LayerMap, check_run, place};
 use super::snapshot::{Head, Index, RECENT_MARKS};
-use super::timeline::StampTime;
+use crate::clock::Moment;
 
 /// The rule that an edit breaks.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -49,8 +49,8 @@ pub(crate) struct Change<'a> {
     pub(crate) marks: &'a [Mark],
     pub(crate) horizon: Option<Lsn>,
     pub(crate) settings: Option<TenantSettings>,
-    /// When it is proposed, if the clocks can be trusted.
-    pub(crate) now: Option<StampTime>,
+    /// When it is proposed.
+    pub(crate) now: Moment,
 }
 
 /// The next index, and what it takes to get there.

@@ -13,10 +13,12 @@ use tidewell_types::{
 
 use super::map::ChunkRef;
 use super::snapshot::{Head, RECENT_MARKS};
-use super::timeline::{MOST_STAMPS, Stamp, Timeline};
+use super::timeline::{MOST_STAMPS, Stamp, Timeline, Written};
 
 const MAGIC: &[u8; 4] = b"TWIX";
 const VERSION: u8 = 1;
+/// A root of this version is one of the first, followed by its measured times.
+const MEASURED_ROOT_VERSION: u8 = 2;
 const ROOT: u8 = 0;
 const TOMBSTONE: u8 = 1;
 const CHUNK: u8 = 2;
@@ -64,7 +66,8 @@ impl Decoded {
 }
 
 fn begin(kind: u8) -> Vec<u8> {
-    [&MAGIC[..], &[VERSION, kind]].concat()
+    let version = if kind == ROOT { MEASURED_ROOT_VERSION } else { VERSION };
+    [&MAGIC[..], &[version, kind]].concat()
 }
 
 fn seal(mut out: Vec<u8>) -> (Bytes, u32) {
@@ -73,8 +76,8 @@ fn seal(mut out: Vec<u8>) -> (Bytes, u32) {
     (out.into(), checksum)
 }
 
-/// The kind, the fields and the checksum of a body that is whole.
-fn unseal(body: &[u8]) -> Result<(u8, Cursor<'_>, u32), Malformed> {
+/// The version, the kind, the fields and the checksum of a body that is whole.
+fn unseal(body: &[u8]) -> Result<(u8, u8, Cursor<'_>, u32), Malformed> {
     let (content, checksum) = body.split_last_chunk().ok_or(Malformed("it is too short"))?;
     let (mut fields, checksum) = (Cursor::new(content), u32::from_le_bytes(*checksum));
     if crc_fast::crc32_iscsi(content) != checksum {
@@ -85,7 +88,8 @@ fn unseal(body: &[u8]) -> Result<(u8, Cursor<'_>, u32), Malformed> {
     }
     match (fields.u8()?, fields.u8()?) {
         (0, _) => Err(Malformed("its format is of another version")),
-        (VERSION, kind @ ..=CHUNK) => Ok((kind, fields, checksum)),
+        (VERSION, kind @ ..=CHUNK) => Ok((VERSION, kind, fields, checksum)),
+        (MEASURED_ROOT_VERSION, ROOT) => Ok((MEASURED_ROOT_VERSION, ROOT, fields, checksum)),
         _ => Err(Malformed::LATER_FORMAT),
     }
 }
@@ -254,11 +258,38 @@ fn head(fields: &mut Cursor<'_>) -> Result<Head, Malformed> {
         return Err(Malformed("its marks do not rise to a durable one"));
     }
     let (mut seconds, mut lsn) = (0, 0);
-    let timeline = Timeline::new(list(fields, MOST_STAMPS, |fields| {
-        Ok(Stamp { seconds: step(fields, &mut seconds)?, lsn: Lsn(step(fields, &mut lsn)?) })
-    })?)?;
+    let stamps = list(fields, MOST_STAMPS, |fields| {
+        let (seconds, lsn) = (step(fields, &mut seconds)?, Lsn(step(fields, &mut lsn)?));
+        Ok(Stamp { seconds, lsn, ..Stamp::default() })
+    })?;
+    let timeline = Box::new(Timeline::new(stamps, None)?);
     let settings = TenantSettings { layer_bytes, retention };
     Ok(Head { namespace, generation, nonce, sequence, horizon, settings, marks, timeline })
+}
+
+fn put_times(out: &mut Vec<u8>, timeline: &Timeline) {
+    let Written { measured_ms, reached_seconds, store_lag_seconds } = timeline.written();
+    put_numbers(out, [measured_ms, reached_seconds, store_lag_seconds]);
+    let mut measured_ms = 0;
+    for stamp in timeline.stored() {
+        put_step(out, &mut measured_ms, stamp.measured_ms);
+        put_varint(out, stamp.doubt_from.unwrap_or(0));
+    }
+}
+
+/// Completes the timeline that the head of the root gave.
+fn times(fields: &mut Cursor<'_>, timeline: &Timeline) -> Result<Timeline, Malformed> {
+    let written = Written {
+        measured_ms: fields.varint()?,
+        reached_seconds: fields.varint()?,
+        store_lag_seconds: fields.varint()?,
+    };
+    let (mut stamps, mut measured_ms) = (timeline.stored(), 0);
+    for stamp in &mut stamps {
+        stamp.measured_ms = step(fields, &mut measured_ms)?;
+        stamp.doubt_from = Some(fields.varint()?).filter(|&from| from != 0);
+    }
+    Timeline::new(stamps, Some(written))
 }
 
 pub(crate) fn encode_root<'a>(
@@ -274,6 +305,7 @@ pub(crate) fn encode_root<'a>(
         out.extend_from_slice(&checksum.to_le_bytes());
     }
     put_strata(&mut out, top);
+    put_times(&mut out, &head.timeline);
     seal(out).0
 }
 
@@ -285,15 +317,19 @@ pub(crate) fn encode_tombstone(tenant: &TenantName, generation: Generation) -> B
 }
 
 pub(crate) fn decode_root(body: &[u8]) -> Result<Decoded, Malformed> {
-    let (kind, mut fields, _) = unseal(body)?;
+    let (version, kind, mut fields, _) = unseal(body)?;
     let decoded = match kind {
         ROOT => {
-            let head = head(&mut fields)?;
+            let mut head = head(&mut fields)?;
             let chunks = list(&mut fields, usize::MAX, |fields| {
                 let name = object_name(fields, &head.namespace)?;
                 Ok(ChunkRef { name, bytes: fields.varint()?, checksum: fields.u32()? })
             })?;
-            Decoded::Live(Root { head, chunks, top: strata(&mut fields)?, modified_seconds: None })
+            let top = strata(&mut fields)?;
+            if version == MEASURED_ROOT_VERSION {
+                *head.timeline = times(&mut fields, &head.timeline)?;
+            }
+            Decoded::Live(Root { head, chunks, top, modified_seconds: None })
         }
         TOMBSTONE => {
             let tenant = tenant(&mut fields)?;
@@ -313,7 +349,7 @@ pub(super) fn encode_chunk(strata: &[Stratum]) -> (Bytes, u32) {
 
 /// The strata, and the checksum by which the root knows them.
 pub(crate) fn decode_chunk(body: &[u8]) -> Result<(Vec<Stratum>, u32), Malformed> {
-    let (kind, mut fields, checksum) = unseal(body)?;
+    let (_, kind, mut fields, checksum) = unseal(body)?;
     if kind != CHUNK {
         return Err(Malformed("it is not a chunk"));
     }

@@ -16,4 +16,4 @@ pub(crate) use map::{Chunk, ChunkRef};
 pub(crate) use snapshot::Head;
 pub use snapshot::Index;
 pub use summary::{NamedObject, RootSummary, summarize_chunk, summarize_root};
-pub(crate) use timeline::{StampTime, Timeline};
+pub(crate) use timeline::{Timeline, UNDATED};

@@ -6,8 +6,8 @@ use tidewell_layer::Namespace;
 use tidewell_types::{Floor, Generation, Lsn, Malformed, Mark, Retention, TenantSettings};
 
 use super::map::LayerMap;
-use super::timeline::{StampTime, Timeline};
-use crate::clock::Tenure;
+use super::timeline::Timeline;
+use crate::clock::{Moment, Tenure};
 
 /// How many ends of appends an index remembers.
 pub(super) const RECENT_MARKS: usize = 32;
@@ -24,19 +24,17 @@ pub(crate) struct Head {
     pub(crate) settings: TenantSettings,
     /// Never empty. They rise, and the last is the durable one.
     pub(crate) marks: Vec<Mark>,
-    pub(crate) timeline: Timeline,
+    pub(crate) timeline: Box<Timeline>,
 }
 
 impl Head {
-    /// That of a tenant which is created at `seconds`.
+    /// That of a tenant which is created now.
     pub(crate) fn first(
         namespace: Namespace,
         nonce: u128,
         settings: TenantSettings,
-        seconds: u64,
+        now: Moment,
     ) -> Head {
-        let mut timeline = Timeline::default();
-        timeline.stamp(Some(StampTime { seconds, believed_seconds: seconds }), Lsn(0));
         Head {
             generation: Generation(namespace.incarnation.0),
             namespace: Arc::new(namespace),
@@ -45,7 +43,7 @@ impl Head {
             horizon: Lsn(0),
             settings,
             marks: vec![Mark::default()],
-            timeline,
+            timeline: Box::new(Timeline::first(now)),
         }
     }
 
@@ -86,7 +84,7 @@ impl Index {
     }
 
     /// The same index once its commit has been confirmed, at `now`.
-    pub(crate) fn confirmed(mut self, now: Option<StampTime>) -> Index {
+    pub(crate) fn confirmed(mut self, now: Moment) -> Index {
         let durable = self.durable().lsn;
         self.head.timeline.stamp(now, durable);
         self
@@ -148,14 +146,17 @@ impl Index {
         self.head.timeline.lsn_at(unix_seconds)
     }
 
-    /// Where retention lets the horizon go, given a time that has certainly been reached.
-    pub(crate) fn retention_horizon(&self, now_seconds: Option<u64>) -> Lsn {
+    /// Where retention lets the horizon go: past what is old both by the wall clocks and by measured time.
+    pub(crate) fn retention_horizon(&self, now: Option<Moment>) -> Lsn {
         let (retention, durable) = (self.head.settings.retention, self.durable().lsn);
+        let (period_seconds, timeline) = (retention.min_seconds(), &self.head.timeline);
         let by_time = match retention {
             Retention::Positions { min_seconds: 0, .. } => Some(durable),
-            // One more second, because only whole seconds are recorded.
-            _ => now_seconds.and_then(|now| {
-                self.lsn_at(now.checked_sub(retention.min_seconds())?.checked_sub(1)?)
+            _ => now.and_then(|now| {
+                // One more second, because only whole seconds are recorded.
+                let seconds = now.earliest_seconds.checked_sub(period_seconds)?.checked_sub(1)?;
+                let measured_ms = now.measured_ms.checked_sub(period_seconds.checked_mul(1000)?)?;
+                timeline.lsn_at(seconds).min(timeline.lsn_before_measured(measured_ms))
             }),
         };
         by_time.unwrap_or_default().min(retention.highest_horizon(durable)).max(self.horizon())

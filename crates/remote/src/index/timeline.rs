@@ -1,7 +1,12 @@
 //! A small map from time to log position.
 //!
-//! A stamp says that by the end of its second the durable position had reached its own. Dropping a
-//! stamp leaves the others true and can only lower an answer, which errs towards keeping history.
+//! A stamp says that the durable position had reached its own by the end of its second, and also by
+//! its *measured time*. Dropping a stamp leaves the others true and can only lower an answer, which
+//! errs towards keeping history.
+//!
+//! Measured time is what the tenant's owners have counted on their monotonic clocks, one after the
+//! other. It never runs faster than the true time, whatever the wall clocks say. So it bounds the
+//! age of a stamp from below, and dates a stamp afterwards that wrong clocks had left in the future.
 //!
 //! A proposal cannot know when it will land, so it carries only a *pending* stamp. Its owner stamps
 //! the position in memory once the commit is confirmed, and the next commit stores that. If there is
@@ -9,48 +14,87 @@
 
 use tidewell_types::{Lsn, Malformed};
 
-use crate::clock::MOST_SKEW_SECONDS;
+use crate::clock::{MOST_SKEW_SECONDS, Moment, TOLERANCE_SECONDS, WallTime};
 
 /// With this many, stamps of a month of commits lie a few percent of their age apart.
 pub(super) const MOST_STAMPS: usize = 256;
 /// Added to the time of a pending stamp when it is stored: about 35,000 years.
 const PENDING: u64 = 1 << 40;
+/// While no clock can be trusted, a stamp's time is this plus its measured seconds.
+pub(crate) const UNDATED: u64 = 1 << 39;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Stamp {
     pub(super) seconds: u64,
     pub(super) lsn: Lsn,
+    pub(super) measured_ms: u64,
+    /// From when the previous stamp may have been out of date, if that is in doubt.
+    pub(super) doubt_from: Option<u64>,
 }
 
-/// When something happens, in Unix seconds.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct StampTime {
-    /// A time that has certainly not been passed.
-    pub(crate) seconds: u64,
-    /// The time if a recent step of the clocks was a fault. Otherwise about the same.
-    pub(crate) believed_seconds: u64,
+impl Stamp {
+    fn earliest_seconds(&self) -> u64 {
+        self.doubt_from.unwrap_or(self.seconds)
+    }
+
+    /// The same, if it may belong as early as `seconds`.
+    fn doubted_from(self, seconds: u64) -> Stamp {
+        // The format keeps 0 for a stamp that is not in doubt.
+        let from = self.earliest_seconds().min(seconds).max(1);
+        let is_in_doubt = self.seconds.saturating_sub(from) > TOLERANCE_SECONDS;
+        Stamp { doubt_from: is_in_doubt.then_some(from), ..self }
+    }
+
+    /// The same, in the place of an older stamp that is dropped.
+    fn replacing(self, older: Stamp) -> Stamp {
+        older.doubt_from.map_or(self, |from| self.doubted_from(from))
+    }
+}
+
+/// What the owner's clocks showed when it proposed a root.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Written {
+    pub(crate) measured_ms: u64,
+    /// A time that both wall clocks had reached, at this commit or an earlier one.
+    pub(crate) reached_seconds: u64,
+    /// How far the store's clock was behind the pending stamp.
+    pub(crate) store_lag_seconds: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Timeline {
-    /// Their times and positions both rise strictly.
+    /// Their times and positions both rise strictly, and their measured times never fall.
     stamps: Vec<Stamp>,
     /// When the commit that makes a later position durable was proposed. It answers nothing.
     pending: Option<Stamp>,
+    written: Written,
 }
 
 impl Timeline {
-    /// From what [`Timeline::stored`] gave.
-    pub(super) fn new(mut stamps: Vec<Stamp>) -> Result<Self, Malformed> {
+    /// That of a tenant which is created now.
+    pub(super) fn first(now: Moment) -> Timeline {
+        let mut timeline = Timeline::default();
+        timeline.propose(now, Lsn(0), Lsn(0));
+        timeline.stamp(now, Lsn(0));
+        timeline
+    }
+
+    /// From what [`Timeline::stored`] and [`Timeline::written`] gave. A root of version 1 lacks the latter.
+    pub(super) fn new(mut stamps: Vec<Stamp>, written: Option<Written>) -> Result<Self, Malformed> {
         if !stamps.is_sorted_by(|old, new| old.seconds < new.seconds && old.lsn < new.lsn) {
             return Err(Malformed("its time stamps are out of order"));
+        }
+        let reached_seconds = stamps.iter().map(|it| it.seconds % PENDING).max().unwrap_or(0);
+        let written = written.unwrap_or(Written { reached_seconds, ..Written::default() });
+        if stamps.last().is_some_and(|last| last.measured_ms > written.measured_ms) {
+            return Err(Malformed("a time stamp is later than the time that has been measured"));
         }
         let pending = stamps.pop_if(|last| last.seconds >= PENDING);
         if stamps.last().is_some_and(|last| last.seconds >= PENDING) {
             return Err(Malformed("it has two pending time stamps"));
         }
         let pending = pending.map(|stamp| Stamp { seconds: stamp.seconds - PENDING, ..stamp });
-        Ok(Timeline { stamps, pending })
+        Ok(Timeline { stamps, pending, written })
     }
 
     pub(super) fn stored(&self) -> Vec<Stamp> {
@@ -58,71 +102,134 @@ impl Timeline {
         self.stamps.iter().copied().chain(pending).collect()
     }
 
+    pub(crate) fn written(&self) -> Written {
+        self.written
+    }
+
     pub(super) fn lsn_at(&self, seconds: u64) -> Option<Lsn> {
         let reached = self.stamps.partition_point(|stamp| stamp.seconds <= seconds);
         self.stamps[..reached].last().map(|stamp| stamp.lsn)
     }
 
-    /// The latest time that an earlier owner's clocks are known to have shown.
-    pub(crate) fn last_seconds(&self) -> u64 {
-        self.times().max().unwrap_or(0)
+    /// The newest position that was durable before this measured time.
+    pub(super) fn lsn_before_measured(&self, measured_ms: u64) -> Option<Lsn> {
+        let reached = self.stamps.partition_point(|stamp| stamp.measured_ms < measured_ms);
+        self.stamps[..reached].last().map(|stamp| stamp.lsn)
     }
 
-    /// The times of all stamps, oldest first, with the pending one.
-    pub(crate) fn times(&self) -> impl Iterator<Item = u64> {
-        self.stamps.iter().chain(&self.pending).map(|stamp| stamp.seconds)
+    /// From when the answer for `seconds` may have been out of date, if the next stamp is in doubt.
+    ///
+    /// A stamp that is later than every clock shows, which is `latest_seconds`, may belong anywhere.
+    pub(crate) fn doubt_at(&self, seconds: u64, latest_seconds: u64) -> Option<u64> {
+        let reached = self.stamps.partition_point(|stamp| stamp.seconds <= seconds);
+        let (next, present) =
+            (self.stamps.get(reached)?, latest_seconds.saturating_add(TOLERANCE_SECONDS));
+        if seconds <= present && present < next.earliest_seconds() {
+            return Some(self.stamps[..reached].last().map_or(0, Stamp::earliest_seconds));
+        }
+        next.doubt_from.filter(|&from| from <= seconds)
     }
 
     /// Notes that a commit of `durable` is proposed, and forgets what lies wholly below `horizon`.
-    pub(super) fn propose(&mut self, now: Option<StampTime>, durable: Lsn, horizon: Lsn) {
-        self.pending = None;
-        if let Some(now) = now.filter(|now| now.seconds < PENDING) {
-            self.stamps.retain(|stamp| stamp.seconds <= now.seconds);
-            if self.stamps.last().is_none_or(|last| last.lsn < durable) {
-                self.make_room(now);
-                self.pending = Some(Stamp { seconds: now.seconds, lsn: durable });
-            }
+    pub(super) fn propose(&mut self, now: Moment, durable: Lsn, horizon: Lsn) {
+        self.correct(now);
+        self.written.measured_ms = now.measured_ms;
+        if let Some(WallTime { reached_seconds, store_lag_seconds, .. }) = now.wall {
+            self.written.reached_seconds = self.written.reached_seconds.max(reached_seconds);
+            self.written.store_lag_seconds = store_lag_seconds;
+        }
+        self.pending = self.next_stamp(now, durable);
+        if self.pending.is_some() {
+            self.make_room(now);
         }
         let expired = self.stamps.partition_point(|stamp| stamp.lsn <= horizon);
         self.stamps.drain(..expired.saturating_sub(1));
     }
 
-    /// Notes that `durable` is durable by now. The caller vouches that any later stamp is wrong.
-    pub(crate) fn stamp(&mut self, now: Option<StampTime>, durable: Lsn) {
+    /// Notes that `durable` is durable by now.
+    pub(super) fn stamp(&mut self, now: Moment, durable: Lsn) {
+        self.correct(now);
         self.pending = None;
-        let Some(now) = now.filter(|now| now.seconds < PENDING) else { return };
-        // A stamp of this second is outdone.
-        self.stamps.retain(|stamp| stamp.seconds < now.seconds);
-        if self.stamps.last().is_none_or(|last| last.lsn < durable) {
-            self.make_room(now);
-            self.stamps.push(Stamp { seconds: now.seconds, lsn: durable });
+        if let Some(stamp) = self.next_stamp(now, durable) {
+            self.push(stamp, now);
         }
     }
 
-    /// Dates the last commit of an earlier owner, which the store wrote in `modified_seconds`.
+    /// Dates the last commit of an earlier owner. The store says that it wrote that commit in
+    /// `modified_seconds`, and its clock is `store_lag_seconds` behind now.
     pub(crate) fn inherit(
         &mut self,
-        now: Option<StampTime>,
+        now: Moment,
         modified_seconds: Option<u64>,
+        store_lag_seconds: u64,
         durable: Lsn,
     ) {
-        let proposed = self.pending.filter(|pending| pending.lsn == durable);
+        self.correct(now);
+        self.written.measured_ms = now.measured_ms;
+        let proposed = self.pending.take().filter(|pending| pending.lsn == durable);
+        let Some(mut stamp) = self.next_stamp(now, durable) else { return };
+        let lag_seconds = store_lag_seconds.max(self.written.store_lag_seconds);
         let landed = proposed.zip(modified_seconds).and_then(|(proposed, modified)| {
             // A write becomes visible a moment after the store has dated it.
-            let landed = proposed.seconds.max(modified.saturating_add(1));
-            let is_prompt = landed - proposed.seconds <= MOST_SKEW_SECONDS;
-            match now {
-                Some(now) => Some(StampTime { seconds: landed.min(now.seconds), ..now }),
-                None => {
-                    is_prompt.then_some(StampTime { seconds: landed, believed_seconds: landed })
-                }
-            }
+            let landed = modified.saturating_add(lag_seconds).saturating_add(1);
+            // One that landed before it was sent shows that the store's clock was set back.
+            let is_possible = landed.saturating_add(1) >= proposed.seconds;
+            let is_prompt = landed.saturating_sub(proposed.seconds) <= MOST_SKEW_SECONDS;
+            let is_trusted = is_possible && (is_prompt || now.wall.is_some());
+            is_trusted.then_some(landed.max(proposed.seconds))
         });
-        self.stamp(landed.or(now), durable);
+        stamp.seconds = stamp.seconds.min(landed.unwrap_or(u64::MAX));
+        // A commit that seems slow may have been prompt, since a copy of the root renews its date.
+        let earliest = proposed.or(self.stamps.last().copied()).map(|it| it.earliest_seconds());
+        self.push(stamp.doubted_from(earliest.unwrap_or(0)), now);
+    }
+
+    /// The stamp that `durable` gets now, unless it has one.
+    fn next_stamp(&self, now: Moment, durable: Lsn) -> Option<Stamp> {
+        let (last, measured_ms) = (self.stamps.last(), now.measured_ms);
+        let counted = last.map_or(0, |last| {
+            let since_seconds = (measured_ms / 1000).saturating_sub(last.measured_ms / 1000);
+            last.earliest_seconds().saturating_add(since_seconds)
+        });
+        let stamp = Stamp { seconds: now.seconds(), lsn: durable, measured_ms, doubt_from: None };
+        let stamp = stamp.doubted_from(now.earliest_seconds.max(counted));
+        last.is_none_or(|last| last.lsn < durable).then_some(stamp)
+    }
+
+    /// Adds the newest stamp, which outdoes those that are no earlier.
+    fn push(&mut self, mut stamp: Stamp, now: Moment) {
+        while let Some(outdone) = self.stamps.pop_if(|last| last.seconds >= stamp.seconds) {
+            stamp = stamp.replacing(outdone);
+        }
+        self.make_room(now);
+        self.stamps.push(stamp);
+    }
+
+    /// Holds the stamps against a time that can be trusted, less what has been measured since each.
+    ///
+    /// A stamp that is in the future is dated anew. One that is merely too late is put in doubt, since
+    /// moving it on the word of clocks that are behind would make its position seem older than it is.
+    fn correct(&mut self, now: Moment) {
+        let Some(WallTime { seconds: present, .. }) = now.wall else { return };
+        self.written.reached_seconds = self.written.reached_seconds.min(present);
+        for stamp in std::mem::take(&mut self.stamps) {
+            // Monotonic clocks are trusted to run at the true rate within a twentieth.
+            let age_ms = now.measured_ms.saturating_sub(stamp.measured_ms);
+            let latest = present.saturating_sub((age_ms - age_ms / 20) / 1000);
+            let mut seconds = stamp.seconds;
+            if seconds > present {
+                let least = match seconds {
+                    UNDATED.. => now.floor_seconds,
+                    _ => stamp.doubt_from.filter(|&from| from <= present).unwrap_or(0),
+                };
+                seconds = latest.max(least);
+            }
+            self.push(Stamp { seconds, ..stamp }.doubted_from(latest), now);
+        }
     }
 
     /// Drops the stamp that leaves the smallest gap for its age, if no more would fit.
-    fn make_room(&mut self, now: StampTime) {
+    fn make_room(&mut self, now: Moment) {
         if self.stamps.len() < MOST_STAMPS {
             return;
         }
@@ -130,11 +237,12 @@ impl Timeline {
             let (older, newer) = (self.stamps[at - 1].seconds, self.stamps[at + 1].seconds);
             // Measured from a time in the future, all true stamps would seem old and go first.
             let age = now.believed_seconds.checked_sub(newer);
-            let age = age.unwrap_or(now.seconds.saturating_sub(newer));
+            let age = age.unwrap_or(now.seconds().saturating_sub(newer));
             (newer - older) as f64 / (age as f64 + 1.0)
         };
         if let Some(at) = (1..self.stamps.len() - 1).min_by(|&a, &b| gap(a).total_cmp(&gap(b))) {
-            self.stamps.remove(at);
+            let dropped = self.stamps.remove(at);
+            self.stamps[at] = self.stamps[at].replacing(dropped);
         }
     }
 }
@@ -145,8 +253,14 @@ mod tests {
 
     const DAY: u64 = 24 * 60 * 60;
 
-    fn at(seconds: u64) -> Option<StampTime> {
-        Some(StampTime { seconds, believed_seconds: seconds })
+    fn at(seconds: u64) -> Moment {
+        Moment {
+            measured_ms: 1000 * seconds,
+            wall: Some(WallTime { seconds, reached_seconds: seconds, store_lag_seconds: 0 }),
+            earliest_seconds: seconds,
+            believed_seconds: seconds,
+            floor_seconds: 0,
+        }
     }
 
     #[test]
@@ -163,14 +277,13 @@ mod tests {
         }
     }
 
-    /// What a version without pending stamps makes of one is a stamp that is never reached.
     #[test]
     fn a_pending_stamp_is_stored_as_one_of_the_far_future_and_answers_nothing() {
         let mut timeline = Timeline::default();
         timeline.stamp(at(100), Lsn(1));
         timeline.propose(at(200), Lsn(2), Lsn(0));
         assert!(timeline.stored()[1].seconds > 10_000 * 365 * DAY);
-        assert_eq!(Timeline::new(timeline.stored()).unwrap(), timeline);
+        assert_eq!(Timeline::new(timeline.stored(), Some(timeline.written())).unwrap(), timeline);
         assert_eq!(timeline.lsn_at(u64::MAX), Some(Lsn(1)));
     }
 }

@@ -13,7 +13,7 @@ pub struct StoreOptions {
     pub seed: u64,
     /// The local clock. Only retention and `lsn-at` use it.
     pub wall_clock: WallClock,
-    /// Whether an inherited time stamp that is later than now is taken to be wrong.
+    /// Whether an earlier owner's clocks are taken to have been wrong if they had reached a later time than now.
     pub drops_future_stamps: bool,
     /// What the link carries each way. Bulk transfers leave a tenth of it to small requests.
     pub link_bytes_per_second: u64,

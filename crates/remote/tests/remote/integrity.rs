@@ -131,7 +131,8 @@ async fn damage_is_found_among_garbled_replies_whether_or_not_the_store_reports_
         let uploaded = upload(&owner.store, owner.committer.names().next(), &body).await.unwrap();
         for key in [uploaded.layer().object.to_string(), keys::index(&tenant())] {
             let mut damaged = bucket.object(&key).unwrap().to_vec();
-            damaged[5] ^= 1;
+            // Two bits, since the one that is flipped in transit could repair a single one.
+            damaged[5] ^= 3;
             bucket.plant(&key, damaged);
         }
         let ignore_checksums = seed % 2 == 0;

@@ -1,6 +1,8 @@
 //! How far the horizon may go, and which position a time gives, when clocks are wrong.
 
+mod dating;
 mod known_issues;
+mod measured;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -9,7 +11,7 @@ use std::time::Duration;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
 use tidewell_remote::testing::{Logged, TestBucket};
-use tidewell_remote::{Edit, Store, StoreOptions};
+use tidewell_remote::{Edit, Store, StoreOptions, TimeInDoubt};
 use tidewell_types::{Retention, TenantSettings};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -64,10 +66,11 @@ impl Clocked {
         tenant
     }
 
-    /// Commits while the store's clock is so far ahead, and again a moment later under a new owner.
-    async fn moved_after_a_clock_was_ahead(seconds: u64) -> Clocked {
+    /// Commits while the server's clock and the store's are so many seconds ahead, and again a moment
+    /// later under a new owner.
+    async fn moved_after_clocks_were_ahead(local: i64, store: i64) -> Clocked {
         let mut tenant = Clocked::written_for(1).await;
-        tenant.clocks.bucket.set_clock(tenant.clocks.now() + seconds);
+        tenant.skew_by_seconds(local, store);
         tenant.owner.flush(1).await;
         tenant.owner.flush(1).await;
         tenant.skew_by_days(0, 0);
@@ -92,8 +95,24 @@ impl Clocked {
 
     /// Puts the server's clock and the store's so many days ahead of the true time.
     fn skew_by_days(&self, local: i64, store: i64) {
-        self.clocks.local_skew.store(local * DAY as i64, Ordering::SeqCst);
-        self.clocks.bucket.set_clock(self.clocks.now().strict_add_signed(store * DAY as i64));
+        self.skew_by_seconds(local * DAY as i64, store * DAY as i64);
+    }
+
+    fn skew_by_seconds(&self, local: i64, store: i64) {
+        self.clocks.local_skew.store(local, Ordering::SeqCst);
+        self.clocks.bucket.set_clock(self.clocks.now().strict_add_signed(store));
+    }
+
+    /// Lets time pass with the commits that an idle owner makes to save what it has measured.
+    async fn idle_for(&mut self, seconds: u64) {
+        let end = Instant::now() + Duration::from_secs(seconds);
+        while let Some(due) = self.owner.committer.index().measured_time_due()
+            && due <= end
+        {
+            sleep_until(due).await;
+            self.owner.commit(Edit::default()).await.unwrap();
+        }
+        sleep_until(end).await;
     }
 
     /// Commits with a PUT that takes 10 s to reach the store, and tells in which second it landed.
@@ -107,12 +126,34 @@ impl Clocked {
         tokio::join!(release, self.owner.flush(1)).0
     }
 
+    /// The same, but the store's clock is so far behind from just after the PUT is sent until it has landed.
+    async fn flush_slowly_while_the_store_steps_back(&mut self, seconds: u64) -> u64 {
+        let clocks = self.clocks.clone();
+        let step = async {
+            pass(1).await;
+            clocks.bucket.set_clock(clocks.now() - seconds);
+        };
+        let (landed, ()) = tokio::join!(self.flush_slowly(), step);
+        self.skew_by_days(0, 0);
+        landed
+    }
+
+    fn copy_index_back(&self) {
+        self.clocks.bucket.touch("indexes/t");
+    }
+
     fn horizon(&self) -> u64 {
         self.owner.store.retention_horizon(self.owner.committer.index()).0
     }
 
+    fn ask(&self, seconds: u64) -> Result<Option<u64>, TimeInDoubt> {
+        let found = self.owner.store.lsn_at(self.owner.committer.index(), seconds);
+        found.map(|found| found.map(|lsn| lsn.0))
+    }
+
+    #[track_caller]
     fn lsn_at(&self, seconds: u64) -> Option<u64> {
-        self.owner.committer.index().lsn_at(seconds).map(|lsn| lsn.0)
+        self.ask(seconds).expect("lsn-at is refused")
     }
 
     fn at_noon_of(&self, day: u64) -> Option<u64> {
@@ -191,18 +232,18 @@ async fn stamps_that_an_earlier_process_left_in_the_future_go_only_if_the_operat
     tenant.skew_by_days(365, 365);
     tenant.owner.flush(1).await;
     tenant.skew_by_days(0, 0);
-    for (drops_future_stamps, found) in [(false, 30), (true, 40)] {
+    for (drops_future_stamps, found) in [(false, None), (true, Some(Some(40)))] {
         tenant
             .restart_with(StoreOptions { drops_future_stamps, ..tenant.clocks.bucket.options() })
             .await;
-        assert_eq!([2, 3].map(|day| tenant.at_noon_of(day)), [20, found].map(Some));
+        assert_eq!((tenant.at_noon_of(2), tenant.ask(tenant.clocks.now()).ok()), (Some(20), found));
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_commit_that_an_inherited_stamp_keeps_undated_for_minutes_is_counted() {
     for (ahead_seconds, count) in [(30, 0), (600, 1)] {
-        let tenant = Clocked::moved_after_a_clock_was_ahead(ahead_seconds).await;
+        let tenant = Clocked::moved_after_clocks_were_ahead(ahead_seconds, ahead_seconds).await;
         let (mut registry, mut text) = (Registry::default(), String::new());
         tenant.owner.store.register_metrics(&mut registry);
         encode(&mut text, &registry).unwrap();
@@ -231,14 +272,17 @@ async fn nor_do_they_by_a_fraction_of_a_second() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_step_that_lasts_as_long_as_it_is_large_is_believed() {
-    let mut tenant = Clocked::written_for(20).await;
+async fn a_step_back_that_lasts_as_long_as_it_is_large_is_believed() {
+    let mut tenant = Clocked::written_for(1).await;
     tenant.skew_by_days(5, 5);
-    tenant.owner.flush(1).await;
-    tenant.wait_for_day(24).await;
-    assert_eq!(tenant.horizon(), 0);
-    tenant.wait_for_day(28).await;
-    assert_eq!(tenant.horizon(), 20);
+    tenant.restart().await;
+    tenant.skew_by_days(0, 0);
+    for (day, found) in [(2, None), (6, None), (8, Some(Some(40)))] {
+        tenant.wait_for_day(day).await;
+        tenant.owner.flush(1).await;
+        pass(5).await;
+        assert_eq!(tenant.ask(tenant.clocks.now()).ok(), found, "day {day}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -289,19 +333,6 @@ async fn a_store_whose_clock_stays_minutes_behind_does_not_date_a_slow_commit_to
     tenant.wait_for_day(5).await;
     tenant.restart().await;
     assert_eq!([landed - 1, landed + 2].map(|at| tenant.lsn_at(at)), [10, 20].map(Some));
-}
-
-#[tokio::test(start_paused = true)]
-async fn history_expires_on_a_machine_that_runs_for_eight_hours_a_day() {
-    let mut tenant = Clocked::new().await;
-    for day in 1..=40 {
-        tenant.wait_for_day(day).await;
-        tenant.restart().await;
-        pass(8 * HOUR).await;
-        tenant.owner.flush(1).await;
-        let (least, most) = (10 * day.saturating_sub(33), 10 * day.saturating_sub(31));
-        assert!((least..=most).contains(&tenant.horizon()), "day {day}: {}", tenant.horizon());
-    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -204,9 +204,5 @@ pub async fn configure(asked: Asked, body: Body) -> Answer {
 
 pub async fn lsn_at(asked: Asked, uri: Uri) -> Result<Json<LsnAt>, Refusal> {
     let LsnAtQuery { unix_seconds } = query(&uri)?;
-    let index = asked.find().await?.index();
-    match index.lsn_at(unix_seconds).filter(|&lsn| lsn >= index.horizon()) {
-        Some(lsn) => Ok(Json(LsnAt { lsn })),
-        None => Err(Error::below_horizon("that time is before the history that is kept").into()),
-    }
+    Ok(Json(LsnAt { lsn: asked.find().await?.lsn_at(unix_seconds)? }))
 }

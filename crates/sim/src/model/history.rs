@@ -6,8 +6,6 @@ use std::collections::HashMap;
 
 use tidewell_types::{Change, Entry, Lsn, Mark, PAGE_BYTES, PageNo};
 
-use crate::world;
-
 /// An entry's place in the tree. The default is the empty log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Point(usize);
@@ -22,7 +20,6 @@ struct Node {
     mark: Mark,
     parent: Point,
     children: Vec<Point>,
-    sent_at: u64,
     /// The pages that it changed, as it left them.
     pages: Vec<(PageNo, Vec<u8>)>,
 }
@@ -59,7 +56,7 @@ impl History {
             apply(change, &mut pages[place].1);
         }
         let point = Point(self.nodes.len());
-        self.nodes.push(Node { mark, parent, children: Vec::new(), sent_at: world::now(), pages });
+        self.nodes.push(Node { mark, parent, children: Vec::new(), pages });
         self.nodes[parent.0].children.push(point);
         self.by_mark.insert(mark, point);
         point
@@ -90,12 +87,6 @@ impl History {
             }
         }
         found
-    }
-
-    /// How far the log that ends at `end` had been sent at a time.
-    pub fn sent_by(&self, end: Point, time: u64) -> Lsn {
-        let sent = self.lineage(end).find(|point| self.nodes[point.0].sent_at <= time);
-        self.mark(sent.unwrap_or_default()).lsn
     }
 
     fn lineage(&self, end: Point) -> impl Iterator<Item = Point> {

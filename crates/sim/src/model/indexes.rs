@@ -5,7 +5,7 @@ use tidewell_types::{Lsn, Retention};
 
 use super::{Name, Owner, Tenant};
 use crate::tally::{count, demand, fail, trace};
-use crate::world::{self, Life};
+use crate::world::Life;
 
 pub fn index_written(by: &Life, root: &RootSummary) {
     let RootSummary { tenant, incarnation, generation, sequence, durable, horizon, .. } = root;
@@ -112,7 +112,7 @@ impl Tenant {
         self.landings.committed(durable.lsn);
         self.owners.entry(*generation).and_modify(|owner| owner.saved = durable.lsn);
 
-        let by_time = |kept| self.history.sent_by(saved, world::now().saturating_sub(1000 * kept));
+        let by_time = |kept| self.landings.durable_for(kept);
         let retained = match retention {
             Retention::Positions { positions, min_seconds } => {
                 Lsn(durable.lsn.0.saturating_sub(positions)).min(by_time(min_seconds))

@@ -1,12 +1,12 @@
-//! Moves the horizon of a tenant that makes no commits of its own to carry it along, and dates its
-//! last commit if wrong clocks left that without a time.
+//! Moves the horizon of a tenant that makes no commits of its own to carry it along, saves the
+//! time that its owner has measured, and dates its last commit if wrong clocks left that without a time.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewell_remote::{Dating, Edit};
 use tidewell_types::Error;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::state::attachment::Attachment;
 
@@ -29,7 +29,10 @@ pub async fn expire_while_idle(attachment: Arc<Attachment>) -> Result<(), Error>
         }
         let step =
             Duration::from_secs((retention.min_seconds() / STEPS).clamp(1, LONGEST_STEP_SECONDS));
-        if timeout(step, committed).await.is_err() && has_expired_history(&attachment) {
+        let (next_step, save) =
+            (Instant::now() + step, attachment.view.load().index.measured_time_due());
+        let next_look = save.map_or(next_step, |save| save.min(next_step));
+        if timeout_at(next_look, committed).await.is_err() && needs_commit(&attachment) {
             Box::pin(attachment.commit(Edit::default())).await?;
         }
     }
@@ -46,7 +49,7 @@ async fn date_last_commit(attachment: &Attachment) -> Result<(), Error> {
                 // Any request brings the store's time. One that fails is repeated after the pause.
                 _ = Box::pin(attachment.check_owner()).await;
             }
-            if dating() == Dating::Due || has_expired_history(attachment) {
+            if dating() == Dating::Due || needs_commit(attachment) {
                 Box::pin(attachment.commit(Edit::default())).await?;
             }
             pause = LONGEST_CLOCK_PAUSE.min(2 * pause);
@@ -55,7 +58,11 @@ async fn date_last_commit(attachment: &Attachment) -> Result<(), Error> {
     Ok(())
 }
 
-fn has_expired_history(attachment: &Attachment) -> bool {
+/// Whether history has expired, or has aged by more than a change of owner should forget.
+fn needs_commit(attachment: &Attachment) -> bool {
     let index = &attachment.view.load().index;
+    let may_expire =
+        index.horizon() < index.settings().retention.highest_horizon(index.durable().lsn);
     attachment.context.store.retention_horizon(index) > index.horizon()
+        || may_expire && index.measured_time_due().is_some_and(|due| due <= Instant::now())
 }

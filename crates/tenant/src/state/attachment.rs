@@ -240,6 +240,7 @@ impl Attachment {
         self.check_live()?;
         edit.horizon = edit.horizon.max(Some(self.retained_from(committer, &edit)));
         let removed = layer_report::outline(&edit.remove);
+        let may_leave_orphans = !edit.add.is_empty() || !edit.remove.is_empty();
         let committed = match committer.commit(edit).await {
             Ok(committed) => committed,
             Err(CommitError::Fenced { stored, .. }) => return Err(self.fenced(stored)),
@@ -266,7 +267,9 @@ impl Attachment {
         }
         self.wake.compactor.notify_one();
         self.wake.retention.notify_one();
-        self.wake.sweeper.notify_one();
+        if may_leave_orphans {
+            self.wake.sweeper.notify_one();
+        }
         Ok(())
     }
 

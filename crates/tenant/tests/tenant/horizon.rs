@@ -164,15 +164,17 @@ fn retention_by_position_keeps_its_minimum_period_and_then_expires_only_what_is_
         }
         sleep(55 * MINUTE).await;
         checked.compact().await;
+        // That may have had nothing to do, but this commits, which saves the measured time.
+        checked.tenant.configure(TenantSettings { retention, layer_bytes: None }).await.unwrap();
         assert_eq!(checked.tenant.progress().horizon, Lsn(0));
         server.wipe();
         checked.reattach(&server).await;
         checked.check_history().await;
 
-        // A new owner cannot tell a true hour from clocks that are ahead, so it counts one itself.
-        sleep(55 * MINUTE).await;
+        // The new owner goes on from the 55 minutes that the former one has measured.
+        sleep(4 * MINUTE).await;
         assert_eq!(checked.tenant.progress().horizon, Lsn(0));
-        sleep(10 * MINUTE).await;
+        sleep(4 * MINUTE).await;
         assert_eq!(checked.tenant.progress().horizon.0, checked.tip().0 - 10);
         checked.check_history().await;
     });
@@ -245,4 +247,67 @@ fn an_idle_tenants_last_commit_gets_a_time_once_the_clocks_are_right_again() {
             assert_eq!(checked.tenant.index().lsn_at(server.bucket.seconds()), Some(checked.tip()));
         });
     }
+}
+
+#[test]
+fn an_idle_tenants_history_expires_although_its_owner_changes_every_half_hour() {
+    simulate_for(12 * HOUR, async {
+        let mut server = Server::new(Setup::roomy());
+        let mut checked = retaining(&server, Retention::Seconds(3 * HOUR.as_secs())).await;
+        checked.touch(0..4).await;
+        checked.flush().await;
+        for half_hours in 1..=12 {
+            sleep(30 * MINUTE).await;
+            assert!(half_hours >= 6 || checked.tenant.progress().horizon == Lsn(0));
+            server.wipe();
+            checked.reattach(&server).await;
+        }
+        assert_eq!(checked.tenant.progress().horizon, checked.tip(), "nothing has expired");
+    });
+}
+
+#[test]
+fn idle_tenants_save_their_measured_time_apart_and_ever_more_rarely_and_not_without_history() {
+    simulate_for(40 * 24 * HOUR, async {
+        let (server, mut tenants) = (Server::new(Setup::roomy()), Vec::new());
+        for number in 0..20 {
+            let mut checked = Checked::create(&server, &format!("t{number}")).await;
+            checked.touch(0..4).await;
+            checked.flush().await;
+            tenants.push(checked);
+        }
+        let commits_in = async |time| {
+            server.bucket.take_log();
+            sleep(time).await;
+            server.bucket.take_log().into_iter().filter(Logged::is_index_put).count()
+        };
+        assert_eq!(commits_in(4 * MINUTE).await, 0);
+        for _ in 0..6 {
+            assert!(commits_in(MINUTE).await <= 15);
+        }
+        assert!(commits_in(24 * HOUR).await <= 20 * 13);
+        assert!((20 * 10..=20 * 21).contains(&commits_in(10 * 24 * HOUR).await));
+        sleep(21 * 24 * HOUR).await;
+        assert!(tenants.iter().all(|it| it.tenant.progress().horizon == it.tip()));
+        assert_eq!(commits_in(3 * 24 * HOUR).await, 0);
+    });
+}
+
+#[test]
+fn a_time_whose_position_is_in_doubt_is_refused_with_the_reason() {
+    simulate(async {
+        let server = Server::new(Setup::roomy());
+        let mut checked = Checked::create(&server, "a").await;
+        let now = server.bucket.seconds();
+        server.clock_skew.store(HOUR.as_secs() as i64, Ordering::SeqCst);
+        checked.touch(0..4).await;
+        checked.flush().await;
+        sleep(MINUTE).await;
+        let error = checked.tenant.lsn_at(now + 30).unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable);
+        assert!(error.to_string().contains("a clock was wrong"), "{error}");
+        server.clock_skew.store(0, Ordering::SeqCst);
+        sleep(2 * MINUTE).await;
+        assert_eq!(checked.tenant.lsn_at(now + 30), Ok(checked.tip()));
+    });
 }

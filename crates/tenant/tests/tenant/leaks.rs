@@ -17,8 +17,8 @@ use crate::timed_disk::TimedDisk;
 const DAY: Duration = HOUR.saturating_mul(24);
 
 #[test]
-fn an_idle_tenant_makes_no_requests() {
-    simulate_for(5 * DAY, async {
+fn an_idle_tenant_makes_no_requests_but_to_save_the_age_of_its_history() {
+    simulate_for(11 * DAY, async {
         let server = Server::new(Setup::roomy());
         let _empty = Checked::create(&server, "empty").await;
         let mut written = Checked::create(&server, "written").await;
@@ -27,9 +27,20 @@ fn an_idle_tenant_makes_no_requests() {
         server.bucket.take_log();
         sleep(DAY).await;
         let is_sweep = |it: &Logged| !it.is_write() && it.key.contains("written");
-        let requests = server.bucket.take_log();
+        let is_save = |it: &Logged| it.is_index_put() && it.key.contains("written");
+        let (saves, requests): (Vec<_>, Vec<_>) =
+            server.bucket.take_log().into_iter().partition(is_save);
         assert!(requests.len() <= 3 && requests.iter().all(is_sweep), "{requests:?}");
+        assert!(saves.len() <= 14, "{saves:?}");
 
+        sleep(3 * DAY).await;
+        let requests = server.bucket.take_log();
+        assert!(requests.len() <= 6 && requests.iter().all(is_save), "{requests:?}");
+
+        written.tenant.raise_horizon(written.tip(), SECOND).await.unwrap();
+        // Collecting that history is writing, and each of its commits may be followed by a sweep.
+        sleep(3 * DAY).await;
+        server.bucket.take_log();
         sleep(3 * DAY).await;
         assert_eq!(server.bucket.take_log(), []);
     });

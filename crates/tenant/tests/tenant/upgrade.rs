@@ -5,9 +5,10 @@
 
 use tidewell_remote::testing::Faults;
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PAGE_BYTES, PageNo};
+use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT};
-use crate::server::{Server, Setup, settle, simulate};
+use crate::server::{HOUR, Server, Setup, settle, simulate, simulate_for};
 
 const PAGES: u64 = 12;
 
@@ -101,5 +102,21 @@ fn old_layers_that_arrive_garbled_or_cut_give_the_exact_page_or_a_refusal_that_p
         server.bucket.set_faults(Faults::default());
         settle().await;
         checked.check_history().await;
+    });
+}
+
+/// The stored root has no measured time, so its stamps are all that says how old its history is.
+#[test]
+fn old_history_is_found_by_time_and_expires_a_whole_period_after_the_upgrade() {
+    simulate_for(40 * 24 * HOUR, async {
+        let server = Server::new(Setup::roomy());
+        let written = server.bucket.seconds();
+        server.bucket.set_clock(written + 100 * 24 * HOUR.as_secs());
+        let checked = attach_old_tenant(&server).await;
+        assert_eq!(checked.tenant.lsn_at(written + 60), Ok(checked.tip()));
+        sleep(29 * 24 * HOUR).await;
+        assert_eq!(checked.tenant.progress().horizon, Lsn(0));
+        sleep(2 * 24 * HOUR).await;
+        assert_eq!(checked.tenant.progress().horizon, checked.tip());
     });
 }
