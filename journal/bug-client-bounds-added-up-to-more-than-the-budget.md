@@ -19,13 +19,16 @@ That cut now also applies to large requests, on servers of 500 MB or more. The l
 A JSON append is turned into log one change at a time, and its text is freed as it is read (`protocol/src/json_log.rs`). The same bodies now add 100 to 150 MB,
 of which all above 100 has been freed and is not yet returned to the kernel. The forty tenants now reach 435 MB.
 
-The last fifth does not hold the tenants' budgets uncut: with a full log, the figures come to 535 MB on paper. The cut begins at about 400 MB, and stops all of those but
+The last fifth holds neither the tenants' budgets uncut, nor [the loan for the largest append](bug-one-append-passed-the-memory-budget.md). With clients near their bounds, that
+loan took the server to 521 MB. So a loan now waits until the process has room for it, and what it has yet to take counts towards the cut.
+
+With a full log, the figures still come to 535 MB on paper. The cut begins at about 400 MB, and stops all of those but
 connections. So what remains rests on the allowance for a connection being above what any was seen to keep.
 
 ## The test
 
 `all_that_clients_can_keep_at_once_fits_in_the_least_budget`, in `server/src/config.rs`, and `decoding_the_largest_body_does_not_take_its_size_again`, in
-`tidewell/tests/access/memory.rs`. The fuzzer of bodies checks that the new decoder gives the same log as the old one.
+`tidewell/tests/access/memory.rs`. For the loan, `a_loan_waits_until_clients_have_left…`, in `tenant/tests/tenant/admission.rs`. The fuzzer of bodies checks that the new decoder gives the same log as the old one.
 
 ## What it cost
 
@@ -36,3 +39,5 @@ connections. So what remains rests on the allowance for a connection being above
 | 8,000 | as before | as before | as before |
 
 On a busy machine, JSON bodies of 95 MiB took 1.2 to 2.3 s, where they had taken 0.9 to 1.5 s. A refusal of a wrong change now names its line and column, and not its entry's position.
+
+An append that needs a loan is held, and then refused as `overloaded`, for as long as the rest of the process leaves no room for it. At 500 MB, the worst shape needs over 200 MB.

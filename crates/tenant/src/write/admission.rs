@@ -26,7 +26,7 @@ pub struct Need {
 pub struct Admission {
     /// Its part of the server's undurable log.
     pub undurable: Charge,
-    /// The memory of the budget that it has yet to take.
+    /// The memory that it has yet to take.
     pub memory: Charge,
     /// Set if its memory is lent by the overdraft instead.
     pub loan: Option<Loan>,
@@ -71,6 +71,9 @@ fn reserve_memory(attachment: &Attachment, need: Need) -> Option<(Charge, Option
             overdraft.withdraw(tenant);
             Some((memory, None))
         }
-        None => Some((reserved_memory.charge(0), Some(overdraft.ask(tenant, log_bytes)?))),
+        None => {
+            let loan = overdraft.ask(tenant, log_bytes, memory_bytes)?;
+            Some((overdraft.promised.charge(memory_bytes), Some(loan)))
+        }
     }
 }

@@ -3,7 +3,8 @@
 //! The largest append can take over 200 MB as a memtable, and the least budget for log is 90 MB. It can
 //! be neither split nor refused. To wait until the budget is empty would not be enough, and would stop
 //! every other writer. So its memory is counted apart, and the other tenants go on with the whole
-//! budget. The cache gives way, as it does for all log.
+//! budget. The cache gives way, as it does for all log. What clients keep does not give way, so a
+//! loan also waits until the process has room for it.
 //!
 //! A loan covers a memtable that holds only that append, and then the layers that are made of it.
 //! Tenants get loans in the order in which they first asked. A tenant keeps its place between
@@ -24,11 +25,17 @@ use crate::state::attachment::Attachment;
 /// A tenant that has not asked for this long loses its place.
 const PLACE_KEPT_FOR: Duration = Duration::from_secs(5);
 const REPAYMENT_POLL: Duration = Duration::from_millis(20);
+/// A process that aims at less might never have room for the largest append, so it lends regardless.
+const LEAST_AIM_BYTES: u64 = 400_000_000;
 
 #[derive(Default)]
 pub struct Overdraft {
     /// The memtable of the append that has the loan.
     pub memory: Meter,
+    /// What that memtable has yet to take.
+    pub promised: Meter,
+    /// The most that the process could lend at its last measurement, if that bounds a loan.
+    room_bytes: Mutex<Option<u64>>,
     /// The most that the layers of that append can take, or 0 while there is no loan.
     layer_bytes: Arc<AtomicU64>,
     /// The tenants that want a loan, each with the time at which it last asked.
@@ -48,15 +55,24 @@ impl Overdraft {
         }
     }
 
-    /// Gives `tenant` the loan for an append of `log_bytes` if it is its turn, and otherwise a place.
-    pub fn ask(&self, tenant: &TenantName, log_bytes: u64) -> Option<Loan> {
+    /// Notes that the process should take at most `aim_bytes`, and cannot free `kept_bytes` at will.
+    pub fn record_measurement(&self, kept_bytes: u64, aim_bytes: u64) {
+        // A loan is brief, so it may use about half of the margin that lies above the aim.
+        let room_bytes = (aim_bytes + aim_bytes / 16).saturating_sub(kept_bytes);
+        *self.room_bytes.lock() = (aim_bytes >= LEAST_AIM_BYTES).then_some(room_bytes);
+    }
+
+    /// Gives `tenant` the loan for an append of `log_bytes` that will take `memory_bytes`, if it is its
+    /// turn and there is room, and otherwise a place.
+    pub fn ask(&self, tenant: &TenantName, log_bytes: u64, memory_bytes: u64) -> Option<Loan> {
         let (mut queue, now) = (self.queue.lock(), Instant::now());
         queue.retain(|&(_, asked_at)| now - asked_at < PLACE_KEPT_FOR);
         match queue.iter_mut().find(|(name, _)| name == tenant) {
             Some((_, asked_at)) => *asked_at = now,
             None => queue.push_back((tenant.clone(), now)),
         }
-        if queue[0].0 != *tenant || self.layer_bytes.load(Relaxed) != 0 {
+        let has_room = self.room_bytes.lock().is_none_or(|room_bytes| memory_bytes <= room_bytes);
+        if !has_room || queue[0].0 != *tenant || self.layer_bytes.load(Relaxed) != 0 {
             return None;
         }
         queue.pop_front();

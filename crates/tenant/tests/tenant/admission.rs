@@ -86,6 +86,21 @@ fn large_appends_that_arrive_together_pass_the_memory_for_log_only_one_at_a_time
 }
 
 #[test]
+fn a_loan_waits_until_clients_have_left_the_process_room_for_it() {
+    simulate(async {
+        let server = server_with_log_memory(MB);
+        let mut checked = Checked::create(&server, "a").await;
+        server.host.fit_process(462_000_000, 437_000_000);
+        let outcome = checked.try_append(tiny_patches(RECORDS, RECORDS), SECOND).await;
+        assert_eq!(outcome.map_err(|error| error.code), Err(ErrorCode::Overloaded));
+
+        server.host.fit_process(300_000_000, 437_000_000);
+        checked.append(tiny_patches(RECORDS, RECORDS)).await;
+        checked.try_check(PageNo(0), checked.tip()).await.unwrap();
+    });
+}
+
+#[test]
 fn small_appends_go_on_beside_one_that_is_larger_than_the_memory_for_log() {
     simulate(async {
         let server = server_with_log_memory(MB / 2);
