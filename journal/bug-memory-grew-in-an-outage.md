@@ -25,6 +25,19 @@ Nothing refuses a tenant's first flush, so the count can pass the log's budget b
 In `tenant/tests/tenant/footprint.rs`, which compares the charges with what the allocator counts: `modest_tenants_write_through_an_hours_outage…`,
 `flushes_that_are_asked_for_in_an_outage…`, `tiny_appends_in_an_outage…` and `tiny_layers_in_an_outage…`.
 
+## Ten minutes without the store
+
+4,000 tenants each appended every 5 s to a server of 500 MB, while the store was down for 600 s. The peak is the kernel's high-water mark, and
+includes the recovery. Afterwards each tenant's durable position and last change were checked. Each row is one run of a debug build.
+
+| Appends | Taken | Refused as `overloaded` | Peak, MB | All durable after, s |
+|---|--:|--:|--:|--:|
+| 20 bytes | 480,000 | 0 | 192 | 9.8 |
+| 200 bytes, beside four tenants that append 1 MB | 82,722 | 397,758 | 207 | 9.8 |
+
+In the second run the four bulk writers were held within the first minute, and everybody before the end of the second, when the 90 MB for log were full.
+The case that first showed the bug, run for 600 s, peaked at 131 MB.
+
 ## What it cost
 
 A flush by age no longer overlaps with an earlier upload of its tenant. After an outage a tenant needs two commits in a row to catch up, and gets

@@ -30,3 +30,17 @@ gave way to one that reads an only copy from the disk.
 **A server takes less log in an outage of the store.** The limit used to be `--max-undurable-mb`, 3,900 MB by default. Now it is also the memory
 for log, which the layers fill in their compressed form: 90 MB with `--memory-mb 500`, 876 MB with 2,000 and 2,340 MB with 8,000. The cache
 shrinks meanwhile. The largest writers are still held first. Each entry of the extent table grew by a pointer.
+
+**`outage.toml` no longer passes.** It writes 77 MB/s through an outage of 20 s on a server of 2,000 MB, which leaves 1,900 MB undurable. Its
+busiest tenants are now held, and their reads of log that has not been ingested fail. These are single runs of a debug build on a machine with
+a load of about 90 on 32 cores, so their latencies mean nothing:
+
+| Server | Most undurable log, MB | Longest lag of ingest, s | Reads that failed, of 3.5 million |
+|---|--:|--:|--:|
+| Before, 2,000 MB | 1,912 | 0.5 | 0 |
+| After, 2,000 MB | 1,253 | 15.1 | **164,791** |
+| After, 4,000 MB | 1,895 | 1.5 | 0 |
+
+No answer was wrong, and no read failed from 20 s after the outage on. A larger budget for log would not mend it: by these figures that log takes
+about 1,200 MB, and the busiest tenant's allowance needs several hundred more to be free, which is more than such a server has. Other workloads
+with long outages, such as `bulk-outage.toml` and `memory-64000.toml`, have not been run since.
