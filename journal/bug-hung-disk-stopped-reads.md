@@ -18,16 +18,17 @@ file system or a slow sync sends no read to the store. The watchdog counts its o
 
 While reads have stalled they fail with an error that condemns no file, and go to the store. So do those that already wait.
 
-The heartbeat's status has a new field, `disk_stalled`, and there are a gauge, a warning and an alert. After 4.5 s of such heartbeats the controller fails the server over, if it has a sound
-server for each one that has stalled. It is not a new kind of `health`: earlier clients could not parse that, and such a server must still be able to take over from a dead one.
+The heartbeat's status has two new fields, `disk_stalled` and `disk_reads_stalled`, and there are a gauge, a warning and an alert. After 4.5 s of such heartbeats the controller fails the server over, if it has a sound
+server for each one that has stalled. If only changes have stalled it waits for 30 s: at first it did not, and a file system that was frozen for 9 s cost its server
+every tenant, and their writers a resend. It is not a new kind of `health`: earlier clients could not parse that, and such a server must still be able to take over from a dead one.
 
 ## The test
 
 `reads_go_round_a_disk_that_hangs_and_come_back_to_its_files` and `a_disk_that_is_merely_busy_has_not_stalled_and_sends_no_read_to_the_store` in `cache/tests/cache/stall.rs`;
-`a_server_whose_disk_stays_stalled_loses_its_tenants_and_is_given_no_others` and the two tests after it in the controller. The simulation's disks can now hang, and
+`a_server_whose_disk_stays_stalled_loses_its_tenants_and_is_given_no_others` and the three tests after it in the controller. The simulation's disks can now hang, and
 one seed in 200 demands reads, ingest, durability and compaction while one does.
 
 ## What the fix cost
 
 Each call to the disk takes one more lock, twice. That was not measured. While reads have stalled, each miss of a file that is on the disk is a ranged request, with no merged download.
-A freeze of the file system for more than about 9 s, as for a snapshot, now causes a failover if the server writes meanwhile. Earlier controllers ignore the new field, and earlier servers lack it.
+A freeze of the file system for more than about 35 s now causes a failover if the server writes meanwhile. Earlier controllers ignore the new fields, and earlier servers lack them.

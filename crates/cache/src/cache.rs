@@ -412,6 +412,11 @@ impl LayerCache {
         self.disk_cache.is_stalled()
     }
 
+    /// Whether that includes reads, so that those of its files go to the store.
+    pub fn have_disk_reads_stalled(&self) -> bool {
+        self.disk_cache.have_reads_stalled()
+    }
+
     /// Changes how much memory tables and blocks may take.
     pub fn set_cache_limit(&self, bytes: u64) {
         self.memory.set_limit(bytes);

@@ -17,7 +17,7 @@
 use std::time::Duration;
 
 use tidewell_protocol::control::StoreReach;
-use tidewell_protocol::http::Health;
+use tidewell_protocol::http::{Health, ServerStatus};
 use tokio::time::Instant;
 
 use crate::config::Timing;
@@ -25,6 +25,9 @@ use crate::config::Timing;
 /// Clients stop trying a server that has lost its tenants to them, so nothing shows that it is
 /// mended. It is given no others for this long.
 const CLIENTLESS_REST: Duration = Duration::from_secs(300);
+/// A disk that still serves reads is waited for this long. Its server loses little meanwhile, and a
+/// file system that is frozen for a snapshot, or a sync behind a neighbour's writes, is back by then.
+const STALLED_CHANGES_PATIENCE: Duration = Duration::from_secs(30);
 /// Fewer brief runs in a row than this may be an operator's restarts.
 const CRASH_LOOP_RUNS: u32 = 3;
 
@@ -66,6 +69,7 @@ pub(crate) struct Signs {
     is_disk_stalled: bool,
     /// Since when heartbeats have said that.
     disk_since: Instant,
+    have_disk_reads_stalled: bool,
     /// It has been well from then until its last sign.
     well_since: Instant,
 }
@@ -91,6 +95,7 @@ impl Signs {
             store_since: now,
             is_disk_stalled: false,
             disk_since: now,
+            have_disk_reads_stalled: false,
             well_since: now,
         }
     }
@@ -123,9 +128,10 @@ impl Signs {
         }
     }
 
-    pub(crate) fn note_disk(&mut self, is_stalled: bool, now: Instant) {
-        if is_stalled != self.is_disk_stalled {
-            (self.is_disk_stalled, self.disk_since) = (is_stalled, now);
+    pub(crate) fn note_disk(&mut self, status: &ServerStatus, now: Instant) {
+        self.have_disk_reads_stalled = status.disk_reads_stalled;
+        if status.disk_stalled != self.is_disk_stalled {
+            (self.is_disk_stalled, self.disk_since) = (status.disk_stalled, now);
         }
     }
 
@@ -133,9 +139,13 @@ impl Signs {
         self.is_disk_stalled
     }
 
-    /// Whether heartbeats have said for as long as a failover takes that its disk has stalled.
+    /// Whether heartbeats have said for long enough that its disk has stalled.
     pub(crate) fn has_lost_its_disk(&self) -> bool {
-        self.is_disk_stalled && self.heard - self.disk_since >= self.failover
+        let patience = match self.have_disk_reads_stalled {
+            true => self.failover,
+            false => self.failover.max(STALLED_CHANGES_PATIENCE),
+        };
+        self.is_disk_stalled && self.heard - self.disk_since >= patience
     }
 
     pub(crate) fn probe(&mut self, probed: Probed, now: Instant) {

@@ -138,7 +138,7 @@ impl Roster {
         match self.servers.get_mut(&heartbeat.server) {
             Some(server) if server.record.boot == heartbeat.boot => {
                 server.signs.hear(heartbeat.store, now);
-                server.signs.note_disk(heartbeat.status.disk_stalled, now);
+                server.signs.note_disk(&heartbeat.status, now);
                 if heartbeat.has_clients {
                     server.signs.note_visit(now);
                 }

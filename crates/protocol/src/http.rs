@@ -508,8 +508,10 @@ pub struct ServerStatus {
     pub disk_bytes: u64,
     /// The disk that it may use.
     pub disk_budget_bytes: u64,
-    /// Whether its disk has stopped answering, so that it serves from memory and the store alone.
+    /// Whether its disk has stopped answering reads or changes, so that it keeps nothing new there.
     pub disk_stalled: bool,
+    /// Whether that includes reads, so that it serves from memory and the store alone.
+    pub disk_reads_stalled: bool,
     /// The memory that it may use.
     pub memory_budget_bytes: u64,
     /// The age of its oldest log that is not durable.

@@ -123,6 +123,7 @@ impl Server {
             disk_bytes: usage.disk_bytes,
             disk_budget_bytes: u64::from(self.config.disk_mb) * 1_000_000,
             disk_stalled: self.host.is_disk_stalled(),
+            disk_reads_stalled: self.host.have_disk_reads_stalled(),
             memory_budget_bytes: self.config.memory_bytes(),
             durable_lag_ms: usage.durable_lag.as_millis() as u64,
             uptime_ms: self.started.elapsed().as_millis() as u64,

@@ -395,6 +395,11 @@ impl Host {
         self.context.cache.is_disk_stalled()
     }
 
+    /// Whether that includes reads.
+    pub fn have_disk_reads_stalled(&self) -> bool {
+        self.context.cache.have_disk_reads_stalled()
+    }
+
     /// Adds its counters to `registry`.
     pub fn register_metrics(&self, registry: &mut Registry) {
         self.context.metrics.register(registry);

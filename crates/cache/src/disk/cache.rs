@@ -98,6 +98,10 @@ impl DiskCache {
         self.disk.watchdog().is_stalled()
     }
 
+    pub fn have_reads_stalled(&self) -> bool {
+        self.disk.watchdog().have_reads_stalled()
+    }
+
     /// Runs `work`, but drops it if the disk has stalled, or as soon as it does.
     pub async fn unless_stalled<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         self.disk.watchdog().unless(Watchdog::is_stalled, work).await

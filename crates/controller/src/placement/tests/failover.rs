@@ -15,6 +15,8 @@ pub(super) enum Seems {
     Storeless,
     /// Its heartbeats say that its disk has stalled.
     Stalled,
+    /// They say that its disk finishes no change, but serves reads.
+    StalledForChanges,
     /// It notices nothing until it is asked to try the store, which fails.
     IdleWithoutStore,
     /// Its link is so full that its heartbeats are lost and its answers are late.
@@ -82,7 +84,8 @@ impl World {
         };
         let has_clients = matches!(seems, Visited | MissedBySome | VisitedBehindFirewall);
         let mut heartbeat = Heartbeat { store, has_clients, ..self.plain_heartbeat(server) };
-        heartbeat.status.disk_stalled = seems == Stalled;
+        heartbeat.status.disk_stalled = matches!(seems, Stalled | StalledForChanges);
+        heartbeat.status.disk_reads_stalled = seems == Stalled;
         self.placement.heartbeat(&heartbeat, self.now);
     }
 
@@ -174,6 +177,16 @@ fn a_server_whose_disk_stays_stalled_loses_its_tenants_and_is_given_no_others() 
     world.create(&name("new"), None);
     world.pass(6, &[Stalled, Dead, Well]);
     assert_eq!(world.counts(), [0, 0, 11]);
+}
+
+#[test]
+fn a_file_system_that_is_frozen_for_a_snapshot_moves_nothing_but_one_that_stays_so_does() {
+    let mut world = World::with_tenants(&[2, 2], false);
+    world.pass(10, &[Well; 2]);
+    world.pass(29, &[StalledForChanges, Well]);
+    assert_eq!(world.counts(), [2, 2]);
+    world.pass(3, &[StalledForChanges, Well]);
+    assert_eq!(world.counts(), [0, 4]);
 }
 
 #[test]

@@ -184,7 +184,7 @@ async fn reads_that_are_queued_for_a_disk_that_hangs_are_served_from_the_store()
     scene.ask(60_000).await;
     assert!(scene.are_answered_within(3 * SECOND).await);
     assert_eq!(scene.requests.server.status().store_reads, READS);
-    assert!(scene.requests.server.status().disk_stalled);
+    assert!(scene.requests.server.status().disk_reads_stalled);
 }
 
 #[tokio::test(start_paused = true)]
