@@ -14,7 +14,7 @@ A job kept up to half of the memory for compaction until it ended.
 A job now holds memory in *turns*. Its output is sorted by page, so the layers that it has uploaded are a checkpoint: the next turn opens
 the inputs at the first page that they do not cover. Between turns the job holds no buffer.
 
-- After 2 s, a turn ends with its current layer if a waiting job ranks before it. All tenants with 24 deltas or more rank equally.
+- After 2 s, a turn ends with its current layer if a waiting job ranks before it, and after 8 s with its current page. All tenants with 24 deltas or more rank equally.
 - A turn that has made no progress for 12 s is cut short if any job waits, and loses two layers at most. The job then queues last.
 - A very slow link looks the same, so each stall doubles that job's patience. Only one job at a time may use more than 12 s of it.
 
@@ -23,10 +23,14 @@ cannot bound depth. With turns, no more jobs hold memory at once than before, ex
 
 ## The test
 
-`other_tenants_long_jobs_do_not_stop…` and `other_tenants_stuck_jobs_do_not_stop…` (`tenant`). `jobs_are_exact_wherever_their_turns_end` and
+`other_tenants_long_jobs_do_not_stop…`, `other_tenants_jobs_that_read_much…` and `other_tenants_stuck_jobs_do_not_stop…` (`tenant`). `jobs_are_exact_wherever_their_turns_end` and
 `jobs_on_a_store_so_slow…` guard the new mechanism. The simulation has stuck uploads, and servers with room for two jobs.
+
+With five jobs on a server of 500 MB, two of them stuck, the process peaked at 229 MB, and at 214 MB without the fix (one run each). In both,
+two running jobs took about 80 MB, which is more than the 30 MB that they count for. The cache gives up the difference.
 
 ## What it cost
 
 While jobs compete, each turn reads its tables and up to 24 MB of readahead again, and does not overlap its last upload with other work.
 Long jobs that compete all end later than the first of them used to. A turn that is cut short leaves orphans for the sweep.
+A turn cannot end within one page's history.

@@ -25,8 +25,8 @@ pub async fn write_images(
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
     let mut changes = Scan::open(turn, layers, from).await?;
     let mut contents = Box::new([0; PAGE_BYTES]);
-    let stops_at =
-        |output: &RunWriter, page| page > from && output.may_pause_at(page) && turn.is_over();
+    // No layer has been begun at `page` yet, so the next turn can begin one there.
+    let stops_at = |output: &RunWriter, page, after| page > after && turn.ends_before(output, page);
 
     for (pages, old_layer) in spans_of(base).into_iter().filter(|(it, _)| *it.end() >= from) {
         let first = from.max(*pages.start());
@@ -36,7 +36,7 @@ pub async fn write_images(
             output.share(first, layer).await;
             continue;
         }
-        if stops_at(output, first) {
+        if stops_at(output, first, from) {
             return Ok(Some(first));
         }
         output.reach(first).await;
@@ -45,7 +45,7 @@ pub async fn write_images(
         while let Some(page) = old.next_page().into_iter().chain(changes.next_page()).min()
             && pages.contains(&page)
         {
-            if stops_at(output, page) {
+            if stops_at(output, page, first) {
                 return Ok(Some(page));
             }
             if changes.next_page() != Some(page) {

@@ -31,7 +31,7 @@ pub async fn write_merged(
     let mut beneath = Beneath::new(turn, view, deltas[0].start());
     output.reach(from).await;
     while let Some(page) = scan.next_page() {
-        if output.may_pause_at(page) && turn.is_over() {
+        if page > from && turn.ends_before(output, page) {
             return Ok(Some(page));
         }
         output.reach(page).await;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidewell_cache::Error;
 use tidewell_layer::{Layer, ObjectName};
-use tidewell_types::Malformed;
+use tidewell_types::{Malformed, PageNo};
 use tokio::time::{Instant, sleep};
 
 use super::duty_cycle::DutyCycle;
@@ -16,9 +16,12 @@ use super::policy::Debt;
 use super::scheduler::JobPermit;
 use super::{REVIEW_PERIOD, Requester, debt};
 use crate::state::attachment::Attachment;
+use crate::write::run_writer::RunWriter;
 
 /// The end of a turn wastes what had been read ahead, so a turn lasts at least this long.
 pub const SHORTEST_TURN: Duration = Duration::from_secs(2);
+/// A job may read for minutes to fill one layer, so after this long it ends the layer early.
+const LONGEST_TURN: Duration = Duration::from_secs(8);
 /// A turn ends when one load has failed this often.
 const MOST_FAILURES: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -46,12 +49,15 @@ pub struct Turn<'a> {
     began: Instant,
     /// Since [`Turn::stalled`] last looked.
     has_advanced: AtomicBool,
+    /// What it found then, so that no page has to ask the scheduler.
+    is_long_over: AtomicBool,
 }
 
 impl<'a> Turn<'a> {
     pub fn begin(attachment: &'a Attachment, requester: Requester, permit: JobPermit<'a>) -> Self {
         let (duty_cycle, began) = (DutyCycle::begin(attachment), Instant::now());
-        Turn { attachment, requester, permit, duty_cycle, began, has_advanced: false.into() }
+        let (has_advanced, is_long_over) = Default::default();
+        Turn { attachment, requester, permit, duty_cycle, began, has_advanced, is_long_over }
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -62,8 +68,13 @@ impl<'a> Turn<'a> {
         self.began.elapsed()
     }
 
-    /// Whether it should end as soon as it can.
-    pub fn is_over(&self) -> bool {
+    /// Whether it should end here, when `output` has all the pages below `page`.
+    pub fn ends_before(&self, output: &RunWriter, page: PageNo) -> bool {
+        self.is_long_over.load(Relaxed) || output.may_pause_at(page) && self.is_over()
+    }
+
+    /// Whether it should end as soon as that leaves no small layer.
+    fn is_over(&self) -> bool {
         let scheduler = &self.attachment.context.compactions;
         self.elapsed() >= SHORTEST_TURN
             && scheduler.has_waiter_before(self.requester.urgency(self.attachment))
@@ -91,6 +102,7 @@ impl<'a> Turn<'a> {
         let (context, mut advanced_at) = (&self.attachment.context, Instant::now());
         while advanced_at.elapsed() < patience || context.compactions.waiting_jobs() == 0 {
             sleep(REVIEW_PERIOD).await;
+            self.is_long_over.store(self.elapsed() >= LONGEST_TURN && self.is_over(), Relaxed);
             if self.has_advanced.swap(false, Relaxed) || context.store.seems_down() {
                 advanced_at = Instant::now();
             }

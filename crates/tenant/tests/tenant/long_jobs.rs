@@ -220,6 +220,32 @@ fn other_tenants_long_jobs_do_not_stop_a_tenants_compaction() {
     simulate(assert_a_third_tenant_is_unhindered(false, 2));
 }
 
+/// All the images of such a tenant fit one layer, so its job never comes to the end of one.
+#[test]
+fn other_tenants_jobs_that_read_much_and_write_little_do_not_stop_a_tenants_compaction() {
+    simulate(async {
+        let server = Server::new(cold().layers_of(64 << 20));
+        let mut tenants = Vec::new();
+        for name in ["a", "b", "third"] {
+            tenants.push(Checked::create(&server, name).await);
+        }
+        for checked in &mut tenants[..2] {
+            let settings = |layer_bytes| TenantSettings { layer_bytes, ..Default::default() };
+            checked.tenant.configure(settings(Some(1))).await.unwrap();
+            pile_up(checked, 1, 600).await;
+            checked.tenant.configure(settings(None)).await.unwrap();
+        }
+        delay_requests(&server, 200);
+        let asked = Vec::from_iter(tenants[..2].iter().map(ask_to_compact));
+        sleep(SECOND).await;
+        tenants[2].fill([0]).await;
+        timeout(20 * SECOND, tenants[2].compact()).await.expect("it got no turn");
+        assert!(!asked.iter().any(JoinHandle::is_finished));
+        assert!(join_all(asked).await.iter().all(Result::is_ok));
+        assert_all_is_exact(&server, &tenants).await;
+    });
+}
+
 #[test]
 fn other_tenants_stuck_jobs_do_not_stop_a_tenants_compaction() {
     for stuck_jobs in [2, 5] {
