@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::poll;
 use tidewell_types::{Change, Lsn, PageNo};
@@ -9,6 +10,7 @@ use tidewell_types::{Change, Lsn, PageNo};
 use crate::checked::{Checked, WAIT, read};
 use crate::model::{any_change, delta};
 use crate::server::{Server, Setup, is_layer_read, settle, simulate};
+use crate::timed_disk::TimedDisk;
 
 /// The log changes these pages. They stay out of the page cache until a test reads them.
 const CHANGED: Range<u64> = 0..64;
@@ -207,7 +209,8 @@ fn every_read_is_exact_with_a_cache_far_smaller_than_the_pages() {
     for (seed, cache_bytes) in [(1, 100 << 10), (2, 200 << 10), (3, 500 << 10)] {
         simulate(async {
             let setup = Setup::roomy().with(|config| config.cache_memory_bytes = cache_bytes);
-            let server = Server::new(setup.layers_of(256 << 10));
+            let wrap_files = |files| TimedDisk::wrap(files, Duration::ZERO);
+            let server = Server::new(Setup { wrap_files, ..setup.layers_of(256 << 10) });
             let mut checked = Checked::create(&server, "a").await;
             let mut random = fastrand::Rng::with_seed(seed);
             checked.fill((0..PAGES).filter(|page| page % 10 != 0)).await;
