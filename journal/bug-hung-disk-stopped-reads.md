@@ -27,6 +27,7 @@ every tenant, and their writers a resend. It is not a new kind of `health`: earl
 `reads_go_round_a_disk_that_hangs_and_come_back_to_its_files` and `a_disk_that_is_merely_busy_has_not_stalled_and_sends_no_read_to_the_store` in `cache/tests/cache/stall.rs`;
 `a_server_whose_disk_stays_stalled_loses_its_tenants_and_is_given_no_others` and the three tests after it in the controller. The simulation's disks can now hang, and
 one seed in 200 demands reads, ingest, durability and compaction while one does.
+That showed that a flush spent the whole second which the simulation allows it on waiting for the disk, to cut chains. It now waits for 750 ms.
 
 ## What the fix cost
 

@@ -20,8 +20,8 @@ use crate::state::log::{ActiveMemtable, FLUSH_BYTES, LAYER_BYTES, Log, Ready};
 use crate::write::inline_image::write_deferred_images;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 
-/// Cutting chains may need the store, and a flush must not.
-const DEFERRED_IMAGES_LIMIT: Duration = Duration::from_secs(1);
+/// Cutting chains may need the disk or the store. A disk that hangs must cost a flush under a second.
+const DEFERRED_IMAGES_LIMIT: Duration = Duration::from_millis(750);
 /// How many layers of one flush are uploaded at once. No tenant gets more connections than this.
 const CONCURRENT_UPLOADS: usize = 64;
 /// A large carry-over is dropped if no append has taken it by then.
