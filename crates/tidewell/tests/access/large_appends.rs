@@ -5,14 +5,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use reqwest::Method;
 use tidewell_access::Scope;
-use tidewell_protocol::http::CreateTenant;
+use tidewell_protocol::http::{CreateTenant, MAX_LOG_BODY_BYTES};
 use tidewell_protocol::wire::{MAX_APPEND_BYTES, Operation};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::time::sleep;
 
 use crate::memory::{BUDGET_MB, next_append, peak_mb};
-use crate::rig::{Rig, name};
+use crate::rig::{Rig, SERVER, name};
 use crate::wire::{Wire, code};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -76,6 +77,29 @@ async fn send(rig: &Rig, tenant: &str, entries: Bytes) {
     }
 }
 
+/// The same over HTTP, with the smallest changes that JSON has, all in one entry.
+async fn send_json(rig: &Rig, tenant: &str) {
+    let first = r#"{"kind":"patch","page":0,"offset":0,"data":"Bw=="}"#;
+    let mut body = format!(r#"{{"prev_lsn":0,"entries":[{{"lsn":1,"changes":[{first}"#);
+    for page in 1.. {
+        if body.len() + 100 > MAX_LOG_BODY_BYTES {
+            break;
+        }
+        body += &format!(r#",{{"kind":"add","page":{page},"offset":0,"value":1}}"#);
+    }
+    body += "]}]}";
+    let (path, token) = (format!("/v1/tenants/{tenant}/log"), rig.token(Scope::Admin));
+    loop {
+        let answer = rig.ask(SERVER, (&Method::POST, &path, &body), Some(&token)).await;
+        if answer.status() == 200 {
+            return;
+        }
+        let refusal = answer.text().await.unwrap();
+        assert!(refusal.contains("overloaded"), "{refusal}");
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
 /// Creates a tenant, lets `append` write to it, and then saves and reads what it wrote.
 async fn life(rig: &Rig, tenant: &str, append: impl Future) {
     let handle = rig.client.create_tenant(&name(tenant), &CreateTenant::default()).await.unwrap();
@@ -115,6 +139,17 @@ async fn the_largest_appends_of_several_tenants_at_once_keep_the_server_within_i
 }
 
 #[tokio::test]
+async fn the_largest_append_over_http_beside_a_binary_one_keeps_the_server_within_its_budget() {
+    let (rig, entries) = (start().await, most_pages());
+    life(&rig, "binary", async {
+        send(&rig, "binary", entries).await;
+        life(&rig, "json", send_json(&rig, "json")).await;
+    })
+    .await;
+    assert_within_budget(&rig);
+}
+
+#[tokio::test]
 async fn the_largest_appends_of_other_shapes_keep_the_server_within_its_budget() {
     let rig = start().await;
     let patch = |bytes| Change::Patch { offset: 1, data: &[1; 8][..bytes] };
@@ -126,6 +161,7 @@ async fn the_largest_appends_of_other_shapes_keep_the_server_within_its_budget()
         ("zeros", largest(1, |at| (scattered(at), Change::Image { data: &[0; PAGE_BYTES] }))),
     ] {
         life(&rig, tenant, send(&rig, tenant, entries)).await;
+        rig.client.tenant(&name(tenant)).compact().await.unwrap();
         assert_within_budget(&rig);
     }
 }
