@@ -30,6 +30,11 @@ log is 90 MB. To refuse it would break the protocol, and to count it against the
 So one append at a time is counted apart, in a memtable of its own, which is flushed and retired at once. Tenants get the loan in the
 order in which they asked, and keep their places between attempts.
 
+At first such a memtable was flushed like any other, into layers that wait in memory for their uploads. For five million scattered pages those
+take 95 MB more. Beside a full cache, eight bulk writers and three more such appends that were waiting, the server then reached 525 MB. So a
+memtable that is larger than the whole budget uploads its layers as it writes them, and keeps none. A very large append that is
+waiting is also refused as `overloaded` once the process has had to cut its budgets, which frees its entries.
+
 The append above now takes a server of 500 MB to about 300 MB. Three at once take it to 337 MB, and five take one of 2,000 MB to 1,174 MB.
 
 ## The test
@@ -41,5 +46,6 @@ memory of a record, the one loan at a time, the order of turns, and that small a
 ## What it cost
 
 A large append is scanned and hashed twice, and every append changes two more shared counters. Neither was measured. Large appends that
-do not fit wait for one another, each until the one before is flushed, and each makes a flush of its own. If a tenant stops asking while
+do not fit wait for one another, each until the one before is flushed, and each makes a flush of its own. A memtable that is larger than the budget
+leaves no copy in the cache, so its pages are first read from the store, and in an outage it keeps the loan. If a tenant stops asking while
 it is first in line, the loan lies unused for 5 s. No format or frame has changed.

@@ -296,7 +296,7 @@ fn flush_bytes(attachment: &Attachment) -> u64 {
 }
 
 /// Carries out `decision`, asks again for as long as that is to hold the append, and returns how long
-/// it has waited. An append is refused only if it is still held after `wait`.
+/// it has waited.
 async fn throttle(
     attachment: &Arc<Attachment>,
     mut decision: Decision,
@@ -306,7 +306,7 @@ async fn throttle(
     let began = Instant::now();
     count_throttled(&attachment.context, decision);
     while let Decision::Hold(cause) = decision {
-        hold(attachment, cause, began, wait).await?;
+        hold(attachment, cause, append_bytes, began, wait).await?;
         decision = decide(&WritePressure::on(attachment), append_bytes);
     }
     if let Decision::Delay(delay, _) = decision
@@ -338,7 +338,7 @@ async fn wait_for_admission(
         if !std::mem::replace(&mut is_counted, true) {
             count_throttled(&attachment.context, Decision::Hold(cause));
         }
-        hold(attachment, cause, began, wait).await?;
+        hold(attachment, cause, need.log_bytes, began, wait).await?;
     }
 }
 
@@ -348,15 +348,18 @@ fn count_throttled(Context { metrics, .. }: &Context, decision: Decision) {
 }
 
 /// Pauses an append that has been held since `began`, or refuses it if that has lasted for `wait`.
+/// A very large one is also refused once the process runs out of memory, since that frees its entries.
 async fn hold(
     attachment: &Arc<Attachment>,
     cause: ThrottleCause,
+    append_bytes: u64,
     began: Instant,
     wait: Duration,
 ) -> Result<(), Error> {
     attachment.check_live()?;
     flush_if_nothing_else_would(attachment, cause);
-    if began.elapsed() >= wait {
+    let is_very_large = append_bytes > attachment.context.config.log_memory_bytes / 8;
+    if began.elapsed() >= wait || is_very_large && PROCESS_MEMORY.cut_percent() > 0 {
         return Err(Error::overloaded(format!("the tenant is held back because {cause}")));
     }
     let pause = (began.elapsed() / 8).clamp(*HELD_POLL.start(), *HELD_POLL.end());

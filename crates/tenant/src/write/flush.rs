@@ -3,6 +3,9 @@
 //! Each frozen layer goes through these steps by itself, so they overlap and finish in any order.
 //! Only the commit is ordered: it takes the gap-free run of uploaded strata that follows the
 //! durable position, so a slow or failed flush can never be passed over.
+//!
+//! A memtable that is larger than all the memory for log leaves no room for its layers beside it.
+//! Those are uploaded as they are written, and the memtable is kept until the last is in the store.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -156,8 +159,14 @@ async fn flush(
             Box::pin(timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)))
                 .await;
     }
-    let Written { stratum, waiting, copies, .. } = Box::pin(write(&attachment, &layer, end)).await;
-    let further_layers = waiting.len().saturating_sub(1) as u64;
+    let is_huge = layer.is_lent && layer.memory_bytes() > context.config.log_memory_bytes;
+    let Written { stratum, uploaded: streamed, waiting, copies } = if is_huge {
+        Box::pin(write_to_store(&attachment, &layer, end)).await?
+    } else {
+        let _turn = context.flush_turns.acquire().await;
+        Box::pin(write(&attachment, &layer, end, Destination::Pinned)).await
+    };
+    let further_layers = (streamed.len() + waiting.len()).saturating_sub(1) as u64;
     bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
     attachment.view.rcu(|view| view.with_flushed(&stratum));
     layer.charge_to(&context.retained_memory);
@@ -167,18 +176,42 @@ async fn flush(
 
     let upload = |(staged, begun)| Box::pin(upload(&attachment, staged, begun));
     let uploads = stream::iter(waiting.into_boxed_slice()).map(upload);
-    let uploaded = uploads.buffer_unordered(CONCURRENT_UPLOADS).try_collect().await?;
+    let mut uploaded: Vec<_> = uploads.buffer_unordered(CONCURRENT_UPLOADS).try_collect().await?;
+    uploaded.extend(streamed.into_iter().flatten());
     attachment.keep_copies(copies);
     let charges = undurable.into_iter().chain(bookkeeping).collect();
     attachment.log.lock().ready.insert(stratum.start(), Ready { stratum, uploaded, charges });
     commit_ready(&attachment).await
 }
 
-async fn write(attachment: &Attachment, layer: &Memtable, end: Lsn) -> Written {
-    let _turn = attachment.context.flush_turns.acquire().await;
+/// Returns when every layer is in the store. This takes none of the turns for flushes, which must not
+/// wait for the store. The overdraft allows only one such memtable.
+async fn write_to_store(
+    attachment: &Attachment,
+    layer: &Memtable,
+    end: Lsn,
+) -> Result<Written, Error> {
+    attachment.context.overdraft.cover_no_layers();
+    loop {
+        let written = write(attachment, layer, end, Destination::Store).await;
+        match written.uploaded.iter().find_map(|uploaded| uploaded.as_ref().err()) {
+            None => return Ok(written),
+            // Its bytes are gone, so the stratum is written again. A sweep removes the other layers.
+            Some(UploadError::PartsLost(_)) => {}
+            Some(error) => return Err(attachment.abandon(error)),
+        }
+    }
+}
+
+async fn write(
+    attachment: &Attachment,
+    layer: &Memtable,
+    end: Lsn,
+    destination: Destination,
+) -> Written {
     PROCESS_MEMORY.wait_for_room().await;
     let mut sorted = layer.pages().await;
-    let mut output = RunWriter::new(attachment, Destination::Pinned, layer.memory_bytes());
+    let mut output = RunWriter::new(attachment, destination, layer.memory_bytes());
     output.skip_the_disk_if_cached(sorted.sample.iter().copied());
     attachment.traffic.forget_file_reads();
     output.reach(PageNo(0)).await;

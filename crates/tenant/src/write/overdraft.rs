@@ -6,7 +6,7 @@
 //! budget. The cache gives way, as it does for all log. What clients keep does not give way, so a
 //! loan also waits until the process has room for it.
 //!
-//! A loan covers a memtable that holds only that append, and then the layers that are made of it.
+//! A loan covers a memtable that holds only that append, and then any layers that wait in its place.
 //! Tenants get loans in the order in which they first asked. A tenant keeps its place between
 //! attempts, so that a writer which waits briefly and retries is not passed by those which wait long.
 
@@ -79,6 +79,11 @@ impl Overdraft {
         // With its table, a layer of tiny records to scattered pages takes 19 bytes for 14 of log.
         self.layer_bytes.store(log_bytes + log_bytes / 5 * 2, Relaxed);
         Some(Loan(self.layer_bytes.clone()))
+    }
+
+    /// Notes that the append which has the loan will keep no layers in memory.
+    pub fn cover_no_layers(&self) {
+        self.layer_bytes.fetch_min(1, Relaxed);
     }
 
     /// Gives up the place of `tenant`, whose append no longer needs a loan.

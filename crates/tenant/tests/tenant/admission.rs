@@ -6,6 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::join_all;
 use futures::poll;
+use tidewell_remote::testing::Kind;
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo};
 use tokio::time::{advance, sleep};
 
@@ -80,8 +81,8 @@ fn large_appends_that_arrive_together_pass_the_memory_for_log_only_one_at_a_time
             checked.try_check(PageNo(0), checked.tip()).await.unwrap();
         };
         let peak = peak_log_memory(&server, join_all(tenants.iter_mut().map(life))).await;
-        // One memtable and its layers take 6 MB, and are reserved a little more.
-        assert!(peak <= 9 * MB, "{peak} bytes");
+        // One memtable takes 4 MB. Its layers would take 2 MB more if they were kept.
+        assert!(peak <= 5 * MB, "{peak} bytes");
     });
 }
 
@@ -101,29 +102,52 @@ fn a_loan_waits_until_clients_have_left_the_process_room_for_it() {
 }
 
 #[test]
-fn small_appends_go_on_beside_one_that_is_larger_than_the_memory_for_log() {
+fn small_appends_go_on_beside_one_that_does_not_fit_in_the_memory_for_log() {
+    // In the outage, the first keeps its memtable and the second only its layers.
+    for limit_bytes in [MB / 2, 5 * MB] {
+        simulate(async {
+            let server = server_with_log_memory(limit_bytes);
+            let [large, small] = &mut create_many(&server, 2).await[..] else { unreachable!() };
+            let outage = server.bucket.hold(is_layer_write);
+            let mut append = Box::pin(large.append(tiny_patches(RECORDS, RECORDS)));
+            let mut append_small = async || {
+                let entries = small.deltas([0]);
+                small.try_append(entries, Duration::ZERO).await.unwrap();
+                advance(Duration::from_millis(1)).await;
+            };
+            while poll!(&mut append).is_pending() {
+                append_small().await;
+            }
+            drop(append);
+            // Now it is flushed, which waits for the store.
+            for _ in 0..1000 {
+                append_small().await;
+            }
+            assert!(server.host.usage().log_memory_bytes > MB / 2);
+            large.try_check(PageNo(0), large.tip()).await.unwrap();
+            outage.release();
+            large.flush().await;
+            small.check_history().await;
+        });
+    }
+}
+
+#[test]
+fn a_memtable_that_goes_straight_to_the_store_is_written_again_if_the_store_loses_its_parts() {
     simulate(async {
-        let server = server_with_log_memory(MB / 2);
-        let [large, small] = &mut create_many(&server, 2).await[..] else { unreachable!() };
-        let outage = server.bucket.hold(is_layer_write);
-        let mut append = Box::pin(large.append(tiny_patches(RECORDS, RECORDS)));
-        let mut append_small = async || {
-            let entries = small.deltas([0]);
-            small.try_append(entries, Duration::ZERO).await.unwrap();
-            advance(Duration::from_millis(1)).await;
-        };
-        while poll!(&mut append).is_pending() {
-            append_small().await;
-        }
-        drop(append);
-        // Now it is flushed, and then its layers wait for the store.
-        for _ in 0..1000 {
-            append_small().await;
-        }
-        assert!(server.host.usage().log_memory_bytes > MB / 2);
-        outage.release();
-        large.flush().await;
-        small.check_history().await;
+        let mut server = server_with_log_memory(MB);
+        let mut checked = Checked::create(&server, "a").await;
+        let replies = server.bucket.hold_replies(is_layer_write);
+        checked.fill(0..3000).await;
+        replies.caught(1).await;
+        server.bucket.lose_uploads();
+        replies.release();
+        checked.flush().await;
+        let begun = server.bucket.take_log().into_iter().filter(|it| it.kind == Kind::BeginUpload);
+        assert_eq!(begun.count(), 2);
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_at(checked.tip()).await;
     });
 }
 

@@ -10,10 +10,10 @@ use tidewell_access::Scope;
 use tidewell_protocol::http::{CreateTenant, MAX_LOG_BODY_BYTES};
 use tidewell_protocol::wire::{MAX_APPEND_BYTES, Operation};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::memory::{BUDGET_MB, next_append, peak_mb};
-use crate::rig::{Rig, SERVER, name};
+use crate::rig::{PATIENCE, Rig, SERVER, name};
 use crate::wire::{Wire, code};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -88,16 +88,23 @@ async fn send_json(rig: &Rig, tenant: &str) {
         body += &format!(r#",{{"kind":"add","page":{page},"offset":0,"value":1}}"#);
     }
     body += "]}]}";
-    let (path, token) = (format!("/v1/tenants/{tenant}/log"), rig.token(Scope::Admin));
-    loop {
-        let answer = rig.ask(SERVER, (&Method::POST, &path, &body), Some(&token)).await;
-        if answer.status() == 200 {
-            return;
+    let url = format!("{}/v1/tenants/{tenant}/log", rig.cluster.url_of(SERVER));
+    let (body, token) = (Bytes::from(body), rig.token(Scope::Admin));
+    let attempts = async {
+        loop {
+            let request = rig.http.request(Method::POST, &url).bearer_auth(token.expose());
+            // A client that is refused while it still sends may see a broken pipe, and not the answer.
+            if let Ok(answer) = rig.http.send(request.body(body.clone())).await {
+                if matches!(answer.status().as_u16(), 200 | 409) {
+                    return;
+                }
+                let refusal = answer.text().await.unwrap_or("overloaded".into());
+                assert!(refusal.contains("overloaded"), "{refusal}");
+            }
+            sleep(RETRY_PAUSE).await;
         }
-        let refusal = answer.text().await.unwrap();
-        assert!(refusal.contains("overloaded"), "{refusal}");
-        sleep(RETRY_PAUSE).await;
-    }
+    };
+    timeout(3 * PATIENCE, attempts).await.expect("it was never taken");
 }
 
 /// Creates a tenant, lets `append` write to it, and then saves and reads what it wrote.
