@@ -8,7 +8,7 @@ use futures::future::join_all;
 use reqwest::Method;
 use tidewell_access::Scope;
 use tidewell_protocol::http::{CreateTenant, MAX_LOG_BODY_BYTES};
-use tidewell_protocol::wire::{MAX_APPEND_BYTES, Operation};
+use tidewell_protocol::wire::{MAX_APPEND_BYTES, Operation, Request};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::time::{sleep, timeout};
 
@@ -66,15 +66,21 @@ fn most_pages() -> Bytes {
 /// Sends the first append of a tenant until it is taken, or a copy of it has been.
 async fn send(rig: &Rig, tenant: &str, entries: Bytes) {
     let append = Operation::Append { previous: Mark::default(), end_digest: None, entries };
-    let append = rig.request(tenant, append).await;
-    let mut wire = Wire::with(rig, &rig.token(Scope::Admin)).await;
-    loop {
-        match code(&wire.ask(&append).await) {
-            None | Some(ErrorCode::Conflict) => return,
-            Some(ErrorCode::Overloaded) => sleep(RETRY_PAUSE).await,
-            Some(other) => panic!("it was refused as {other:?}"),
-        }
+    let mut append = rig.request(tenant, append).await;
+    if let Request::Tenant { wait_ms, .. } = &mut append {
+        *wait_ms = 20_000;
     }
+    let mut wire = Wire::with(rig, &rig.token(Scope::Admin)).await;
+    let attempts = async {
+        loop {
+            match code(&wire.ask(&append).await) {
+                None | Some(ErrorCode::Conflict) => return,
+                Some(ErrorCode::Overloaded) => sleep(RETRY_PAUSE).await,
+                Some(other) => panic!("it was refused as {other:?}"),
+            }
+        }
+    };
+    timeout(3 * PATIENCE, attempts).await.expect("it was never taken");
 }
 
 /// The same over HTTP, with the smallest changes that JSON has, all in one entry.
