@@ -3,6 +3,8 @@
 //! Between turns a job holds no buffer, only the layers that it has uploaded. Those cover all the
 //! pages below some page, and the next turn opens the inputs at that page. So a turn that fails or is
 //! cut short loses two layers at most.
+//!
+//! Thousands of jobs can wait for a turn, in no budget. So the futures of their steps are boxed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,7 +54,7 @@ pub async fn run(attachment: &Attachment, plan: &Plan, requester: Requester) -> 
     // Not the whole view, which would keep memtables in memory for as long as the job runs.
     let view = &View::of_saved(attachment.view.load().index.clone());
     let (Some(first), Some(last)) = (plan.inputs().next(), plan.inputs().last()) else {
-        return commit(attachment, plan, None, false).await;
+        return Box::pin(commit(attachment, plan, None, false)).await;
     };
     let (start, expected_bytes) = match plan {
         Plan::Image { .. } => (last.end(), first.bytes()),
@@ -74,13 +76,13 @@ pub async fn run(attachment: &Attachment, plan: &Plan, requester: Requester) -> 
         has_just_stalled: false,
     };
     let Err(Unreadable { object, error }) = job.write().await else {
-        let written = job.output.finish(start, last.end()).await;
-        return commit(attachment, plan, Some(written), is_past).await;
+        let written = Box::pin(job.output.finish(start, last.end())).await;
+        return Box::pin(commit(attachment, plan, Some(written), is_past)).await;
     };
     // No commit will say that there may be orphans.
     attachment.wake.sweeper.notify_one();
     let is_refused = error.unreadable().is_none() && requester == Requester::Server;
-    let error = attachment.explain(view, error).await;
+    let error = Box::pin(attachment.explain(view, error)).await;
     if is_refused || error.code == ErrorCode::Corrupt {
         record_damage(attachment, plan, &object);
     }
@@ -130,7 +132,7 @@ impl<'a> Job<'a> {
         let patience = if is_patient { self.patience } else { STALL };
         let turn = &Turn::begin(self.attachment, self.requester, permit);
         let (output, from) = (&mut self.output, self.next_page);
-        let work = async {
+        let work = Box::pin(async {
             let next = match self.plan {
                 Plan::Image { base, deltas } => {
                     image::write_images(turn, output, base.as_ref(), deltas, from).await?
@@ -142,7 +144,7 @@ impl<'a> Job<'a> {
             };
             output.upload_all().await;
             Ok(next)
-        };
+        });
         tokio::select! {
             biased;
             outcome = work => Some(outcome),
@@ -228,4 +230,20 @@ fn is_under_an_image(view: &View, plan: &Plan) -> bool {
 fn covered_layers(plan: &Plan, images: &Stratum) -> Vec<Arc<Layer>> {
     let is_covered = |tile: &&Tile| images.layer_for(tile.first_page) != &tile.layer;
     plan.inputs().flat_map(Stratum::tiles).filter(is_covered).map(|it| it.layer.clone()).collect()
+}
+
+#[cfg(all(test, not(feature = "loom")))]
+mod tests {
+    use super::*;
+
+    fn future_bytes<'a, F>(_: fn(&'a Attachment, &'a Plan, Requester) -> F) -> usize {
+        size_of::<F>()
+    }
+
+    /// Their memory would otherwise get the budgets cut, so that still fewer of them run.
+    #[test]
+    fn the_jobs_of_4000_tenants_take_little_memory_while_they_wait() {
+        let bytes = 4000 * future_bytes(run);
+        assert!(bytes < 8 << 20, "{bytes}");
+    }
 }

@@ -169,7 +169,7 @@ fn run_with_merges(
     most_bytes: u64,
 ) -> BoxFuture<'_, Result<(), Error>> {
     Box::pin(async move {
-        let job = job::run(attachment, &plan, Requester::Server);
+        let job = Box::pin(job::run(attachment, &plan, Requester::Server));
         let Some(last) = plan.inputs().last() else { return job.await };
         let is_job_long = plan.is_long(attachment.layer_bytes());
         merge_beside(attachment, Beside { floor: last.end(), most_bytes, is_job_long }, job).await
