@@ -2,8 +2,8 @@
 
 The goal is that no single valid request delays another tenant's requests by more than 50 ms. The stalls of seconds
 went first. [A profile](#what-a-profile-found) then found the causes of the delays of 50 to 150 ms that were left.
-The search now [passes](#results) by its own rule, which takes the best of three runs. **About one run in a hundred still
-exceeds the limit.** [The last section](#what-is-left) names those shapes, and says what the search does not cover.
+The search [passed](#results) by its earlier rule, which took the best of three runs. It now judges every run, and **about one run in a
+hundred still exceeds the limit.** [The last section](#what-is-left) names those shapes, and says what the search does not cover.
 
 ## The problem
 
@@ -140,8 +140,8 @@ what the pause costs there. Our first guess was that the uploads alone were the 
 
 These are release builds on virtual machines with 8 AMD EPYC cores, two of them the server's. The emulator shares the
 machine and its disk with the server. Touching fresh memory there costs 0.5 ms for a megabyte, and up to 3.5 ms if the host
-has taken it back. The bystander alone saw 2 to 7 ms. Each search ran for 480 s after its known shapes. A shape counts with
-the best of up to three runs, so the search passes if the last column is within 50 ms.
+has taken it back. The bystander alone saw 2 to 7 ms. Each search ran for 480 s after its known shapes. A shape then counted with
+the best of up to three runs, which is the last column. By the present rule, only the searches with no run over 50 ms pass.
 
 | Commit | Seed | Shapes | Runs | Runs over 50 ms | Longest run, ms | Slowest shape at its best, ms |
 |---|--:|--:|--:|--:|--:|--:|

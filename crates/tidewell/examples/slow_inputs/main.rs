@@ -2,8 +2,7 @@
 //!
 //! Each trial starts a server on a few cores, and attacks it with one [`Shape`] while a
 //! [bystander] reads and appends. The search tries the shapes that have been slow before, and then
-//! climbs: it mutates one of the slowest so far. A shape that passes the limit is tried again and
-//! counts with its best run, because a delay that the shape causes comes back and noise does not.
+//! climbs: it mutates one of the slowest so far. Every run counts, since the promise is about every request.
 
 mod access;
 mod attack;
@@ -22,7 +21,6 @@ use crate::shape::Shape;
 
 /// No request may delay another tenant's by more than this.
 const LIMIT: Duration = Duration::from_millis(50);
-const MOST_RUNS_OF_A_SHAPE: usize = 3;
 /// The next shape is a mutation of one of this many slowest.
 const PARENTS: usize = 6;
 
@@ -71,15 +69,7 @@ async fn main() -> Result<()> {
 
 async fn measure(args: &Args, shape: Shape) -> Result<Delay> {
     println!("{}", serde_json::to_string(&shape)?);
-    let mut best = run(args, Some(shape)).await?;
-    for _ in 1..MOST_RUNS_OF_A_SHAPE {
-        // No noise explains ten times the limit.
-        if best.elapsed <= LIMIT || best.cpu > 10 * LIMIT {
-            break;
-        }
-        best = std::cmp::min_by_key(best, run(args, Some(shape)).await?, |delay| delay.elapsed);
-    }
-    Ok(best)
+    run(args, Some(shape)).await
 }
 
 /// Makes one trial, prints its outcome, and returns its worst delay.
