@@ -140,6 +140,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A packed page showed a state from the middle of an entry](bug-packed-page-showed-the-middle-of-an-entry.md)
 - [Cold reads of long chains took a server past its memory budget](bug-cold-reads-passed-the-memory-budget.md)
 - [A read that computed for long was refused because "storage did not answer"](bug-computing-was-blamed-on-storage.md)
+- [After a burst of log, a small server stayed collapsed](bug-a-small-server-stayed-collapsed.md) (partly open)
 
 ### The local disk
 
