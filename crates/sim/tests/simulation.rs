@@ -73,6 +73,15 @@ fn an_overloaded_server_recovers_while_its_load_continues() {
     assert_eq!(simulate("seed 199"), simulate("seed 199"));
 }
 
+/// A known issue, in about one of 40 runs with this disturbance.
+#[test]
+#[should_panic(expected = "Metastability")]
+fn reads_recover_in_time_after_a_spell_of_a_slow_disk() {
+    for seed in [29_799, 53_399, 5399, 73_399] {
+        simulate(&format!("seed {seed}"));
+    }
+}
+
 /// The fingerprint covers the time and size of every write to a socket, every object stored, every
 /// file named, every page answered, and every count.
 #[test]
