@@ -71,7 +71,9 @@ impl Overdraft {
             Some((_, asked_at)) => *asked_at = now,
             None => queue.push_back((tenant.clone(), now)),
         }
-        let has_room = self.room_bytes.lock().is_none_or(|room_bytes| memory_bytes <= room_bytes);
+        // Its entries are among what the process keeps already.
+        let more_bytes = memory_bytes.saturating_sub(log_bytes);
+        let has_room = self.room_bytes.lock().is_none_or(|room_bytes| more_bytes <= room_bytes);
         if !has_room || queue[0].0 != *tenant || self.layer_bytes.load(Relaxed) != 0 {
             return None;
         }

@@ -102,6 +102,17 @@ fn a_loan_waits_until_clients_have_left_the_process_room_for_it() {
 }
 
 #[test]
+fn a_loan_needs_no_room_for_the_entries_that_have_arrived_already() {
+    simulate(async {
+        let server = server_with_log_memory(MB);
+        let mut checked = Checked::create(&server, "a").await;
+        // That leaves room for 4.7 MB. The memtable takes 4 MB, and the entries 1.4 MB.
+        server.host.fit_process(459_600_000, 437_000_000);
+        checked.try_append(tiny_patches(RECORDS, RECORDS), SECOND).await.unwrap();
+    });
+}
+
+#[test]
 fn small_appends_go_on_beside_one_that_does_not_fit_in_the_memory_for_log() {
     // In the outage, the first keeps its memtable and the second only its layers.
     for limit_bytes in [MB / 2, 5 * MB] {
