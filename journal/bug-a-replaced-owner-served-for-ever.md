@@ -39,8 +39,8 @@ restarts, also from a build before leases, an outage of the store and the loss o
 It found one answer outside the lease. A server whose attach had found the index damaged went on answering `corrupt`, which is final, for up to
 30 s after the index had been repaired and another server had the tenant. That refusal now needs a read of the index, sent at most 2 s before, that
 shows no later generation (`an_attach_that_found_damage…` in `tenant/tests/tenant/leases.rs`). It costs a GET every 2 s while such a tenant is asked for, and
-the refusal is `unavailable` while the store is out. The review also found that [an index which is set back](serving-lease.md#what-it-assumes) can give a
-replaced owner a lease, which remains so. And `an_idle_writer_resends…` had come to be helped by the detach, so its old owner is now untold again.
+the refusal is `unavailable` while the store is out. The review also found that [an index which is set back](bug-set-back-index-gave-a-lease.md) could give a
+replaced owner a lease. And `an_idle_writer_resends…` had come to be helped by the detach, so its old owner is now untold again.
 
 The history check counted a move only if it was answered within a second, and a move now waits for the detach and for the lease. On an overloaded
 machine, the cluster with leases ran for 483 s and had counted only one planned move, which is its quota. The check still begins its next move after a second, and now counts one

@@ -20,9 +20,8 @@ No attachment exists then, so nothing is swept, and putting the newest version b
 A floor is a fact about the past, so late reports and old records are harmless. `tenant accept-rollback` attaches the old index in a generation above
 the floor, which makes every earlier floor obsolete wherever it is kept.
 
-The bucket alone cannot show a rollback: an old index beside newer layers is also what a crash before a commit leaves. So the proof must be elsewhere, and a
-commit cannot wait until it is there, because durability goes on while the controllers are down. A rollback therefore still goes unnoticed if the owner is killed
-before it has reported any of the undone commits, which takes about 0.2 s while a controller leads, or if the owner and the records are both lost.
+A commit cannot wait for its report, because durability goes on while the controllers are down. So those floors can all be lost, and
+[floor markers](bug-rollback-unnoticed-without-floors.md) keep the proof in the bucket too.
 
 ## The test
 
@@ -41,6 +40,13 @@ An independent review found that a leader without records dropped the floors tha
 report. It now keeps them (`a_floor_that_is_reported_before_its_name_is_found…`). With every floor lost, [the names of the layers](bug-lost-index-denied-its-tenant.md) now show a
 rollback past an attachment that wrote any.
 
-Two cases are still open, and are expected to fail in `promises/rollback.rs`: `a_rollback_within_one_generation…` and `a_rollback_of_commits_that_were_never_reported…`.
-In both, the bucket and every surviving process are exactly as they would be after a crash between an upload and its commit, where the attach must succeed.
-A second copy of the floor in the bucket would be restored along with the index, and one on the server's disk may be wiped.
+## What remains
+
+A restore that puts an old index back *and deletes every newer key* cannot be noticed once the floors outside the bucket are lost. Take two histories.
+In the first, a backup is made, the owner commits and reports more log, every process loses its state, and the bucket is made equal to the backup. In the second,
+every process loses its state just after the backup, and nobody touches the bucket. The bucket, the disks and the records are then the same in both. The right answer is `corrupt` in
+the first, and service with no operator in the second. Records that are intact but never heard of the commits change nothing in that argument, and a commit
+may not wait for them. `a_rollback_of_the_whole_bucket…` in `promises/rollback.rs` is expected to fail for ever.
+
+The same goes for a replaced owner that is cut off from the leader. With the bucket as it was before the takeover, that owner sees exactly what it would see if it had
+never been replaced and no controller led, in which case it has to serve. `a_whole_bucket_that_is_set_back…` in `tenant/tests/tenant/leases.rs` shows that.

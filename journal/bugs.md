@@ -12,6 +12,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [A replaced owner went on answering for ever](bug-a-replaced-owner-served-for-ever.md)
 - [An unreadable index confirmed an owner](bug-an-unreadable-index-confirmed-an-owner.md)
+- [An index that was set back gave a replaced owner a lease](bug-set-back-index-gave-a-lease.md)
 - [One index that the store did not answer for kept all of a server's routes unconfirmed](bug-one-index-kept-all-routes-unconfirmed.md)
 
 ### Clients
@@ -84,6 +85,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A server with the wrong bucket was admitted](bug-wrong-bucket-admitted.md)
 - [Two clusters on one prefix adopted each other's tenants](bug-two-clusters-on-one-prefix.md)
 - [An index that had been rolled back was adopted](bug-rolled-back-index-adopted.md)
+- [A rollback went unnoticed when no floor had survived](bug-rollback-unnoticed-without-floors.md)
 - [A tenant was created over the layers of one whose index was lost](bug-created-over-a-lost-index.md)
 - [A tenant whose index and records were lost was said not to exist](bug-lost-index-denied-its-tenant.md)
 - [A later format was called corrupt](bug-later-format-called-corrupt.md)

@@ -43,7 +43,7 @@ These follow from the constants. The benchmarks have not been run again.
 | A failover, a restart with tenants, a name that is used again, a forced deletion | 2.1 s more. `restart.toml` allows 3 s for all of a restart, and is expected to miss that now. Its limit has not been changed. |
 | A controller on etcd that starts when none leads, or whose etcd was wiped | It leads `--lease-seconds` later. |
 | The store is out | Cached reads go on. If the leader changes or is lost meanwhile, all reads stop within 2 s, until the store returns. |
-| No controller leads | Each tenant in use reads its root every 1.3 s, which is 3,000 GETs a second if 4,000 tenants are busy. The first request to an idle tenant waits for one. |
+| No controller leads | Each tenant in use reads its root and lists its floor markers every 1.3 s, which is 3,000 of each a second if 4,000 tenants are busy. The first request to an idle tenant waits for one. |
 | Always | Each server asks the leader for its list 2.5 times a second. A list that has not changed is not sent again. |
 
 ## What it assumes
@@ -52,9 +52,9 @@ Clocks run at the same rate within 5%. A machine that is suspended with its cloc
 A lone controller is stopped before another replaces it. A restored etcd has a lower revision than the one that was lost, or
 holds the key of a leader, whose lease then has to run out. Nobody deletes that key or revokes its lease by hand.
 
-No index is set back to a version that names a replaced owner which has yet to learn of its replacement. That owner then sees exactly
+No restore both sets an index back and deletes the [floor markers](bug-set-back-index-gave-a-lease.md) of its later owners. A replaced owner then sees exactly
 what it would see if it had never been replaced and no controller led, in which case it has to serve. So no rule on its side can tell the
-two apart. `an_index_that_is_set_back…` in `tenant/tests/tenant/leases.rs` shows the case, and is expected to fail.
+two apart. `a_whole_bucket_that_is_set_back…` in `tenant/tests/tenant/leases.rs` shows the case, and is expected to fail.
 
 Durability depends on none of this, and the rules on generations remain for servers and for clients.
 

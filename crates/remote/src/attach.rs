@@ -3,6 +3,10 @@
 //! Nothing but the root is read between the GET and the PUT, so the race with an owner that is
 //! still committing lasts one round trip however large the tenant is. The chunks are read
 //! afterwards, when the old owner can no longer drop any of them.
+//!
+//! The floor markers are listed beside the first GET, so that an index which has gone back is left as
+//! it is. They are listed again after the PUT, whose condition also holds for a root that was
+//! replaced and put back while the PUT was on its way.
 
 use tidewell_layer::Namespace;
 use tidewell_types::{Floor, Generation, Incarnation, Malformed, TenantName, TenantSettings};
@@ -11,6 +15,7 @@ use crate::clock::Tenure;
 use crate::commit::Committer;
 use crate::index::{Decoded, Head, Root, Timeline, encode_root};
 use crate::keys;
+use crate::markers::{Markers, mark};
 use crate::store::{Store, Tries, Version};
 use crate::stored::{Corruption, Found, IndexError, IndexKey};
 use crate::tombstone::newest_object;
@@ -81,10 +86,10 @@ pub async fn attach(
     expect: Expect,
 ) -> Result<Committer, AttachError> {
     let key = IndexKey { store, tenant };
-    // This comes before any read, which could be answered with a version from before a later floor.
-    let floor = store.floors().of(tenant, generation);
-    let attach = Attach { key, generation, nonce: store.nonce(), expect, floor };
+    let attach = Attach { key, generation, nonce: store.nonce(), expect };
     let (version, root) = attach.fence().await?;
+    attach.check_inheritance(&root.head).await?;
+    mark(store, tenant, root.head.floor()).await;
     store.floors().raise(tenant, root.head.floor());
     let tenure = Tenure::begin(store, &root.head.timeline);
     loop {
@@ -92,7 +97,7 @@ pub async fn attach(
             Ok(index) => return Ok(Committer::new(store.clone(), index, version, tenure)),
             // A still newer owner may have dropped the chunk, which is no corruption.
             Err(IndexError::Corrupt(corruption)) => {
-                attach.decide(key.read().await)?;
+                attach.decide(key.read().await, None, &Markers::default())?;
                 return Err(corruption.into());
             }
             Err(_) => store.pause(u32::MAX).await,
@@ -105,8 +110,6 @@ struct Attach<'a> {
     generation: Generation,
     nonce: u128,
     expect: Expect,
-    /// `None` if a rollback has been accepted.
-    floor: Option<Floor>,
 }
 
 enum Step {
@@ -118,9 +121,20 @@ enum Step {
 
 impl Attach<'_> {
     async fn fence(&self) -> Result<(Version, Root), AttachError> {
-        let mut refused = None;
+        let (mut refused, IndexKey { store, tenant }) = (None, self.key);
+        let (markers, mut first) = tokio::join!(biased; Markers::list(store, tenant), async {
+            Some(self.read().await)
+        });
+        // The owner may have committed between the two requests.
+        first.take_if(|(_, found)| match found {
+            Found::Whole(_, Decoded::Live(root)) => markers.unexplained(&root.head).count() > 0,
+            _ => false,
+        });
         loop {
-            let found = self.key.read().await;
+            let (floor, found) = match first.take() {
+                Some(first) => first,
+                None => self.read().await,
+            };
             let condition = found.condition();
             if refused.as_ref() == Some(&condition) {
                 // We lost to nobody, so the store is at fault: do not spin.
@@ -130,18 +144,23 @@ impl Attach<'_> {
                 Found::Whole(_, decoded) => Some(decoded.floor()),
                 _ => None,
             };
-            let root = match self.decide(found)? {
+            let root = match self.decide(found, floor, &markers)? {
                 Step::Won(version, root) => return Ok((version, root)),
                 Step::Propose(root) => root,
             };
             if root.head.namespace.incarnation.0 == self.generation.0
-                && let Err(refusal) = self.check_name_is_free(replaced).await
+                && let Err(refusal) = self.check_name_is_free(replaced, floor).await
             {
                 // The objects may be those of a rival's tenant, which has only just been created.
                 if self.key.read().await.condition() == condition {
                     return Err(refusal);
                 }
                 continue;
+            }
+            // After a removed index or an accepted rollback, these are above the stored generation.
+            let reached = markers.generation().max(floor.unwrap_or_default().generation);
+            if reached >= self.generation {
+                return Err(AttachError::Superseded { stored: reached });
             }
             let body = encode_root(&root.head, root.chunks.iter(), &root.top);
             match self.key.replace(&body, &condition).await {
@@ -151,9 +170,36 @@ impl Attach<'_> {
         }
     }
 
+    /// The root, and the floor that it must have reached unless a rollback has been accepted. The floor
+    /// is taken first, since the read could be answered with a version from before a later one.
+    async fn read(&self) -> (Option<Floor>, Found<Decoded>) {
+        let floor = self.key.store.floors().of(self.key.tenant, self.generation);
+        (floor, self.key.read().await)
+    }
+
+    /// Fails if an earlier owner has marked a commit that `head` lacks. No commit follows `head` then,
+    /// so its sequence number shows the same to every later attach.
+    async fn check_inheritance(&self, head: &Head) -> Result<(), AttachError> {
+        if head.namespace.incarnation.0 == self.generation.0 {
+            return Ok(());
+        }
+        let markers = Markers::list(self.key.store, self.key.tenant).await;
+        match markers.unexplained(head).filter(|it| it.generation < self.generation).max() {
+            Some(floor) => {
+                let key = keys::index(self.key.tenant);
+                Err(AttachError::RolledBack { key, stored: head.floor(), floor })
+            }
+            None => Ok(()),
+        }
+    }
+
     /// Fails if the name has objects that its tombstone, or its lack of an index, does not explain.
     /// They are a tenant's whose index is lost, and a new tenant would overwrite them or sweep them.
-    async fn check_name_is_free(&self, tombstone: Option<Floor>) -> Result<(), AttachError> {
+    async fn check_name_is_free(
+        &self,
+        tombstone: Option<Floor>,
+        floor: Option<Floor>,
+    ) -> Result<(), AttachError> {
         let key = keys::index(self.key.tenant);
         let Some((incarnation, generation)) = newest_object(self.key).await else { return Ok(()) };
         match tombstone {
@@ -162,7 +208,7 @@ impl Attach<'_> {
                 Err(Corruption { key, why }.into())
             }
             Some(stored) if incarnation.0 < stored.generation.0 => Ok(()),
-            Some(stored) if self.floor.is_some() => {
+            Some(stored) if floor.is_some() => {
                 Err(AttachError::RolledBack { key, stored, floor: (generation, 0).into() })
             }
             Some(_) if generation < self.generation => Ok(()),
@@ -170,8 +216,13 @@ impl Attach<'_> {
         }
     }
 
-    fn decide(&self, found: Found<Decoded>) -> Result<Step, AttachError> {
-        let Attach { key, generation, nonce, expect, floor } = *self;
+    fn decide(
+        &self,
+        found: Found<Decoded>,
+        floor: Option<Floor>,
+        markers: &Markers,
+    ) -> Result<Step, AttachError> {
+        let Attach { key, generation, nonce, expect } = *self;
         let create = |settings| {
             let (tenant, incarnation) = (key.tenant.clone(), Incarnation(generation.0));
             let now = Tenure::begin(key.store, &Timeline::default()).now(key.store);
@@ -188,6 +239,12 @@ impl Attach<'_> {
         }
         let (version, decoded) = found.required(|| keys::index(key.tenant))?;
         if let Some(floor) = floor.filter(|&floor| decoded.floor() < floor) {
+            let (key, stored) = (keys::index(key.tenant), decoded.floor());
+            return Err(AttachError::RolledBack { key, stored, floor });
+        }
+        if let (Decoded::Live(root), Some(_)) = (&decoded, floor)
+            && let Some(floor) = markers.unexplained(&root.head).max()
+        {
             let (key, stored) = (keys::index(key.tenant), decoded.floor());
             return Err(AttachError::RolledBack { key, stored, floor });
         }
@@ -210,7 +267,7 @@ impl Attach<'_> {
             _ if stored >= generation => Err(AttachError::Superseded { stored }),
             (Decoded::Tombstone { .. }, Expect::Create { settings, .. }) => create(settings),
             (Decoded::Live(root), _) => {
-                let sequence = root.head.sequence.wrapping_add(1);
+                let sequence = markers.next_sequence(&root.head);
                 let mut head = Head { generation, nonce, sequence, ..root.head };
                 let now = Tenure::begin(key.store, &head.timeline).now(key.store);
                 let (lag_seconds, durable) = (key.store.lag_seconds(), head.durable().lsn);

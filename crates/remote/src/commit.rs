@@ -4,6 +4,8 @@
 //! settles it, because a request that timed out may still land. A refused condition is followed by
 //! a read: our own proposal means committed, and anything else means fenced, for good. A fenced
 //! committer cannot know whether its last proposal was inherited, so it gives up nothing.
+//!
+//! A commit is confirmed only once its floor marker is in the store too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +20,7 @@ use crate::clock::Tenure;
 use crate::index::{Change, Decoded, ImageUses, Index, Plan, Rejection, encode_root, plan};
 use crate::keys;
 use crate::ledger::{Ledger, Names, NewObject};
+use crate::markers;
 use crate::store::{Condition, Lane, Store, Version};
 use crate::stored::{Corruption, IndexKey, Ownership, check_root_is_readable};
 use crate::sweep::Sweeper;
@@ -86,11 +89,12 @@ impl Committed {
 #[derive(Debug)]
 pub struct Dropped {
     pub(crate) layers: Vec<Arc<Layer>>,
-    pub(crate) chunks: Vec<String>,
+    /// The keys of chunks and floor markers, which no reader holds.
+    pub(crate) unpinned: Vec<String>,
 }
 
 impl Dropped {
-    const NOTHING: Dropped = Dropped { layers: Vec::new(), chunks: Vec::new() };
+    const NOTHING: Dropped = Dropped { layers: Vec::new(), unpinned: Vec::new() };
 
     /// The layers among them.
     pub fn layers(&self) -> &[Arc<Layer>] {
@@ -99,7 +103,7 @@ impl Dropped {
 
     /// Whether there is nothing to delete.
     pub fn is_empty(&self) -> bool {
-        self.layers.is_empty() && self.chunks.is_empty()
+        self.layers.is_empty() && self.unpinned.is_empty()
     }
 }
 
@@ -215,6 +219,9 @@ impl Committer {
         let started = Instant::now();
         let outcome = proposal.send(key, &self.version).await;
         self.streak.note_commit(started.elapsed());
+        if outcome.is_ok() {
+            markers::mark(key.store, key.tenant, proposal.plan.index.head().floor()).await;
+        }
 
         let Some(proposal) = self.open.take() else { return Ok(()) };
         self.version = outcome.inspect_err(|error| self.ended = Some(error.clone()))?;
@@ -227,7 +234,8 @@ impl Committer {
         // A layer of another namespace is only borrowed, and is not ours to delete.
         let ours = |layer: &Arc<Layer>| layer.object.namespace == *self.index.namespace();
         self.unreported.layers.extend(plan.dropped_layers.into_iter().filter(ours));
-        self.unreported.chunks.extend(plan.dropped_chunks);
+        self.unreported.unpinned.extend(plan.dropped_chunks);
+        self.unreported.unpinned.extend(markers::due_for_deletion(self.index.head()));
         Ok(())
     }
 

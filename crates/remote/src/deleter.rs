@@ -91,7 +91,7 @@ impl Deleter {
             }
             unfinished.push_back(deletion.clone());
         }
-        dropped.chunks.into_iter().for_each(|key| self.release(key, &done));
+        dropped.unpinned.into_iter().for_each(|key| self.release(key, &done));
         self.0.has_released.notify_one();
         let on_released = Box::new(on_released);
         self.0.arrived.lock().push(Pinned { layers: dropped.layers, on_released, done });

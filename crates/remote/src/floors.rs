@@ -1,8 +1,9 @@
 //! The floor under each index that this process has written, or has been ordered to attach.
 //!
-//! A bucket cannot show that it has been set back, so the proof is kept outside it: here, and by the
-//! controller, to which the server reports it. A floor rises only with a write that the store has
-//! confirmed. It therefore stays true however late it is told, and losing it only weakens the check.
+//! A bucket that has been set back with its floor markers cannot show that, so the proof is kept outside
+//! it too: here, and by the controller, to which the server reports it. A floor rises only with a write
+//! that the store has confirmed.
+//! It therefore stays true however late it is told, and losing it only weakens the check.
 
 use std::collections::BTreeMap;
 

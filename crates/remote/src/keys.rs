@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_layer::{Namespace, ObjectName};
-use tidewell_types::{Incarnation, TenantName};
+use tidewell_types::{Floor, Incarnation, TenantName};
 
 /// The key of the bucket's label.
 pub const LABEL: &str = "cluster";
@@ -13,6 +13,8 @@ pub const INDEXES: &str = "indexes/";
 pub const OBJECTS: &str = "objects/";
 /// What the key of every heat map starts with.
 pub const HEAT: &str = "heat/";
+/// What the key of every floor marker starts with.
+pub const FLOORS: &str = "floors/";
 /// What the key of every chunk ends with.
 pub const CHUNK_SUFFIX: &str = ".chunk";
 
@@ -51,6 +53,24 @@ pub fn parse_heat(key: &str) -> Option<Incarnation> {
     let (tenant, rest) = key.strip_prefix(HEAT)?.split_once('/')?;
     let namespace = Namespace { tenant: tenant.parse().ok()?, incarnation: rest.parse().ok()? };
     (heat(&namespace) == key).then_some(namespace.incarnation)
+}
+
+/// What the keys of all floor markers of a name start with.
+pub fn floors_of(tenant: &TenantName) -> String {
+    format!("{FLOORS}{tenant}/")
+}
+
+/// The key of a floor marker.
+pub fn floor(tenant: &TenantName, Floor { generation, sequence }: Floor) -> String {
+    format!("{FLOORS}{tenant}/{generation}-{sequence}")
+}
+
+/// The floor in the key of a marker. `None` for any other key.
+pub fn parse_floor(key: &str) -> Option<Floor> {
+    let (tenant, rest) = key.strip_prefix(FLOORS)?.split_once('/')?;
+    let (generation, sequence) = rest.split_once('-')?;
+    let marked = Floor { generation: generation.parse().ok()?, sequence: sequence.parse().ok()? };
+    (floor(&tenant.parse().ok()?, marked) == key).then_some(marked)
 }
 
 /// The name in the key of a layer or a chunk. `None` for a key that Tidewell would not write.

@@ -21,6 +21,7 @@ mod index;
 pub mod keys;
 mod label;
 mod ledger;
+mod markers;
 mod scrub;
 mod store;
 mod stored;

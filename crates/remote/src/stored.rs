@@ -6,6 +6,7 @@ use tidewell_types::{Error, Generation, Malformed, TenantName};
 
 use crate::index::{Chunk, ChunkRef, Decoded, Index, LayerMap, Root, decode_chunk, decode_root};
 use crate::keys;
+use crate::markers::Markers;
 pub(crate) use crate::store::Found;
 use crate::store::{
     Condition, Lane, Operation, Payload, ReadError, Request, Store, Tries, Version,
@@ -113,12 +114,26 @@ impl Ownership {
     }
 }
 
-/// Whether the attachment that wrote `index` still owns the tenant, by one GET of the root.
+/// Whether the attachment that wrote `index` still owns the tenant, by a GET of the root and a
+/// listing of the floor markers. Those show a successor even if an old root has been put back.
 pub async fn check_owner(store: &Store, index: &Index) -> Result<Ownership, ReadError> {
     let tenant = &index.namespace().tenant;
-    let found = IndexKey { store, tenant }.try_read(Tries::Few).await?;
-    Ok(match found.required(|| keys::index(tenant)) {
-        Ok((_, stored)) => Ownership::judge(index, &stored),
+    let (found, markers) = tokio::join!(
+        biased;
+        IndexKey { store, tenant }.try_read(Tries::Few),
+        Markers::try_list(store, tenant, Tries::Few),
+    );
+    let markers = markers.map_err(|why| ReadError::unavailable(&keys::floors_of(tenant), why));
+    Ok(match found?.required(|| keys::index(tenant)) {
+        Ok((_, stored)) => match Ownership::judge(index, &stored) {
+            Ownership::Current => match markers?.generation() {
+                stored if stored > index.generation() => {
+                    Ownership::Fenced { stored, deleted: false }
+                }
+                _ => Ownership::Current,
+            },
+            fenced => fenced,
+        },
         // Only a later attachment can have written that.
         Err(later) if !later.is_damage() => {
             Ownership::Fenced { stored: index.generation(), deleted: false }

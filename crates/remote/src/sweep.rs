@@ -14,6 +14,7 @@ use tokio::task::yield_now;
 
 use crate::keys;
 use crate::ledger::{Ledger, Needs};
+use crate::markers::Markers;
 use crate::store::{Listed, Pins, ReadError, Store, Tries};
 use crate::stored::{Corruption, Ownership, check_owner};
 
@@ -60,7 +61,7 @@ pub enum SweepError {
 impl Sweeper {
     /// Lists the tenant's objects and uploads, and removes those that can never be needed.
     ///
-    /// It costs two listings and a GET even when there is nothing to remove, and one more listing
+    /// It costs four listings and a GET even when there is nothing to remove, and one more listing
     /// if the name may have had an earlier incarnation.
     pub async fn sweep(&self) -> Result<Swept, SweepError> {
         let (store, tenant) = (&self.store, &self.ledger.namespace().tenant);
@@ -76,6 +77,10 @@ impl Sweeper {
             objects.extend(maps.map_err(|failure| ReadError::unavailable(&prefix, failure))?);
         }
 
+        let markers = Markers::try_list(store, tenant, Tries::Many).await;
+        let markers =
+            markers.map_err(|why| ReadError::unavailable(&keys::floors_of(tenant), why))?;
+
         let needs = self.ledger.needs();
         match check_owner(store, &needs.index).await? {
             Ownership::Current => {}
@@ -86,13 +91,15 @@ impl Sweeper {
         }
         let orphans = orphans(&needs, store.pins(), objects).await;
         uploads.retain(|u| keys::parse_object(&u.key).is_some_and(|n| !needs.may_be_added(&n)));
+        let old_markers = markers.keys_before(needs.index.head());
         drop(needs);
 
         let mut aborted = 0;
         for upload in &uploads {
             aborted += u64::from(store.abort_upload(tenant, upload).await);
         }
-        let keys: Vec<_> = orphans.iter().map(|orphan| orphan.key.clone()).collect();
+        let keys = orphans.iter().map(|orphan| orphan.key.clone());
+        let keys: Vec<_> = keys.chain(old_markers).collect();
         let refused = HashSet::from_iter(store.delete(Some(tenant), &keys).await);
         let deleted = orphans.iter().filter(|orphan| !refused.contains(&orphan.key));
         Ok(Swept {

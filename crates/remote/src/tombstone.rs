@@ -13,6 +13,7 @@ use tidewell_types::{Generation, Incarnation, Malformed, TenantName};
 
 use crate::index::{Decoded, encode_tombstone};
 use crate::keys;
+use crate::markers::mark;
 use crate::store::{Condition, Failure, Store, Tries};
 use crate::stored::{Corruption, Found, IndexError, IndexKey};
 
@@ -40,6 +41,7 @@ impl Tombstone {
     fn covers(&self, key: &str) -> bool {
         let of_object = keys::parse_object(key).map(|name| name.namespace.incarnation);
         of_object.or(keys::parse_heat(key)).is_some_and(|its| its.0 < self.generation.0)
+            || keys::parse_floor(key).is_some_and(|its| its.generation < self.generation)
     }
 }
 
@@ -203,7 +205,10 @@ pub async fn fence_creations(store: &Store, tenant: &TenantName, generation: Gen
 
 /// Removes the objects, unfinished uploads and heat maps of every incarnation before the tombstone,
 /// however long that takes. A write that lands later is left to the next purge or sweep of the name.
+///
+/// Their floor markers give way to one for the tombstone, which keeps an old root from reviving them.
 pub async fn purge(store: &Store, tombstone: &Tombstone) {
+    mark(store, &tombstone.tenant, (tombstone.generation, 0).into()).await;
     let (tenant, prefix) = (&tombstone.tenant, keys::objects_of(&tombstone.tenant));
     loop {
         // Uploads go first, so that none can complete after the objects have been listed.
@@ -216,6 +221,7 @@ pub async fn purge(store: &Store, tombstone: &Tombstone) {
         }
         is_whole &= purge_prefix(store, tombstone, &prefix).await;
         is_whole &= purge_prefix(store, tombstone, &keys::heat_of(tenant)).await;
+        is_whole &= purge_prefix(store, tombstone, &keys::floors_of(tenant)).await;
         if is_whole {
             return;
         }

@@ -74,23 +74,26 @@ fn wipe_servers(cluster: &mut Cluster) {
 
 /// Restarts everything on indexes from before the last attaches, and then puts the newest back.
 /// Only a calm cluster is sure to have recorded its floors, so this is not among the other faults.
+///
+/// The floor markers are gone meanwhile, so that the records alone must show the rollback.
 fn roll_indexes_back(cluster: &mut Cluster, earlier: Vec<(String, Bytes)>) {
     trace!("FAULT the indexes are rolled back");
     count("fault: store: the indexes rolled back");
-    let restart_on = |cluster: &mut Cluster, indexes| {
+    let restart_on = |cluster: &mut Cluster, indexes, markers| {
         cluster.plan.nodes().into_iter().for_each(|host| cluster.crash(host, 1000, false));
         cluster.run_for(500);
         store::with(|store| {
             let replaced = store.contents.copy(keys::INDEXES);
             store.contents.restore(indexes);
-            replaced
+            (replaced, store.contents.exchange(keys::FLOORS, markers))
         })
     };
     cluster.run_for(3000);
     store::with(|store| store.is_rolled_back = true);
-    let newest = restart_on(cluster, earlier.clone());
+    let (newest, markers) = restart_on(cluster, earlier.clone(), Vec::new());
     cluster.run_for(10_000);
-    demand!(restart_on(cluster, newest) == earlier, "Durability", "an old index was attached");
+    let (left, _) = restart_on(cluster, newest, markers);
+    demand!(left == earlier, "Durability", "an old index was attached");
     store::with(|store| store.is_rolled_back = false);
 }
 

@@ -173,10 +173,15 @@ impl Store {
         prefix: &str,
         tries: Tries,
     ) -> Result<Vec<Listed>, Failure> {
+        self.list_as(Request::chore(Operation::List, tenant, prefix, tries)).await
+    }
+
+    /// As [`Store::list`], in any lane. The request's key is the prefix.
+    pub(crate) async fn list_as(&self, request: Request<'_>) -> Result<Vec<Listed>, Failure> {
         let mut all: Vec<Listed> = Vec::new();
         loop {
             let after = all.last().map(|object| object.key.as_str());
-            let (page, more) = self.list_page(tenant, prefix, after, tries).await?;
+            let (page, more) = self.list_page_as(request, after).await?;
             all.extend(page);
             if !more {
                 return Ok(all);
@@ -214,7 +219,15 @@ impl Store {
         after: Option<&str>,
         tries: Tries,
     ) -> Result<(Vec<Listed>, bool), Failure> {
-        let (request, mut token) = (Request::chore(Operation::List, tenant, prefix, tries), None);
+        self.list_page_as(Request::chore(Operation::List, tenant, prefix, tries), after).await
+    }
+
+    async fn list_page_as(
+        &self,
+        request: Request<'_>,
+        after: Option<&str>,
+    ) -> Result<(Vec<Listed>, bool), Failure> {
+        let (prefix, mut token) = (request.key, None);
         loop {
             let list = || async {
                 let (page, next) =

@@ -152,6 +152,16 @@ impl TestBucket {
         self.shared.contents.lock().objects.get(key).map(|(_, body)| body.clone())
     }
 
+    /// An object with its version, for [`TestBucket::restore`].
+    pub fn version(&self, key: &str) -> (Version, Bytes) {
+        self.shared.contents.lock().objects[key].clone()
+    }
+
+    /// Puts an object back under the version that it had, as in S3, where equal bytes have equal ETags.
+    pub fn restore(&self, key: &str, version: (Version, Bytes)) {
+        self.shared.contents.lock().objects.insert(key.into(), version);
+    }
+
     /// Writes an object behind everybody's back.
     pub fn plant(&self, key: &str, body: impl Into<Bytes>) {
         let _ = self.shared.contents.lock().put(key.to_owned(), body.into(), &Condition::None);

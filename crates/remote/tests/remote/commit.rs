@@ -12,14 +12,14 @@ use crate::owner::{Owner, describe, hangs, keys_of, kinds, mark, stratum, tenant
 const FENCED_BY_2: CommitError = CommitError::Fenced { stored: Generation(2), deleted: false };
 
 #[tokio::test(start_paused = true)]
-async fn a_small_tenant_attaches_in_two_requests_and_commits_in_one() {
+async fn a_small_tenant_attaches_in_five_requests_and_commits_in_two() {
     let bucket = TestBucket::new(1);
     Owner::attach(bucket.store(), 1).await.flush(200).await;
     bucket.take_log();
     let mut owner = Owner::attach(bucket.store(), 2).await;
-    assert_eq!(kinds(&bucket), [Kind::Get, Kind::Put]);
+    assert_eq!(kinds(&bucket), [Kind::List, Kind::Get, Kind::Put, Kind::List, Kind::Put]);
     owner.commit(Edit::default()).await.unwrap();
-    assert_eq!(kinds(&bucket), [Kind::Put]);
+    assert_eq!(kinds(&bucket), [Kind::Put, Kind::Put]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -48,7 +48,7 @@ async fn a_commit_whose_reply_is_lost_is_recognised_after_the_412_of_its_retry()
         bucket.hold_replies(move |_| first.swap(false, std::sync::atomic::Ordering::SeqCst));
     bucket.take_log();
     owner.commit(edit).await.unwrap();
-    assert_eq!(kinds(&bucket), [Kind::Put, Kind::Put, Kind::Get]);
+    assert_eq!(kinds(&bucket), [Kind::Put, Kind::Put, Kind::Get, Kind::Put]);
     owner.flush(1).await;
     assert_eq!(read_index(&owner.store, &tenant()).await.unwrap().sequence(), 2);
 }
@@ -214,7 +214,7 @@ async fn an_owner_whose_index_has_vanished_does_not_write_it_back() {
     assert!(matches!(owner.commit(Edit::default()).await, Err(CommitError::Corrupt(_))));
     let ownership = check_owner(&owner.store, owner.committer.index()).await.unwrap();
     assert!(matches!(ownership, Ownership::Corrupt(_)));
-    assert_eq!(bucket.keys(), [""; 0]);
+    assert_eq!(bucket.keys(), ["floors/t/1-0"]);
 }
 
 #[tokio::test(start_paused = true)]

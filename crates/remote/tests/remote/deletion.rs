@@ -123,7 +123,8 @@ async fn a_purge_that_comes_late_removes_the_old_tenant_and_spares_the_new_one()
         Err(DeleteError::Spared { incarnation: Incarnation(10), stored: Generation(10) })
     );
     purge(&old.store, &tombstone).await;
-    assert_eq!(bucket.keys(), ["indexes/t", "objects/t/10/10-0"]);
+    let markers = ["floors/t/10-0", "floors/t/10-1", "floors/t/2-0"];
+    assert_eq!(bucket.keys(), [&markers[..], &["indexes/t", "objects/t/10/10-0"]].concat());
 }
 
 async fn force(store: &Store, meant: u64, generation: u64) -> Result<Tombstone, DeleteError> {
@@ -216,7 +217,7 @@ async fn a_tenant_whose_index_is_unreadable_or_gone_can_be_deleted_above_its_obj
         let too_low = force(&store, 5, 4).await;
         assert_eq!(too_low, Err(DeleteError::Superseded { stored: Generation(5) }));
         purge(&store, &force(&store, 5, 6).await.unwrap()).await;
-        assert_eq!(bucket.keys(), ["indexes/t"]);
+        assert_eq!(bucket.keys(), ["floors/t/1800000000000-0", "indexes/t"]);
     }
 }
 
@@ -253,14 +254,17 @@ async fn a_purge_that_names_no_tombstone_removes_only_what_the_index_shows_to_be
 
     let index = bucket.object("indexes/t").unwrap();
     bucket.plant("indexes/t", "garbage");
+    let before = bucket.keys();
     purge_dead(&store, &name).await;
-    assert_eq!(bucket.keys(), ["indexes/t", "objects/t/1/1-0", "objects/t/3/3-0"]);
+    assert!(before.contains(&"objects/t/1/1-0".into()));
+    assert_eq!(bucket.keys(), before);
 
     bucket.plant("indexes/t", index);
     purge_dead(&store, &name).await;
-    assert_eq!(bucket.keys(), ["indexes/t", "objects/t/3/3-0"]);
+    let markers = ["floors/t/3-0", "floors/t/3-1", "floors/t/4-2"];
+    assert_eq!(bucket.keys(), [&markers[..], &["indexes/t", "objects/t/3/3-0"]].concat());
 
     delete_tenant(&store, &name, Incarnation(3), Generation(5)).await.unwrap();
     purge_dead(&store, &name).await;
-    assert_eq!(bucket.keys(), ["indexes/t"]);
+    assert_eq!(bucket.keys(), ["floors/t/5-0", "indexes/t"]);
 }

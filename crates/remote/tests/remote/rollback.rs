@@ -1,12 +1,22 @@
 //! An attach takes no index that has gone back, and creates no tenant over another's objects.
 
-use tidewell_remote::testing::{Kind, TestBucket};
-use tidewell_remote::{AttachError, delete_tenant, fence_creations};
+use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
+use tidewell_remote::{AttachError, Edit, delete_tenant, fence_creations, purge, read_index};
 use tidewell_types::{Generation, Incarnation};
 
-use crate::owner::{Owner, tenant};
+use crate::owner::{Owner, start_deleter, tenant};
 
 const INDEX: &str = "indexes/t";
+
+fn markers(bucket: &TestBucket) -> Vec<String> {
+    bucket.keys().into_iter().filter(|key| key.starts_with("floors/")).collect()
+}
+
+#[track_caller]
+fn assert_rolled_back(attached: Result<Owner, AttachError>) {
+    let refusal = attached.err();
+    assert!(matches!(refusal, Some(AttachError::RolledBack { .. })), "{refusal:?}");
+}
 
 #[tokio::test(start_paused = true)]
 async fn a_process_attaches_no_earlier_version_of_an_index_than_it_has_written() {
@@ -15,6 +25,7 @@ async fn a_process_attaches_no_earlier_version_of_an_index_than_it_has_written()
     let earlier = bucket.object(INDEX).unwrap();
     owner.flush(1).await;
     bucket.plant(INDEX, earlier.clone());
+    markers(&bucket).iter().for_each(|key| bucket.lose(key));
     let refusal = Owner::try_attach(owner.store.clone(), 2).await.err();
     assert!(matches!(refusal, Some(AttachError::RolledBack { .. })), "{refusal:?}");
     assert_eq!(bucket.object(INDEX), Some(earlier));
@@ -56,4 +67,160 @@ async fn the_objects_of_a_rival_creation_are_not_taken_for_a_lost_tenants() {
         listing.release();
     };
     assert_eq!(tokio::join!(Owner::attach(slow.store(), 2), rival).0.durable(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_bucket_alone_shows_every_rollback_until_one_is_accepted() {
+    let bucket = TestBucket::new(1);
+    let mut versions = Vec::new();
+    for generation in [1, 5] {
+        let mut owner = Owner::attach(bucket.store(), generation).await;
+        for _ in 0..2 {
+            versions.push(bucket.object(INDEX).unwrap());
+            owner.flush(1).await;
+        }
+        versions.push(bucket.object(INDEX).unwrap());
+    }
+    Owner::attach(bucket.store(), 6).await;
+    for version in versions.iter().rev() {
+        bucket.plant(INDEX, version.clone());
+        assert_rolled_back(Owner::try_attach(bucket.store(), 7).await);
+        assert_eq!(bucket.object(INDEX).as_ref(), Some(version));
+    }
+
+    let accept = async |generation| {
+        let store = bucket.store();
+        store.floors().expect(&tenant(), Generation(generation), None);
+        Owner::try_attach(store, generation).await
+    };
+    assert_eq!(accept(2).await.err(), Some(AttachError::Superseded { stored: Generation(6) }));
+    assert_eq!(accept(7).await.unwrap().durable(), 0);
+    Owner::attach(bucket.store(), 8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_crash_is_taken_for_a_rollback() {
+    for (seed, requests) in (0..10).flat_map(|seed| (0..30).map(move |count| (seed, count))) {
+        let bucket = TestBucket::new(seed);
+        Owner::attach(bucket.store(), 1).await.flush(1).await;
+        let doomed = bucket.client();
+        doomed.set_faults(Faults::each(0.2));
+        doomed.crash_after(requests);
+        let work = async {
+            let mut owner = Owner::attach(doomed.store(), 2).await;
+            loop {
+                owner.flush(1).await;
+            }
+        };
+        tokio::select! { biased; () = doomed.crashed() => {}, () = work => {} }
+        Owner::attach(bucket.store(), 3).await;
+        doomed.land_late_writes();
+        Owner::attach(bucket.store(), 4).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_between_the_read_and_the_listing_of_an_attach_is_no_rollback() {
+    let bucket = TestBucket::new(1);
+    let (mut owner, slow) = (Owner::attach(bucket.store(), 1).await, bucket.client());
+    let listing = slow.hold(|request| request.kind == Kind::List);
+    let commit = async {
+        listing.caught(1).await;
+        owner.flush(1).await;
+        listing.release();
+    };
+    assert_eq!(tokio::join!(Owner::attach(slow.store(), 2), commit).0.durable(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_under_way_refuses_a_root_that_is_replaced_and_put_back_meanwhile() {
+    let bucket = TestBucket::new(1);
+    let (mut owner, slow) = (Owner::attach(bucket.store(), 1).await, bucket.client());
+    let (earlier, fence) = (bucket.object(INDEX).unwrap(), slow.hold(Logged::is_index_put));
+    let roll_back = async {
+        fence.caught(1).await;
+        owner.flush(1).await;
+        let newest = bucket.object(INDEX).unwrap();
+        bucket.plant(INDEX, earlier);
+        fence.release();
+        newest
+    };
+    let (attached, newest) = tokio::join!(Owner::try_attach(slow.store(), 2), roll_back);
+    assert_rolled_back(attached);
+    bucket.plant(INDEX, newest);
+    assert_eq!(Owner::attach(bucket.store(), 3).await.durable(), 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_that_landed_on_a_root_that_had_been_put_back_hides_no_rollback() {
+    let bucket = TestBucket::new(1);
+    let (mut owner, slow) = (Owner::attach(bucket.store(), 1).await, bucket.client());
+    let (earlier, fence) = (bucket.version(INDEX), slow.hold(Logged::is_index_put));
+    let roll_back = async {
+        fence.caught(1).await;
+        owner.flush(1).await;
+        bucket.restore(INDEX, earlier);
+        fence.release();
+    };
+    assert_rolled_back(tokio::join!(Owner::try_attach(slow.store(), 2), roll_back).0);
+    assert_eq!(read_index(&owner.store, &tenant()).await.unwrap().generation(), Generation(2));
+    assert_rolled_back(Owner::try_attach(bucket.store(), 3).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_under_way_learns_a_newer_floor() {
+    let bucket = TestBucket::new(1);
+    let (mut owner, slow) = (Owner::attach(bucket.store(), 1).await, bucket.client());
+    let (earlier, fence) = (bucket.object(INDEX).unwrap(), slow.hold(Logged::is_index_put));
+    let store = slow.store();
+    let roll_back = async {
+        fence.caught(1).await;
+        owner.flush(1).await;
+        store.floors().expect(&tenant(), Generation(2), Some((Generation(1), 1).into()));
+        bucket.plant(INDEX, earlier);
+        markers(&bucket).iter().for_each(|key| bucket.lose(key));
+        fence.release();
+    };
+    assert_rolled_back(tokio::join!(Owner::try_attach(store.clone(), 2), roll_back).0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_root_does_not_revive_a_deleted_tenant() {
+    let bucket = TestBucket::new(1);
+    let store = Owner::attach(bucket.store(), 1).await.store;
+    let last = bucket.object(INDEX).unwrap();
+    let tombstone = delete_tenant(&store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
+    purge(&store, &tombstone).await;
+    bucket.plant(INDEX, last);
+    assert_rolled_back(Owner::try_attach(bucket.store(), 3).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_is_created_above_what_is_left_of_a_name_whose_index_was_removed() {
+    for has_markers in [true, false] {
+        let bucket = TestBucket::new(1);
+        let first = Owner::attach(bucket.store(), 5).await.store;
+        bucket.lose(INDEX);
+        markers(&bucket).iter().filter(|_| !has_markers).for_each(|key| bucket.lose(key));
+        let store = if has_markers { bucket.store() } else { first };
+        let refusal = Owner::try_attach(store.clone(), 1).await.err();
+        assert_eq!(refusal, Some(AttachError::Superseded { stored: Generation(5) }));
+        Owner::attach(store.clone(), 6).await;
+        Owner::attach(store, 7).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_markers_go_and_the_newest_stays() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await.flush(1).await;
+    let mut owner = Owner::attach(bucket.store(), 2).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    for sequence in 3..=100 {
+        deleter.enqueue(owner.commit(Edit::default()).await.unwrap(), |_| ()).done().await;
+        let markers = markers(&bucket);
+        assert!(markers.len() <= 34 && markers.contains(&format!("floors/t/2-{sequence}")));
+    }
+    owner.committer.sweeper().sweep().await.unwrap();
+    assert_eq!(markers(&bucket), ["floors/t/2-100"]);
 }

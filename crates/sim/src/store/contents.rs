@@ -83,6 +83,18 @@ impl Contents {
         }
     }
 
+    /// As [`Contents::restore`], but it takes out all that is under `prefix` first, and returns that.
+    pub fn exchange(
+        &mut self,
+        prefix: &str,
+        objects: Vec<(String, Bytes)>,
+    ) -> Vec<(String, Bytes)> {
+        let taken = self.copy(prefix);
+        self.objects.retain(|key, _| !key.starts_with(prefix));
+        self.restore(objects);
+        taken
+    }
+
     pub fn delete(&mut self, by: &Life, doomed: &[String]) {
         for key in doomed {
             trace!("{:?} deletes {key}", by.host);

@@ -16,7 +16,7 @@ use tidewell_remote::{
 };
 use tidewell_types::{Error, Generation, Lsn, Mark, Retention};
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -27,7 +27,7 @@ use crate::state::cancel_flag::CancelFlag;
 use crate::state::damage::Damage;
 use crate::state::lag::Lag;
 use crate::state::layer_report::{self, Leaving};
-use crate::state::lease::{Lease, Sending};
+use crate::state::lease::{Lease, RENEWAL_RETRY, Sending};
 use crate::state::log::Log;
 use crate::state::lsn_waiters::LsnWaiters;
 use crate::state::read_watermark::ReadWatermark;
@@ -246,6 +246,11 @@ impl Attachment {
             Err(CommitError::Fenced { stored, .. }) => return Err(self.fenced(stored)),
             Err(error) => return Err(self.abandon(&error)),
         };
+        // A root that has been put back takes a replaced owner's commit too.
+        while !self.lease.lasts_beyond(Instant::now()) && self.check_owner().await.is_err() {
+            self.check_live()?;
+            sleep(RENEWAL_RETRY).await;
+        }
         let index = committed.index().clone();
         drop(undurable);
         if compact::is_backlog(self) {

@@ -29,7 +29,7 @@ use crate::state::attachment::Attachment;
 const RENEWAL_MARGIN: Duration = Duration::from_millis(700);
 /// A request may wait this long for a read of the index, even if it asked not to wait for log.
 pub const SHORTEST_RENEWAL_WAIT: Duration = Duration::from_secs(1);
-const RENEWAL_RETRY: Duration = Duration::from_millis(100);
+pub const RENEWAL_RETRY: Duration = Duration::from_millis(100);
 
 /// When a request to the store was about to be sent.
 #[derive(Clone, Copy)]
@@ -111,7 +111,7 @@ impl Lease {
         self.changed.notify_waiters();
     }
 
-    fn lasts_beyond(&self, time: Instant) -> bool {
+    pub fn lasts_beyond(&self, time: Instant) -> bool {
         self.nanos(time) < self.ends_nanos.load(SeqCst)
     }
 

@@ -26,16 +26,28 @@ fn an_idle_tenant_makes_no_requests_but_to_save_the_age_of_its_history() {
         written.flush().await;
         server.bucket.take_log();
         sleep(DAY).await;
-        let is_sweep = |it: &Logged| !it.is_write() && it.key.contains("written");
-        let is_save = |it: &Logged| it.is_index_put() && it.key.contains("written");
-        let (saves, requests): (Vec<_>, Vec<_>) =
-            server.bucket.take_log().into_iter().partition(is_save);
-        assert!(requests.len() <= 3 && requests.iter().all(is_sweep), "{requests:?}");
+        let is_sweep = |it: &Logged| {
+            let is_old_marker = it.kind == Kind::Delete && it.key.starts_with("floors/written/");
+            is_old_marker || !it.is_write() && it.key.contains("written")
+        };
+        // A save is followed by its floor marker and, since no leader gives a lease, by a check.
+        let take_saves = || {
+            let (mut log, mut saves) = (server.bucket.take_log(), Vec::new());
+            let is_save = |it: &Logged| it.is_index_put() && it.key.contains("written");
+            while let Some(at) = log.iter().position(is_save) {
+                let save: Vec<_> = log.drain(at..at + 4).map(|it| it.kind).collect();
+                assert_eq!(save, [Kind::Put, Kind::Put, Kind::Get, Kind::List]);
+                saves.push(save);
+            }
+            (saves, log)
+        };
+        let (saves, requests) = take_saves();
+        assert!(requests.len() <= 6 && requests.iter().all(is_sweep), "{requests:?}");
         assert!(saves.len() <= 14, "{saves:?}");
 
         sleep(3 * DAY).await;
-        let requests = server.bucket.take_log();
-        assert!(requests.len() <= 6 && requests.iter().all(is_save), "{requests:?}");
+        let (saves, requests) = take_saves();
+        assert!(saves.len() <= 6 && requests.is_empty(), "{saves:?} {requests:?}");
 
         written.tenant.raise_horizon(written.tip(), SECOND).await.unwrap();
         // Collecting that history is writing, and each of its commits may be followed by a sweep.

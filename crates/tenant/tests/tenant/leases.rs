@@ -225,9 +225,7 @@ fn an_attach_that_found_damage_calls_the_tenant_corrupt_only_while_it_has_no_suc
     });
 }
 
-/// The former owner sees exactly what it would see if it had never been replaced and no controller led.
 #[test]
-#[should_panic(expected = "the replaced owner answers beside its successor")]
 fn an_index_that_is_set_back_gives_a_replaced_owner_no_lease() {
     simulate(async {
         let server = Server::new(Setup::manual());
@@ -237,5 +235,58 @@ fn an_index_that_is_set_back_gives_a_replaced_owner_no_lease() {
         ask(&new.tenant).await.unwrap();
         server.bucket.plant("indexes/a", earlier);
         assert!(ask(&old.tenant).await.is_err(), "the replaced owner answers beside its successor");
+    });
+}
+
+#[test]
+fn a_replaced_owner_reports_no_commit_that_it_makes_on_an_index_that_is_set_back() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let (next, mut old) = (server.neighbour(), Checked::create(&server, "a").await);
+        let (earlier, new) = (server.bucket.version("indexes/a"), old.successor(&next).await);
+        old.touch(0..4).await;
+        ask(&new.tenant).await.unwrap();
+        server.bucket.restore("indexes/a", earlier);
+        assert_eq!(refusal(old.tenant.flush(None, WAIT).await), ErrorCode::Moved);
+    });
+}
+
+/// Given up: the former owner sees exactly what it would if it had never been replaced.
+#[test]
+#[should_panic(expected = "the replaced owner answers beside its successor")]
+fn a_whole_bucket_that_is_set_back_gives_a_replaced_owner_no_lease() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let (next, old) = (server.neighbour(), Checked::create(&server, "a").await);
+        let earlier = server.bucket.version("indexes/a");
+        let new = old.successor(&next).await;
+        ask(&new.tenant).await.unwrap();
+        server.bucket.restore("indexes/a", earlier);
+        server.bucket.lose("floors/a/2-1");
+        assert!(ask(&old.tenant).await.is_err(), "the replaced owner answers beside its successor");
+    });
+}
+
+/// Still open: an owner whose lease lasts does not look for a successor after its commit.
+#[test]
+#[should_panic(expected = "the successor lacks durable log")]
+fn a_rollback_in_the_midst_of_a_commit_and_a_takeover_loses_no_durable_log() {
+    simulate(async {
+        let server = Server::new(Setup::manual());
+        let (next, mut old) = (server.neighbour(), Checked::create(&server, "a").await);
+        let earlier = server.bucket.version("indexes/a");
+        old.touch(0..4).await;
+        let marker = server.bucket.hold(|it| it.key == "floors/a/1-1");
+        let take_over = async {
+            marker.caught(1).await;
+            server.bucket.restore("indexes/a", earlier);
+            let existing = Expect::Existing(Incarnation(1));
+            let new = next.host.attach(name(&old.tenant).clone(), Generation(2), existing).await;
+            marker.release();
+            new
+        };
+        if let (Ok(_), Ok(new)) = tokio::join!(old.tenant.flush(None, WAIT), take_over) {
+            assert_eq!(new.index().durable(), old.end(), "the successor lacks durable log");
+        }
     });
 }

@@ -22,6 +22,13 @@ async fn layers(rig: &Rig) -> Vec<(String, Option<Bytes>)> {
     layers
 }
 
+/// As a restore does that also removes every key which the backup lacks.
+async fn lose_markers(rig: &Rig) {
+    for marker in rig.store().list("floors/").await.unwrap() {
+        rig.store().delete(&marker.key).await.unwrap();
+    }
+}
+
 async fn await_floors(rig: &Rig, node: Node) {
     let are_reported = async || {
         let metrics = rig.cluster.get(node, "/metrics").await.unwrap();
@@ -78,6 +85,7 @@ async fn an_index_that_is_rolled_back_while_everything_is_down_is_refused_until_
 
     rig.cluster.wipe(Node::Server(0)).await.unwrap();
     rig.store().put(INDEX, earlier).await.unwrap();
+    lose_markers(&rig).await;
     rig.restart(Node::Controller).await;
     rig.restart(Node::Server(0)).await;
     assert_refused(shop.tenant.state().await, "has gone back");
@@ -153,6 +161,7 @@ async fn the_layers_of_a_later_generation_show_a_rollback_although_every_floor_i
     rig.restart(Node::Server(0)).await;
     shop.save(20).await;
     let before = layers(&rig).await;
+    lose_markers(&rig).await;
     lose_all_and_restore(&rig, Some(earlier)).await;
     let (client, name) = (rig.new_client(), shop.tenant.name());
     assert_refused(client.tenant(name).state().await, "has gone back");
@@ -223,18 +232,24 @@ async fn an_earlier_tenant_whose_index_was_put_back_and_accepted_outlives_the_re
     first.assert_exact().await;
 }
 
-/// Still open: the bucket then looks as it does after a crash between an upload and its commit.
 #[tokio::test]
-#[should_panic(expected = "it was served")]
 async fn a_rollback_within_one_generation_is_refused_although_every_floor_is_lost() {
-    let (rig, shop, earlier) = scene(1).await;
+    let (rig, mut shop, earlier) = scene(1).await;
+    let before = layers(&rig).await;
     lose_all_and_restore(&rig, Some(earlier)).await;
-    assert_refused(rig.new_client().tenant(shop.tenant.name()).state().await, "has gone back");
+    let (client, name) = (rig.new_client(), shop.tenant.name().clone());
+    assert_refused(client.tenant(&name).state().await, "has gone back");
+    assert_eq!(layers(&rig).await, before);
+
+    // The markers of what was given up raise no second alarm.
+    client.accept_rollback(&name).await.unwrap();
+    shop.tip = durable(&client.tenant(&name).state().await.unwrap());
+    lose_all_and_restore(&rig, Some(index(&rig).await)).await;
+    shop.tenant = rig.new_client().tenant(&name);
+    shop.assert_exact().await;
 }
 
-/// Still open: a commit cannot wait for its report, since durability goes on without a controller.
 #[tokio::test]
-#[should_panic(expected = "it was served")]
 async fn a_rollback_of_commits_that_were_never_reported_is_refused() {
     let (rig, mut shop, _) = scene(1).await;
     let writer = shop.tenant.open_writer(WriterOptions::default()).await.unwrap();
@@ -248,5 +263,15 @@ async fn a_rollback_of_commits_that_were_never_reported_is_refused() {
     rig.store().put(INDEX, earlier).await.unwrap();
     rig.restart(Node::Controller).await;
     rig.restart(Node::Server(0)).await;
+    assert_refused(rig.new_client().tenant(shop.tenant.name()).state().await, "has gone back");
+}
+
+/// Given up: all that is left is exactly what a crash just after the backup would have left.
+#[tokio::test]
+#[should_panic(expected = "it was served")]
+async fn a_rollback_of_the_whole_bucket_is_refused_although_every_floor_is_lost() {
+    let (rig, shop, earlier) = scene(1).await;
+    lose_markers(&rig).await;
+    lose_all_and_restore(&rig, Some(earlier)).await;
     assert_refused(rig.new_client().tenant(shop.tenant.name()).state().await, "has gone back");
 }
