@@ -19,9 +19,7 @@ generation written before it denies the name. Either the tombstone or the creati
 adopted. No tombstone is written for a name that has objects and no index.
 
 A leader whose records were lost or set back does not know that a creation was ordered. So a deletion that finds no
-tenant has a new tombstone written too, once in each term. A lookup could rule a creation out only in the same way, and
-every mistyped name in a read would then change the bucket for ever. That case stays open, and
-`a_creation_that_the_records_lack_cannot_land_once_a_lookup…` is expected to fail.
+tenant has a new tombstone written too, once in each term. For lookups, [the creation is announced in the bucket](bug-forgotten-creation-landed-after-a-lookup.md).
 
 ## The test
 

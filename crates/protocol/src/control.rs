@@ -342,7 +342,7 @@ pub struct Subject {
 /// Every name that has an index or an object in the bucket.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Census {
-    /// Those that are tenants.
+    /// Those that are tenants, or whose creation is announced.
     pub living: Vec<TenantName>,
     /// Those that are tombstones.
     pub deleted: Vec<TenantName>,

@@ -11,7 +11,13 @@ use crate::stored::{Corruption, Found, IndexKey};
 use crate::tombstone::newest_object;
 
 /// Every name that has an index or an object, and whether its index is a tombstone. It reads no index.
+///
+/// A name whose creation is announced counts as living, so that it is looked up before it is denied.
 pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
+    // This comes first, since an announcement is removed once its index is there.
+    let announced = store.list(None, keys::CREATIONS, Tries::Many).await;
+    let announced =
+        announced.inspect_err(|why| tracing::warn!(%why, "cannot list the creations"))?;
     let listed = tokio::try_join!(
         store.list(None, keys::INDEXES, Tries::Many),
         store.list_folders(keys::OBJECTS, Tries::Many),
@@ -24,6 +30,7 @@ pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
         let largest_tombstone = encode_tombstone(&tenant, Generation(u64::MAX)).len() as u64;
         Some((tenant, object.bytes <= largest_tombstone))
     }));
+    names.extend(announced.iter().filter_map(|it| Some((keys::parse_creation(&it.key)?.0, false))));
     for tenant in folders.iter().filter_map(|folder| folder.parse().ok()) {
         // A folder may hold only stray keys.
         if !names.contains_key(&tenant)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_layer::{Namespace, ObjectName};
-use tidewell_types::{Floor, Incarnation, TenantName};
+use tidewell_types::{Floor, Generation, Incarnation, TenantName};
 
 /// The key of the bucket's label.
 pub const LABEL: &str = "cluster";
@@ -15,6 +15,8 @@ pub const OBJECTS: &str = "objects/";
 pub const HEAT: &str = "heat/";
 /// What the key of every floor marker starts with.
 pub const FLOORS: &str = "floors/";
+/// What the key of every announcement of a creation starts with.
+pub const CREATIONS: &str = "creations/";
 /// What the key of every chunk ends with.
 pub const CHUNK_SUFFIX: &str = ".chunk";
 
@@ -71,6 +73,23 @@ pub fn parse_floor(key: &str) -> Option<Floor> {
     let (generation, sequence) = rest.split_once('-')?;
     let marked = Floor { generation: generation.parse().ok()?, sequence: sequence.parse().ok()? };
     (floor(&tenant.parse().ok()?, marked) == key).then_some(marked)
+}
+
+/// What the keys that announce creations of a name start with.
+pub fn creations_of(tenant: &TenantName) -> String {
+    format!("{CREATIONS}{tenant}/")
+}
+
+/// The key that announces a creation.
+pub fn creation(tenant: &TenantName, generation: Generation) -> String {
+    format!("{CREATIONS}{tenant}/{generation}")
+}
+
+/// The creation that a key announces. `None` for any other key.
+pub fn parse_creation(key: &str) -> Option<(TenantName, Generation)> {
+    let (tenant, generation) = key.strip_prefix(CREATIONS)?.split_once('/')?;
+    let (tenant, generation) = (tenant.parse().ok()?, generation.parse().ok()?);
+    (creation(&tenant, generation) == key).then_some((tenant, generation))
 }
 
 /// The name in the key of a layer or a chunk. `None` for a key that Tidewell would not write.

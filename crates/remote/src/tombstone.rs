@@ -271,7 +271,7 @@ pub(crate) async fn newest_object(key: IndexKey<'_>) -> Option<(Incarnation, Gen
 }
 
 /// Repeats a listing until it is whole.
-async fn insist<T, F: Future<Output = Result<T, Failure>>>(
+pub(crate) async fn insist<T, F: Future<Output = Result<T, Failure>>>(
     store: &Store,
     list: impl Fn() -> F,
 ) -> T {

@@ -185,7 +185,9 @@ impl HeartbeatLoop {
         self.server.store.floors().report_again();
         tracing::info!(tenants = tenants.len(), "registered with the controller");
         self.server.host.record_registration(attempt);
-        tenants.into_iter().for_each(|assignment| drop(attach(&self.server, assignment)));
+        // A creation must be announced first, and the leader orders it by a call of its own.
+        let existing = tenants.into_iter().filter(|it| matches!(it.intent, Intent::Existing(_)));
+        existing.for_each(|assignment| drop(attach(&self.server, assignment)));
         let _ = self.server.registered.set(());
         Ok(None)
     }

@@ -8,16 +8,16 @@ use axum::body::Body;
 use axum::extract::State;
 use parking_lot::MutexGuard;
 use tidewell_protocol::control::{
-    Attach, Census, Delete, Detach, Ended, ForceDelete, Inspect, Outcome, PublishHeat, Subject,
-    WARM_LIMIT, Warm,
+    Attach, Census, Delete, Detach, Ended, ForceDelete, Inspect, Intent, Outcome, PublishHeat,
+    Subject, WARM_LIMIT, Warm,
 };
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_remote::{
-    DeleteError, Identity, Tombstone, delete_tenant, delete_unreadable, fence_creations, identify,
-    identify_with_objects, purge_dead,
+    DeleteError, Identity, Tombstone, announce_creation, delete_tenant, delete_unreadable,
+    fence_announced_creations, forget_creation, identify, identify_with_objects, purge_dead,
 };
 use tidewell_tenant::{AttachFailure, Loss};
-use tidewell_types::{Error, ErrorCode, Generation};
+use tidewell_types::{Error, ErrorCode, Generation, TenantName};
 use tokio::time::Instant;
 
 use crate::heartbeat;
@@ -46,18 +46,42 @@ async fn admit(
     Ok(latest)
 }
 
+/// The leader must still lead after a creation has been announced, so that every later leader finds
+/// the announcement.
 pub async fn attach(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
     let request: Attach = parse_body(body, SMALL_BODY_BYTES).await?;
+    let (name, generation) = (request.tenant.clone(), request.generation);
+    let is_creation = matches!(request.intent, Intent::Create { .. });
+    if is_creation {
+        drop(admit(&server, request.boot, request.attempt).await?);
+        if announce_creation(&server.store, &name, generation).await {
+            server.leader_check.goes_on().await;
+        }
+    }
     let attached = {
         let _attempt = admit(&server, request.boot, request.attempt).await?;
         heartbeat::attach(&server, request)
     };
-    Ok(Json(match attached.await {
+    let attached = attached.await;
+    // After any other outcome the PUT may still be on its way.
+    if is_creation && attached.is_ok() {
+        forget_announcement(&server, name, generation);
+    }
+    Ok(Json(match attached {
         Ok(tenant) => Outcome::Attached { incarnation: tenant.namespace().incarnation },
         Err(AttachFailure::Superseded(stored)) => Outcome::Superseded { stored },
         Err(AttachFailure::Deleted(stored)) => Outcome::Deleted { stored },
         Err(AttachFailure::Failed(error)) => return Err(error.into()),
     }))
+}
+
+/// Nobody waits for this. An announcement that stays only has a later leader look its name up.
+fn forget_announcement(server: &Server, tenant: TenantName, generation: Generation) {
+    let store = server.store.clone();
+    server
+        .threads
+        .background
+        .spawn(async move { forget_creation(&store, &tenant, generation).await });
 }
 
 /// It answers before the files are dropped, since the next owner's clients wait for this answer.
@@ -154,8 +178,8 @@ pub async fn purge(State(server): Shared, body: Body) -> Result<Json<()>, Refusa
 pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
     let Inspect { tenant, fence, is_accepted } = parse_body(body, SMALL_BODY_BYTES).await?;
     server.wait_until_registered(START_LIMIT).await?;
-    if let Some(generation) = fence {
-        fence_creations(&server.store, &tenant, generation).await;
+    for generation in fence_announced_creations(&server.store, &tenant, fence).await {
+        forget_announcement(&server, tenant.clone(), generation);
     }
     let identity = match is_accepted {
         true => identify(&server.store, &tenant).await,

@@ -146,3 +146,45 @@ async fn a_creation_that_lost_records_forgot_cannot_land_once_a_deletion_has_fou
     rig.restart(Node::Controller).await;
     assert_eq!(refusal(rig.new_client().tenant(&name).route().await), ErrorCode::NoSuchTenant);
 }
+
+#[tokio::test]
+async fn a_creation_that_the_records_lack_cannot_land_once_a_lookup_has_found_no_tenant() {
+    for (held, has_tombstone) in [("indexes/", false), ("indexes/", true), ("creations/", false)] {
+        let (rig, name): (_, TenantName) = (Rig::start(1).await, "shop".parse().unwrap());
+        if has_tombstone {
+            rig.create("shop", 0).await;
+            rig.client.delete_tenant(&name).await.unwrap();
+        }
+        let (store, create) = (rig.store(), CreateTenant::default());
+        let late = store.hold(Hold::before(Method::Put, held).first(1)).await.unwrap();
+        tokio::select! {
+            _ = rig.client.create_tenant(&name, &create) => panic!("it was answered without an index"),
+            held = store.wait_until_held(late, 1) => drop(held.unwrap()),
+        }
+        rig.cluster.kill(Node::Server(0)).await;
+        rig.wipe(Node::Controller).await;
+        rig.restart(Node::Server(0)).await;
+        let look_up = async || rig.new_client().tenant(&name).route().await.map(drop);
+        // It finds a tenant only if the machine was so slow that the PUT was sent again before the kill.
+        let first = look_up().await.map_err(|why| why.code);
+        assert!(matches!(first, Ok(()) | Err(ErrorCode::NoSuchTenant)), "{first:?}");
+
+        store.release(late).await.unwrap();
+        rig.restart(Node::Controller).await;
+        let second = look_up().await.map_err(|why| why.code);
+        assert_eq!(second, first, "a name that was denied became a tenant");
+        rig.client.create_tenant(&name, &create).await.unwrap();
+        assert_eq!(rig.client.tenant(&name).state().await.unwrap().durable_lsn.0, 0);
+    }
+}
+
+#[tokio::test]
+async fn neither_a_creation_nor_a_lookup_of_a_mistyped_name_leaves_an_announcement() {
+    let rig = Rig::start(1).await;
+    rig.create("shop", 0).await;
+    let typo = rig.client.tenant(&"shpo".parse().unwrap());
+    assert_eq!(refusal(typo.route().await), ErrorCode::NoSuchTenant);
+    assert_eq!(rig.store().list("indexes/").await.unwrap().len(), 1);
+    let is_tidy = async || rig.store().list("creations/").await.unwrap().is_empty();
+    eventually("the announcement was removed", is_tidy).await;
+}

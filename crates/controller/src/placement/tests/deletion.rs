@@ -149,17 +149,6 @@ fn a_creation_that_the_records_lack_cannot_land_once_a_deletion_has_found_no_ten
     }
 }
 
-/// Only a write to the bucket for each name that is asked about could rule this out.
-#[test]
-#[should_panic(expected = "a name that was denied became a tenant")]
-fn a_creation_that_the_records_lack_cannot_land_once_a_lookup_has_found_no_tenant() {
-    let (world, mut bucket, late) = with_a_forgotten_creation(None);
-    let is_denied =
-        world.placement.knows(&name("a")) && world.placement.route(&name("a")).is_none();
-    bucket.run(&late);
-    assert!(!is_denied || bucket.tenant.is_none(), "a name that was denied became a tenant");
-}
-
 #[test]
 fn a_deletion_that_names_no_incarnation_waits_for_a_creation_and_frees_it_from_its_server() {
     let (mut world, mut bucket, tenant) = (World::new(2), Bucket::default(), name("a"));
