@@ -17,6 +17,9 @@ Each attach and commit is followed by a *floor marker*, an object whose key has 
 [rules F1 to F4](../docs/index-protocol.md#floor-markers)). It is written after the commit is confirmed, so no crash can cause a false alarm. It is written before the
 commit is reported, so no rollback of durable log can lack one. An attach lists the markers before and after its PUT, and takes its other floor anew for each read.
 
+For a restore that deletes the markers too, a server also notes its floors in its directory once a second, and its next run on the same bucket takes them in and reports them
+(`server/src/cluster/directory_note.rs`). That is only a hint, and nothing waits for it.
+
 | Also considered | Why not |
 |---|---|
 | The name of each layer says which commit preceded it. | It is free, but nothing proves the last commit, and an idle tenant's last commit stays the last. |
@@ -25,7 +28,7 @@ commit is reported, so no rollback of durable log can lack one. An attach lists 
 
 ## The test
 
-`a_rollback_within_one_generation…` and `a_rollback_of_commits_that_were_never_reported…` in `promises/rollback.rs`. In `remote/tests/remote/rollback.rs`,
+`a_rollback_within_one_generation…`, `the_owners_directory_shows…` and `a_rollback_of_commits_that_were_never_reported…` in `promises/rollback.rs`. In `remote/tests/remote/rollback.rs`,
 `the_bucket_alone_shows_every_rollback…`, three tests of attaches under way, and `no_crash_is_taken_for_a_rollback`, which crashes an owner at every request.
 The simulation and the older tests of the records' floors now remove the markers, so that they still test those floors.
 
@@ -38,6 +41,7 @@ These follow from the code. The benchmarks have not been run again.
 - An attach takes two listings and a PUT more, and four round trips in place of two. That lengthens restarts, failovers and the pause of a move.
   A tenant cannot be attached while the store refuses listings.
 - An owner deletes its markers 32 at a time. A sweep takes two more listings, and a purge a listing and a PUT.
+- A server that is committing rewrites one small file a second.
 - Format: the keys under `floors/`. A deleted name keeps one. Earlier versions ignore them.
 
 ## What remains

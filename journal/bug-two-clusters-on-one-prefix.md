@@ -39,5 +39,13 @@ restarts every server and changes all its controllers' URLs at once needs an ope
 ## Attempts to break it
 
 An independent review found no evidence that would tell two unnamed clusters with equal URLs apart. An id that a cluster makes up for itself can be kept only in its records,
-on its disks or in the bucket. The first two may be lost together, and both clusters read the third. The case is still open, and
-`a_second_cluster_is_refused_although_neither_has_a_name…` is expected to fail.
+on its disks or in the bucket. The first two may be lost together, and both clusters read the third.
+A second cluster whose servers have run on a bucket of their own is now refused, by [the note in their directories](bug-wrong-bucket-admitted.md#the-fix)
+(`a_second_cluster_is_refused_although_neither_has_a_name…`).
+
+## What remains
+
+Take two histories. In the first, an unnamed cluster loses its records and its servers' directories, and is started again. In the second, that cluster is stopped or cut off from the store, and a new one
+with the same settings is started in another network. The processes that start have the same settings, the same empty directories and the same bucket in both. They must adopt the tenants in the first, with no
+operator, and must not in the second. The beacon that lost above would show a first cluster that is running, but not one that resumes later. `--cluster` makes the settings differ.
+`a_new_cluster_is_refused_although_neither_has_a_name…` in `promises/bucket.rs` is expected to fail for ever.

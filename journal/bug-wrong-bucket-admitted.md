@@ -22,8 +22,8 @@ The hard case is a leader that has lost its records, because the wrong server ma
 server that is already serving, and makes the others wait, longest those with an empty bucket.
 [operations.md](../docs/operations.md#which-bucket-is-the-clusters) has the rules.
 
-One case is left to the controllers' new `--store`: the records are lost, and for 3 s the only server that reaches the leader is a
-mistyped one. The leader then sees exactly what it sees in a new cluster, so no rule can tell the two apart without being told.
+A server also leaves a note in its directory of the bucket with which it was admitted (`server/src/cluster/directory_note.rs`). A leader with no bucket on
+record refuses a server whose bucket has changed since, unless the controllers' `--store` names the new one.
 
 ## The test
 
@@ -37,6 +37,9 @@ cluster's, and the history check on a mistyped prefix.
   Old buckets and records are taken over with no step by the operator.
 - A server reads the label as it starts, beside the probe.
 - A leader with no bucket on record and no `--store` admits a server that has just started only after 2 s, or after 3 s if its bucket is empty.
+- With `--store`, it still makes a server with an empty bucket wait 3 s, since the endpoint may be wrong. `tidewell up` gives every server the same endpoint, and does not wait.
+- A file `note` in each server's directory, which a start waits at most a second for, and an optional field in a registration. A directory must be erased before it serves
+  a new cluster on a new bucket, unless that has another URL which the controllers name.
 - Moving a cluster to a copy of its bucket needs `--store` on the controllers.
 
 ## Attempts to break it
@@ -46,7 +49,13 @@ coming first. They now run from the first server's request, which delays a new c
 (`a_mistyped_server_does_not_decide_by_starting_first…`). And a serving server never read the label again, so it was refused for ever if a lost label
 had been replaced while it was cut off (`a_server_that_was_cut_off_while…`).
 
-Two cases after lost records are still open, and are expected to fail. A mistyped server that is alone for 3 s is admitted, because a new cluster's first server
-looks the same (`after_lost_records_a_mistyped_server_is_refused_even_if…`). Only making `--store` mandatory would close that, and existing clusters would then not start.
-With `--store`, a server whose endpoint leads to an empty bucket of the same name is admitted if it comes first (`after_lost_records_an_empty_bucket_of_the_right_name…`).
-A wait would narrow that, but not close it, and would delay the first start of every `tidewell up`.
+It also found that after lost records a mistyped server was admitted if it was alone for 3 s, and with `--store` one whose endpoint led to an empty bucket of the same name was admitted
+at once. The note closes both for a server that has run before (`after_lost_records_a_mistyped_server_is_refused_even_if…`), and the wait lets any other server come first
+(`after_lost_records_an_empty_bucket_of_the_right_name…`).
+
+## What remains
+
+Take two histories. In the first, a new cluster is started with one server on an empty bucket. In the second, a cluster loses its records, its servers are down or cut off, and a server with an
+empty directory is started on a wrong, empty bucket. The leader has no records and hears of one server in both, and that server has the same settings, directory and bucket in both. It must be admitted in the first and
+refused in the second, and no wait is long enough, since the other servers may be away for any time. Only the operator can tell the two apart, as `--store` on the controllers does for the prefix.
+`a_mistyped_server_is_refused_although_it_is_new…` in `promises/bucket.rs` is expected to fail for ever.

@@ -30,6 +30,7 @@ pub(crate) struct Candidate {
     pub(crate) url: String,
     pub(crate) timing: Timing,
     pub(crate) store: Option<String>,
+    pub(crate) one_endpoint: bool,
     pub(crate) servers: Servers,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) role: watch::Sender<Role>,
@@ -81,6 +82,7 @@ impl Candidate {
         tracing::info!(tenants = records.tenants.len(), servers = records.servers.len(), "leading");
         let mut placement = Placement::new(records, timing, Instant::now());
         placement.name_bucket(self.store.as_deref());
+        placement.assume_one_endpoint(self.one_endpoint);
         let ledger = Arc::new(Ledger::new(placement, lease.clone(), closed.clone()));
 
         let mover = Mover {

@@ -32,6 +32,9 @@ pub struct Config {
     /// Admit only servers with this bucket [default: the bucket of the first server]
     #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
     pub store: Option<String>,
+    /// For `up` and tests: every server has the same endpoint, so an empty --store is admitted at once
+    #[arg(long, hide = true)]
+    pub one_endpoint: bool,
     /// How long it waits for things.
     #[command(flatten)]
     pub timing: Timing,
@@ -47,6 +50,8 @@ pub struct Policy {
     pub timing: Timing,
     /// As [`Config::store`].
     pub store: Option<String>,
+    /// As [`Config::one_endpoint`].
+    pub one_endpoint: bool,
 }
 
 /// How long the controller waits for things. Safety depends on none of them.

@@ -78,7 +78,8 @@ pub async fn run(
     let listener = listener.map_err(|why| RunError::Listen(config.listen, why))?;
     let url = config.advertise_url.unwrap_or_else(|| keys.url_of(listener.address()));
     on_ready(&url);
-    let policy = Policy { timing: config.timing, store: config.store };
+    let policy =
+        Policy { timing: config.timing, store: config.store, one_endpoint: config.one_endpoint };
     serve(storage, network, keys, listener, url, policy, shutdown).await
 }
 
@@ -89,7 +90,7 @@ pub async fn serve(
     keys: ServerKeys,
     listener: Listener,
     url: String,
-    Policy { timing, store }: Policy,
+    Policy { timing, store, one_endpoint }: Policy,
     shutdown: CancellationToken,
 ) -> Result<(), RunError> {
     let role = watch::Sender::new(Role::Undecided("it is starting".into()));
@@ -98,8 +99,16 @@ pub async fn serve(
     let servers = Servers::new(&network, keys.credentials.clone()).map_err(RunError::Http)?;
     let stopped = shutdown.child_token();
     let url = url.trim_end_matches('/').to_owned();
-    let candidate =
-        Candidate { url, timing, store, servers, metrics, role, stopped: stopped.clone() };
+    let candidate = Candidate {
+        url,
+        timing,
+        store,
+        one_endpoint,
+        servers,
+        metrics,
+        role,
+        stopped: stopped.clone(),
+    };
 
     // The other half is for its calls to servers, and for its records.
     let open_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);

@@ -78,7 +78,7 @@ impl Cluster {
             keys.clone(),
             listener,
             url,
-            Policy { timing: *TIMING, store: Some(CONFIG.store.clone()) },
+            Policy { timing: *TIMING, store: Some(CONFIG.store.clone()), one_endpoint: true },
             never.clone(),
         );
         tokio::spawn(async { panic!("the controller stopped: {:?}", controller.await) });
@@ -94,6 +94,7 @@ impl Cluster {
             store: cluster.bucket.store(),
             tenants: config.tenants(1, BOOT),
             open_files: 1024,
+            note_path: None,
             resident_bytes: || None,
             start_reclaimer: Box::new(|_, _| Ok(())),
         };

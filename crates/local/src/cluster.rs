@@ -284,7 +284,9 @@ impl Cluster {
             Node::Emulator => _ = command.args(["emulator", "--listen", &listen]),
             Node::Controller | Node::OtherController(_) => {
                 command.args(["controller", "--listen", &listen]);
-                command.env("TIDEWELL_STORE", self.store_url());
+                command
+                    .env("TIDEWELL_STORE", self.store_url())
+                    .env("TIDEWELL_ONE_ENDPOINT", "true");
             }
             Node::Server(id) => self.add_server_arguments(id, store, &mut command),
         }

@@ -24,6 +24,10 @@ pub struct BucketReport {
     pub id: Option<String>,
     /// What speaks for the bucket, or against it, before a leader that has none on record.
     pub evidence: Evidence,
+    /// The bucket that the server's directory was last used with, if this is another one. It is the
+    /// same as `url` if this bucket is empty, since that one had a label.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former_url: Option<String>,
 }
 
 /// What tells whether a bucket is the cluster's, when the records do not.

@@ -56,6 +56,11 @@ impl Floors {
         }
     }
 
+    /// Every floor, in order of name.
+    pub fn all(&self) -> Vec<(TenantName, Floor)> {
+        self.state.lock().known.iter().map(|(name, known)| (name.clone(), known.floor)).collect()
+    }
+
     /// Up to `most` of the floors that the controller has yet to hear of.
     pub fn unreported(&self, most: usize) -> Vec<(TenantName, Floor)> {
         let unreported = &self.state.lock().unreported;

@@ -89,6 +89,8 @@ pub struct Environment {
     pub keys: ServerKeys,
     /// What its directory is on.
     pub files: Arc<dyn FileSystem>,
+    /// Where it leaves a note for its next run, if anywhere. That file is not among `files`.
+    pub note_path: Option<PathBuf>,
     /// The bucket, and with it the wall clock.
     pub store: Store,
     /// The limits for its tenants, which depend on the threads.
@@ -167,6 +169,7 @@ fn this_machine(
         network,
         keys,
         files,
+        note_path: Some(config.dir.join("note")),
         store: Store::open(&config.store, options)?,
         tenants,
         waiting_bytes: config.waiting_bytes(),
@@ -233,7 +236,8 @@ pub async fn serve(
     let heartbeat = HeartbeatLoop { server: server.clone(), http, identity };
     let serving = async {
         let proof = async { Ok(proof.await.map_err(|why| StartError::Threads(why.into()))??) };
-        let membership = Membership::new(server.clone(), network.clone());
+        let membership =
+            Membership::new(server.clone(), network.clone(), environment.note_path.clone());
         let (_, membership) = tokio::try_join!(proof, membership.map(Ok::<_, StartError>))?;
         let store = store.clone();
         background.spawn(async move { store.abort_abandoned_probes().await });

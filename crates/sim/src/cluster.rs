@@ -223,6 +223,7 @@ async fn server(
         tenants,
         waiting_bytes: config.waiting_bytes(),
         open_files: one_of(&[128, 1024]),
+        note_path: None,
         resident_bytes: || None,
         start_reclaimer: random_reclaimer(u64::from(config.memory_mb) * 1_000_000),
     };
@@ -270,6 +271,7 @@ async fn limited_server(
         },
         waiting_bytes,
         open_files: 4096,
+        note_path: None,
         resident_bytes: || None,
         start_reclaimer: Box::new(|_, _| Ok(())),
     };
@@ -295,7 +297,7 @@ async fn controller(life: Life, names_bucket: bool, shutdown: CancellationToken)
         ServerKeys::default(),
         listener,
         url,
-        Policy { timing, store: names_bucket.then(|| STORE.into()) },
+        Policy { timing, store: names_bucket.then(|| STORE.into()), one_endpoint: true },
         shutdown.clone(),
     )
     .await

@@ -3,7 +3,8 @@
 //! The first server that is admitted decides which bucket that is, and the records keep it. A leader
 //! with none on record may be a new cluster's, or may have lost its records. It therefore takes the
 //! word of a server that is already serving at once, and makes the others wait: longest those whose
-//! bucket is empty, as a mistyped prefix is. An operator who names the bucket settles all doubt.
+//! bucket is empty, as a mistyped prefix is. It refuses a server whose directory remembers another
+//! bucket. An operator who names the bucket settles all doubt but that about the store's endpoint.
 
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ const WAIT_FOR_USED: Duration = Duration::from_secs(3);
 pub(super) struct BucketRule {
     /// The bucket that the operator has named.
     named: Option<String>,
+    /// Whether every server is known to have the same endpoint.
+    has_one_endpoint: bool,
     leading_since: Instant,
     /// When the first server asked to be admitted. Servers that start together may do so long after
     /// the leader.
@@ -32,13 +35,17 @@ pub(super) struct BucketRule {
 
 impl BucketRule {
     pub(super) fn new(now: Instant) -> BucketRule {
-        BucketRule { named: None, leading_since: now, first_asked: None }
+        BucketRule { named: None, has_one_endpoint: false, leading_since: now, first_asked: None }
     }
 }
 
 impl Placement {
     pub(crate) fn name_bucket(&mut self, url: Option<&str>) {
         self.bucket_rule.named = url.filter(|url| !url.is_empty()).map(normal_url);
+    }
+
+    pub(crate) fn assume_one_endpoint(&mut self, has_one_endpoint: bool) {
+        self.bucket_rule.has_one_endpoint = has_one_endpoint;
     }
 
     /// Registers a server, unless there is an objection to its bucket.
@@ -62,13 +69,15 @@ impl Placement {
     }
 
     fn judge_bucket(&self, report: &BucketReport, now: Instant) -> Result<BucketRecord, Objection> {
-        let BucketReport { url, id, evidence } = report;
+        let BucketReport { url, id, evidence, former_url } = report;
         let wrong = |why: &str| Err(Objection::Wrong { why: format!("{url} {why}") });
         let (named, known) = (self.bucket_rule.named.as_ref(), self.roster.bucket());
         if let Some(right) = named.or(known.map(|known| &known.url)).filter(|&right| right != url) {
             return wrong(&format!("is not the cluster's bucket, which is {right}"));
         }
-        let BucketRule { leading_since, first_asked, .. } = self.bucket_rule;
+        let BucketRule { has_one_endpoint, leading_since, first_asked, .. } = self.bucket_rule;
+        // An operator who names another bucket than the former one means to leave that.
+        let former_url = former_url.as_ref().filter(|&former| named.is_none_or(|it| it == former));
         let due = match (known, evidence) {
             (Some(known), _) if id.as_ref() == Some(&known.id) => now,
             (Some(known), Evidence::InUse | Evidence::Admitted)
@@ -90,9 +99,16 @@ impl Placement {
             (None, Evidence::Empty) if self.has_had_tenants() => {
                 return wrong("has none of the cluster's tenants");
             }
-            (None, _) if named.is_some() => now,
+            (None, _) if let Some(former) = former_url => {
+                return wrong(&format!(
+                    "is not the bucket that this server had, at {former}; check --store and the \
+                     AWS_* variables, or erase the server's directory"
+                ));
+            }
+            (None, _) if named.is_some() && has_one_endpoint => now,
             (None, Evidence::Admitted) => now,
             (None, Evidence::Empty) => first_asked.unwrap_or(now) + WAIT_FOR_USED,
+            (None, _) if named.is_some() => now,
             (None, _) => leading_since + WAIT_FOR_SERVING,
         };
         if now < due {

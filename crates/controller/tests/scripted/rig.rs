@@ -116,7 +116,7 @@ impl Rig {
             ServerKeys::default(),
             listener,
             url,
-            tidewell_controller::Policy { timing: self.timing, store: None },
+            tidewell_controller::Policy { timing: self.timing, store: None, one_endpoint: false },
             shutdown.clone(),
         ));
         self.running = Some((shutdown, task));

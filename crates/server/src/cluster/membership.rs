@@ -4,16 +4,20 @@
 //! Once admitted it needs no store to register again, and it serves on if a later leader refuses it.
 
 use std::net::IpAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::Uri;
+use futures::future::OptionFuture;
 use tidewell_net::Network;
 use tidewell_protocol::bucket::{BucketReport, Evidence, Objection, normal_url};
 use tidewell_remote::{Label, Store, census, read_label, revise_label};
+use tidewell_types::Generation;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::cluster::directory_note::DirectoryNote;
 use crate::config::Config;
 use crate::server::Server;
 
@@ -38,15 +42,35 @@ pub struct Membership {
     refusals: u32,
     signing: Option<AbortOnDropHandle<Label>>,
     is_signed: bool,
+    note_path: Option<PathBuf>,
+    /// What the run before left there, until this run is admitted.
+    last_note: Option<DirectoryNote>,
+    noting: Option<AbortOnDropHandle<()>>,
 }
 
 impl Membership {
     /// Looks at the bucket, however long that takes.
-    pub async fn new(server: Arc<Server>, network: Network) -> Membership {
+    pub async fn new(
+        server: Arc<Server>,
+        network: Network,
+        note_path: Option<PathBuf>,
+    ) -> Membership {
         let url = normal_url(&server.config.store);
-        let report = BucketReport { url, id: None, evidence: Evidence::Empty };
-        let mut membership =
-            Membership { server, network, report, refusals: 0, signing: None, is_signed: false };
+        let report = BucketReport { url, id: None, evidence: Evidence::Empty, former_url: None };
+        let last_note =
+            OptionFuture::from(note_path.clone().map(DirectoryNote::read)).await.flatten();
+        let (refusals, signing, is_signed, noting) = Default::default();
+        let mut membership = Membership {
+            server,
+            network,
+            report,
+            refusals,
+            signing,
+            is_signed,
+            note_path,
+            last_note,
+            noting,
+        };
         membership.look().await;
         membership
     }
@@ -57,6 +81,8 @@ impl Membership {
 
     pub fn admitted(&mut self) {
         (self.report.evidence, self.refusals) = (Evidence::Admitted, 0);
+        self.report.former_url = None;
+        self.keep_note();
         if !std::mem::replace(&mut self.is_signed, true) {
             let (server, id) = (self.server.clone(), self.report.id.clone());
             let signing = async move {
@@ -67,6 +93,19 @@ impl Membership {
                 revise_label(store, |label| signed(label.unwrap_or(blank.clone()), config)).await
             };
             self.signing = Some(AbortOnDropHandle::new(tokio::spawn(signing)));
+        }
+    }
+
+    /// Takes in the floors of the run before, if they are of this bucket, and notes this run's.
+    fn keep_note(&mut self) {
+        let (store, BucketReport { url, id, .. }) = (&self.server.store, &self.report);
+        let last = self.last_note.take().filter(|it| it.url == *url && Some(&it.id) == id.as_ref());
+        for (tenant, floor) in last.into_iter().flat_map(|note| note.floors) {
+            store.floors().expect(&tenant, Generation(0), Some(floor));
+        }
+        if let (None, Some(path), Some(id)) = (&self.noting, self.note_path.clone(), id.clone()) {
+            let noting = DirectoryNote::keep_writing(path, url.clone(), id, store.clone());
+            self.noting = Some(AbortOnDropHandle::new(tokio::spawn(noting)));
         }
     }
 
@@ -108,6 +147,9 @@ impl Membership {
         if self.report.evidence != Evidence::Admitted {
             self.report.evidence = self.weigh(label.as_ref()).await;
         }
+        let BucketReport { url, evidence, former_url, .. } = &mut self.report;
+        let last_url = self.last_note.as_ref().map(|note| note.url.clone());
+        *former_url = last_url.filter(|last| last != url || *evidence == Evidence::Empty);
         let config = &self.server.config;
         self.is_signed = label.as_ref().is_some_and(|it| signed(it.clone(), config) == *it);
         self.report.id = label.map(|label| label.id);

@@ -1,5 +1,6 @@
 //! The server's side of its conversation with the controller.
 
+mod directory_note;
 mod floor_report;
 pub mod health_report;
 pub mod hedge;

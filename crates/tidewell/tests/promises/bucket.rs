@@ -7,7 +7,7 @@ use tidewell_local::{Cluster, LaunchError, Node, Options, Store};
 use tidewell_remote::{Label, S3Bucket, StoreOptions, revise_label};
 use tokio::time::timeout;
 
-use crate::rig::{PATIENCE, Rig, Subject, TIDEWELL, eventually, scratch};
+use crate::rig::{PATIENCE, Rig, Subject, TIDEWELL, await_note, eventually, scratch};
 
 const SPARE: Node = Node::Server(1);
 
@@ -17,6 +17,7 @@ async fn scene() -> (Rig, Subject) {
         options.controller.env.push(("TIDEWELL_STORE".into(), String::new()));
     };
     let rig = Rig::start_with(2, unnamed).await;
+    await_note(&rig.cluster, SPARE, &rig.cluster.store_url()).await;
     rig.cluster.kill(SPARE).await;
     let mut shop = rig.create("shop", 0).await;
     shop.save(20).await;
@@ -138,27 +139,54 @@ async fn a_server_that_was_cut_off_while_its_bucket_got_a_new_label_is_admitted_
     shop.assert_exact().await;
 }
 
-/// Still open: the leader sees exactly what it sees in a new cluster.
-#[tokio::test]
-#[should_panic(expected = "it was admitted")]
-async fn after_lost_records_a_mistyped_server_is_refused_even_if_no_other_runs() {
-    let (rig, _shop) = scene().await;
+async fn start_a_mistyped_server_after_lost_records(keeps_directory: bool) {
+    let (rig, shop) = scene().await;
     rig.cluster.kill(Node::Server(0)).await;
     rig.wipe(Node::Controller).await;
+    if !keeps_directory {
+        rig.cluster.wipe(SPARE).await.unwrap();
+    }
     rig.cluster.start_on(SPARE, "s3://tidewell/typo").await.unwrap();
-    last_words(&rig, SPARE).await;
+    assert!(last_words(&rig, SPARE).await.contains("that this server had, at s3://tidewell;"));
+    rig.restart(Node::Server(0)).await;
+    shop.assert_exact().await;
 }
 
-/// Still open: the second cluster is in every visible way the first one after a total loss.
+#[tokio::test]
+async fn after_lost_records_a_mistyped_server_is_refused_even_if_no_other_runs() {
+    start_a_mistyped_server_after_lost_records(true).await;
+}
+
+/// Given up: the leader and the server see exactly what they see in a new cluster.
 #[tokio::test]
 #[should_panic(expected = "it was admitted")]
+async fn a_mistyped_server_is_refused_although_it_is_new_and_alone_and_the_records_are_lost() {
+    start_a_mistyped_server_after_lost_records(false).await;
+}
+
+#[tokio::test]
 async fn a_second_cluster_is_refused_although_neither_has_a_name_and_their_urls_are_equal() {
+    start_a_second_cluster_with_equal_urls(true).await;
+}
+
+/// Given up: the second cluster is in every visible way the first one after a total loss.
+#[tokio::test]
+#[should_panic(expected = "it was admitted")]
+async fn a_new_cluster_is_refused_although_neither_has_a_name_and_their_urls_are_equal() {
+    start_a_second_cluster_with_equal_urls(false).await;
+}
+
+async fn start_a_second_cluster_with_equal_urls(keeps_directory: bool) {
     let (rig, _shop) = scene().await;
     let (dir, url) = (scratch(), rig.cluster.store_url());
     let mut options = neighbour(&rig, dir.path(), "s3://tidewell/other");
     options.controller.env.push(("TIDEWELL_STORE".into(), String::new()));
     let second = Cluster::launch(options).await.unwrap();
+    await_note(&second, Node::Server(0), "s3://tidewell/other").await;
     second.kill(Node::Server(0)).await;
+    if !keeps_directory {
+        second.wipe(Node::Server(0)).await.unwrap();
+    }
     second.wipe(Node::Controller).await.unwrap();
     second.start(Node::Controller).await.unwrap();
 

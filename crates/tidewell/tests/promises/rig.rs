@@ -38,6 +38,12 @@ pub fn ignore_lease(options: &mut Options) {
     options.servers[0].args.push("--unsafe-ignore-lease".into());
 }
 
+/// Waits until the note in a server's directory has this line.
+pub async fn await_note(cluster: &Cluster, node: Node, line: &str) {
+    let note = || fs::read_to_string(cluster.dir_of(node).join("note")).unwrap_or_default();
+    eventually("the note was written", async || note().lines().any(|it| it == line)).await;
+}
+
 pub fn outage() -> Faults {
     Faults { down: true, ..Faults::default() }
 }

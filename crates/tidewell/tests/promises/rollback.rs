@@ -6,7 +6,7 @@ use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::{Error, ErrorCode, Lsn};
 
-use crate::rig::{Rig, Subject, durable, eventually, refusal};
+use crate::rig::{Rig, Subject, await_note, durable, eventually, refusal};
 
 const INDEX: &str = "indexes/shop";
 
@@ -264,6 +264,24 @@ async fn a_rollback_of_commits_that_were_never_reported_is_refused() {
     rig.restart(Node::Controller).await;
     rig.restart(Node::Server(0)).await;
     assert_refused(rig.new_client().tenant(shop.tenant.name()).state().await, "has gone back");
+}
+
+#[tokio::test]
+async fn the_owners_directory_shows_a_rollback_of_the_whole_bucket_although_the_records_are_lost() {
+    let (rig, shop, earlier) = scene(1).await;
+    let markers = rig.store().list("floors/").await.unwrap();
+    await_note(&rig.cluster, Node::Server(0), &markers.last().unwrap().key).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.wipe(Node::Controller).await;
+    rig.store().put(INDEX, earlier).await.unwrap();
+    lose_markers(&rig).await;
+    rig.restart(Node::Server(0)).await;
+    let (client, name) = (rig.new_client(), shop.tenant.name());
+    assert_refused(client.tenant(name).state().await, "has gone back");
+
+    client.accept_rollback(name).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    client.tenant(name).state().await.unwrap();
 }
 
 /// Given up: all that is left is exactly what a crash just after the backup would have left.

@@ -199,3 +199,24 @@ fn a_drain_ends_although_a_tenant_cannot_be_attached_for_its_damaged_index() {
     assert_eq!(world.placement.is_drained(server, world.now), Ok(true));
     assert_eq!(world.next_call(&planned.tenant), Some(attach));
 }
+
+#[test]
+fn a_removal_that_is_under_way_outlasts_a_restart_of_its_server_and_only_a_fill_calls_it_off() {
+    for is_filled in [false, true] {
+        let (mut world, server) = (World::new(2), ServerId(1));
+        world.placement.dismiss(server).unwrap();
+        let records = world.placement.take_changed();
+        world.restore(records);
+        world.register(1, 101).unwrap();
+        if is_filled {
+            world.placement.fill(server, world.now).unwrap();
+        }
+        world.placement.finish_removals(world.now);
+        assert_eq!(world.placement.roster.duty(server).is_some(), is_filled);
+
+        // The run that was removed cannot be filled, and the next one can.
+        assert_eq!(world.placement.fill(server, world.now).is_ok(), is_filled);
+        world.register(1, 102).unwrap();
+        world.placement.fill(server, world.now).unwrap();
+    }
+}

@@ -8,10 +8,21 @@ const SECOND: Duration = Duration::from_secs(1);
 
 impl World {
     fn offer(&mut self, url: &str, id: Option<&str>, evidence: Evidence) -> Option<Objection> {
+        self.offer_after(None, url, id, evidence)
+    }
+
+    fn offer_after(
+        &mut self,
+        former_url: Option<&str>,
+        url: &str,
+        id: Option<&str>,
+        evidence: Evidence,
+    ) -> Option<Objection> {
         let (address, holding) = <_>::default();
         let (server, boot) = (ServerId(url.len() as u32), 100);
         let run = Register { server, boot, attempt: 1, address, url: "http://a".into(), holding };
-        let bucket = Some(BucketReport { url: url.into(), id: id.map(String::from), evidence });
+        let (id, former_url) = (id.map(String::from), former_url.map(String::from));
+        let bucket = Some(BucketReport { url: url.into(), id, evidence, former_url });
         match self.placement.admit(&Registration { run, bucket }, self.now).unwrap() {
             Admission::Admitted(_) => None,
             Admission::Withheld(objection) => Some(objection),
@@ -80,9 +91,7 @@ fn a_mistyped_server_does_not_decide_by_starting_first_long_after_the_leader() {
     assert!(world.is_refused("s3://b/prd", None, Evidence::Empty));
 }
 
-/// Still open: only a wait at the first start of every new cluster would give the other server time.
 #[test]
-#[should_panic(expected = "it was admitted")]
 fn after_lost_records_an_empty_bucket_of_the_right_name_in_another_store_does_not_decide() {
     let mut world = World::new(0);
     world.placement.name_bucket(Some("s3://b"));
@@ -91,6 +100,31 @@ fn after_lost_records_an_empty_bucket_of_the_right_name_in_another_store_does_no
         Some(Objection::Early),
         "it was admitted"
     );
+    world.now += 2 * SECOND;
+    assert_eq!(world.offer("s3://b", Some("1"), Evidence::InUse), None);
+    world.now += HOUR;
+    assert!(world.is_refused("s3://b", None, Evidence::Empty));
+}
+
+#[test]
+fn a_server_that_had_another_bucket_decides_only_if_the_operator_names_its_new_one() {
+    for (named, former, is_refused) in [
+        (None, "s3://a", true),
+        (None, "s3://b", true),
+        (Some("s3://b"), "s3://b", true),
+        (Some("s3://b"), "s3://a", false),
+    ] {
+        let mut world = World::new(0);
+        world.placement.name_bucket(named);
+        world.offer_after(Some(former), "s3://b", None, Evidence::Empty);
+        world.now += HOUR;
+        let objection = world.offer_after(Some(former), "s3://b", None, Evidence::Empty);
+        assert_eq!(matches!(objection, Some(Objection::Wrong { .. })), is_refused, "{objection:?}");
+
+        // Once the cluster's bucket is known, a server that has come to it is welcome.
+        assert_eq!(world.offer("s3://b", Some("1"), Evidence::Admitted), None);
+        assert_eq!(world.offer_after(Some("s3://a"), "s3://b", Some("1"), Evidence::InUse), None);
+    }
 }
 
 #[test]
@@ -100,7 +134,12 @@ fn a_removed_run_that_old_records_never_knew_stays_out_though_it_sends_no_heartb
     let offer = |world: &mut World, boot, evidence| {
         let (address, holding) = <_>::default();
         let run = Register { server, boot, attempt: 1, address, url: "http://a".into(), holding };
-        let bucket = Some(BucketReport { url: url.into(), id: Some("1".into()), evidence });
+        let bucket = Some(BucketReport {
+            url: url.into(),
+            id: Some("1".into()),
+            evidence,
+            former_url: None,
+        });
         let admission = world.placement.admit(&Registration { run, bucket }, world.now);
         assert!(matches!(admission, Ok(Admission::Admitted(_))));
         world.placement.roster.duty(server).is_some()

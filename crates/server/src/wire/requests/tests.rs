@@ -111,6 +111,7 @@ impl Scene {
             tenants: config.tenants(1, 1),
             waiting_bytes: config.waiting_bytes(),
             open_files: 1024,
+            note_path: None,
             resident_bytes: || None,
             start_reclaimer: Box::new(|_, _| Ok(())),
         };
