@@ -196,7 +196,7 @@ async fn assert_a_third_tenant_is_unhindered(are_stuck: bool, long_jobs: usize) 
     let mut tenants = Vec::new();
     for number in 0..long_jobs {
         tenants.push(Checked::create(&server, &format!("large{number}")).await);
-        pile_up(&mut tenants[number], 1, if are_stuck { 8 } else { 1500 }).await;
+        pile_up(&mut tenants[number], 1, if are_stuck { 8 } else { 2000 }).await;
     }
     let uploads =
         server.bucket.hold(move |it| are_stuck && is_layer_write(it) && it.key.contains("/large"));

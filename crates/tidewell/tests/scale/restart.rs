@@ -141,7 +141,10 @@ async fn a_restart_among_many_files_opens_none_fetches_none_and_outlives_late_up
     let stored = rig.store.list("objects/").await.unwrap().into_iter().map(|object| object.key);
     assert!(stored.filter(|key| !key.ends_with(".chunk")).eq(named.iter().cloned()));
     let changes = rig.store.read_feed(0).await.unwrap().changes;
-    let deleted: Vec<_> = changes.iter().filter(|it| it.kind == ChangeKind::Delete).collect();
+    // Old floor markers and announcements of creations hold no data.
+    let is_note = |key: &str| key.starts_with("floors/") || key.starts_with("creations/");
+    let deleted = changes.iter().filter(|it| it.kind == ChangeKind::Delete && !is_note(&it.key));
+    let deleted: Vec<_> = deleted.collect();
     assert_eq!(deleted.len(), 2, "only the two lost layers may go: {deleted:?}");
 
     rig.cluster.wipe(SERVER).await.unwrap();
