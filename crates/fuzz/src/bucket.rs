@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use memchr::memmem;
 use tidewell_layer::Namespace;
-use tidewell_remote::keys::{CHUNK_SUFFIX, INDEXES, OBJECTS};
+use tidewell_remote::keys::{CHUNK_SUFFIX, FLOORS, INDEXES, OBJECTS};
 use tidewell_remote::testing::TestBucket;
 use tidewell_types::{Incarnation, TenantName};
 
@@ -44,14 +44,15 @@ pub fn plant(input: &[u8]) -> Arc<TestBucket> {
     bucket
 }
 
-/// The inverse of [`plant`].
+/// The inverse of [`plant`]. It leaves out floor markers, which would refuse most changed roots.
 pub fn dump(bucket: &TestBucket) -> Vec<u8> {
     let content = |key: String| {
         let body = bucket.object(&key).unwrap();
         let end = body.len() - if is_layer(&key) { 0 } else { size_of::<u32>() };
         (key, body[..end].to_vec())
     };
-    let mut objects: Vec<_> = bucket.keys().into_iter().map(content).collect();
+    let keys = bucket.keys().into_iter().filter(|key| !key.starts_with(FLOORS));
+    let mut objects: Vec<_> = keys.map(content).collect();
     let chunks = objects.iter().filter(|(key, _)| key.ends_with(CHUNK_SUFFIX));
     let checksums: Vec<_> = chunks.map(|(_, content)| checksum(content)).collect();
     for (_, root) in objects.iter_mut().filter(|(key, _)| key.starts_with(INDEXES)) {
