@@ -33,8 +33,8 @@ higher priority than those.
 
 | Workload | Runs | Reads that failed in the last phase |
 |---|--:|---|
-| `known-issues/load/stays_collapsed.py` | 2 | None, and 14% |
-| `memory-500.toml`, which allows none | 1 | 37%. The backlog of log was ingested only during that phase. |
+| `known-issues/load/stays_collapsed.py` | 2 | None, and 14%. A third run, at the usual priority, had 13%. |
+| `memory-500.toml`, which allows none | 4 | 28%, 37%, 38% and 53%, with 446 to 452 MB. In the run that was watched, the backlog of log lasted into that phase. |
 
 We do not know how a quiet machine does. Giving small compactions memory of their own was tried once on `memory-500.toml`, and did not
 help: 57% failed. Few jobs were small enough for it, and the large tenants seem to cause most of the reads of layers.
