@@ -58,7 +58,7 @@ const FAULTS: &[(&str, Fault)] = &[
     ("etcd: restored to the middle of a creation or deletion", |_, cluster| {
         restore_etcd(cluster, etcd::any_timely_backup().unwrap_or_default())
     }),
-    ("etcd: set back and then forward around a deletion", Nemesis::forget_and_recall_a_deletion),
+    DELETION_RECALLED,
     ("cluster: every power cut at once", |_, cluster| {
         cluster.plan.nodes().into_iter().for_each(|host| cluster.crash(host, scale(4000), true));
     }),
@@ -158,6 +158,16 @@ const REUSE_CUT_SHORT: (&str, Fault) = ("disk: set to die as it reuses a file", 
     it.ail(cluster, Health { dies_at_a_reuse: true, ..Health::default() })
 });
 
+const DELETION_RECALLED: (&str, Fault) =
+    ("etcd: set back and then forward around a deletion", Nemesis::forget_and_recall_a_deletion);
+
+/// These take many steps, which other faults nearly always upset. So some runs begin with one of them
+/// alone, in addition to their plan's duration.
+const OPENINGS: &[(&str, Fault)] = &[
+    ("etcd: set back to before a move that has ended", Nemesis::forget_a_finished_move),
+    DELETION_RECALLED,
+];
+
 pub struct Nemesis {
     /// By when they are due, and then by their order.
     undoings: BTreeMap<(u64, usize), Undo>,
@@ -183,6 +193,10 @@ impl Nemesis {
             cluster.run_for(2000);
             store::with(|store| store.ignores_conditions = false);
         }
+        if chance(0.3) {
+            nemesis.run_for(cluster, 6000);
+            nemesis.strike(cluster, one_of(OPENINGS));
+        }
         let mut kinds: Vec<_> = (0..2 + scale(24)).map(|_| one_of(FAULTS)).collect();
         if cluster.plan.tenants[0].build == Build::Churning {
             kinds.extend(vec![REUSE_CUT_SHORT; kinds.len()]);
@@ -192,10 +206,7 @@ impl Nemesis {
         nemesis.run_for(cluster, 1000);
         while world::now() < end {
             nemesis.run_for(cluster, number(1..longest_gap));
-            let (name, fault) = one_of(&kinds);
-            trace!("FAULT {name}");
-            count(&format!("fault: {name}"));
-            fault(&mut nemesis, cluster);
+            nemesis.strike(cluster, one_of(&kinds));
             if chance(0.3) {
                 nemesis.backups.push(etcd::backup());
                 nemesis.old_disks.push(cluster.node(cluster.plan.any_server()).disk.copy());
@@ -203,6 +214,12 @@ impl Nemesis {
         }
         nemesis.run_for(cluster, scale(4000));
         nemesis.undoings.into_values().for_each(|undo| undo(cluster));
+    }
+
+    fn strike(&mut self, cluster: &mut Cluster, (name, fault): (&str, Fault)) {
+        trace!("FAULT {name}");
+        count(&format!("fault: {name}"));
+        fault(self, cluster);
     }
 
     fn run_for(&mut self, cluster: &mut Cluster, duration: u64) {
@@ -300,28 +317,33 @@ impl Nemesis {
     /// The attach's commit is held until about when the next leader has had the old owner checked.
     /// Faults that are drawn one by one hardly ever fall together like this.
     fn forget_a_move(&mut self, cluster: &mut Cluster) {
-        let (plan, backup) = (cluster.plan.clone(), etcd::backup());
-        let name = one_of(&plan.tenants).name;
-        let owner = model::name(&name, |name| name.announced_server());
-        let others = (0..plan.servers).filter(|&id| Some(ServerId(id.into())) != owner);
-        let Some(id) = dice::any(Vec::from_iter(others)) else { return };
-
+        let backup = etcd::backup();
+        let Some(id) = begin_a_move(cluster) else { return };
         let (target, held) = (Host::Server(id), RESTORATION + number(3000..9000));
         let trap = Trap { kind: Kind::WriteIndex, spring: Spring::HoldRequests };
         store::with(|store| store.traps.insert(target, trap));
         self.undo_after(held, move |_| _ = store::with(|store| store.traps.remove(&target)));
-
-        let life = cluster.machines.life(plan.any_client()).expect("clients never die");
-        let user = User::new(life, &plan, Duration::from_secs(1));
-        let to = Migrate { server: ServerId(id.into()), force: chance(0.8) };
-        let moving = async move { _ = move_tenant(&user.client, &name, to).await };
-        cluster.machines.spawn(life.host, moving);
         self.run_for(cluster, number(300..1500));
 
         restore_etcd(cluster, if chance(0.5) { backup } else { etcd::Data::default() });
         if chance(0.5) {
             self.part_for(held + scale(4000), &[target], &controllers(cluster), true);
         }
+    }
+
+    /// The new owner has time to answer. The next leader then has only the record of the old one,
+    /// and for a while no server can correct it.
+    fn forget_a_finished_move(&mut self, cluster: &mut Cluster) {
+        let backup = etcd::backup();
+        if begin_a_move(cluster).is_none() {
+            return;
+        }
+        self.run_for(cluster, number(3000..5000));
+        restore_etcd(cluster, backup);
+        let servers: Vec<_> = (0..cluster.plan.servers).map(Host::Server).collect();
+        let apart = RESTORATION + number(5000..8000);
+        self.part_for(apart, &servers, &controllers(cluster), true);
+        self.run_for(cluster, apart);
     }
 
     /// A deletion is asked for while no server can hear of it. The records are then set back, and
@@ -387,6 +409,22 @@ fn everyone(cluster: &Cluster) -> Vec<Host> {
 
 fn controllers(cluster: &Cluster) -> Vec<Host> {
     (0..cluster.plan.controllers).map(Host::Controller).collect()
+}
+
+/// Asks that some tenant be moved, and tells to which server. Nothing is sent until the cluster runs.
+fn begin_a_move(cluster: &mut Cluster) -> Option<u8> {
+    let plan = cluster.plan.clone();
+    let name = one_of(&plan.tenants).name;
+    let owner = model::name(&name, |name| name.announced_server());
+    let others = (0..plan.servers).filter(|&id| Some(ServerId(id.into())) != owner);
+    let id = dice::any(Vec::from_iter(others))?;
+
+    let life = cluster.machines.life(plan.any_client()).expect("clients never die");
+    let user = User::new(life, &plan, Duration::from_secs(1));
+    let to = Migrate { server: ServerId(id.into()), force: chance(0.8) };
+    let moving = async move { _ = move_tenant(&user.client, &name, to).await };
+    cluster.machines.spawn(life.host, moving);
+    Some(id)
 }
 
 fn restore_etcd(cluster: &mut Cluster, data: etcd::Data) {

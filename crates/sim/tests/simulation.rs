@@ -10,12 +10,9 @@ fn simulate(arguments: &str) -> String {
     said
 }
 
-/// Some of these states come up in under 2 seeds of 100, and any change to a request's size deals the
-/// seeds anew. So further seeds, which must keep the promises too, are run until each has been reached.
 #[test]
 fn the_promises_hold_under_faults_and_the_cluster_recovers() {
-    let mut counts = simulate("seeds 0..160");
-    let mut further = ["seeds 160..320", "seeds 320..480", "seeds 480..640"].into_iter();
+    let counts = simulate("seeds 0..160");
     for rare in [
         "a failover",
         "an index that had gone back was refused",
@@ -46,11 +43,6 @@ fn the_promises_hold_under_faults_and_the_cluster_recovers() {
         "an unconfirmed route named a replaced owner",
         "a route was confirmed after a deletion had been dropped",
     ] {
-        while !counts.contains(rare)
-            && let Some(seeds) = further.next()
-        {
-            counts += &simulate(seeds);
-        }
         assert!(counts.contains(rare), "no seed reached this: {rare}\n{counts}");
     }
 }
