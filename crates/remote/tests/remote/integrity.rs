@@ -125,14 +125,14 @@ async fn a_sound_index_or_heat_map_is_unavailable_and_not_corrupt_however_it_is_
 
 #[tokio::test(start_paused = true)]
 async fn damage_is_found_among_garbled_replies_whether_or_not_the_store_reports_checksums() {
-    for seed in 0..20 {
+    for (seed, bits) in (0..20).flat_map(|seed| [(seed, 0b01), (seed, 0b11)]) {
         let bucket = TestBucket::new(seed);
         let (owner, body) = (Owner::attach(bucket.store(), 1).await, noise(100));
         let uploaded = upload(&owner.store, owner.committer.names().next(), &body).await.unwrap();
+        let whole = bucket.object(&keys::index(&tenant())).unwrap();
         for key in [uploaded.layer().object.to_string(), keys::index(&tenant())] {
             let mut damaged = bucket.object(&key).unwrap().to_vec();
-            // Two bits, since the one that is flipped in transit could repair a single one.
-            damaged[5] ^= 3;
+            damaged[5] ^= bits;
             bucket.plant(&key, damaged);
         }
         let ignore_checksums = seed % 2 == 0;
@@ -140,7 +140,15 @@ async fn damage_is_found_among_garbled_replies_whether_or_not_the_store_reports_
         let read = read_start(&owner.store, uploaded.layer(), &body).await;
         assert_eq!(read, Ok(Err(Malformed("wrong"))), "seed {seed}");
         let index = read_index(&owner.store, &tenant()).await;
-        assert!(matches!(index, Err(IndexError::Corrupt(_))), "seed {seed}: {index:?}");
+        // The bit that is flipped in transit can be the very one that was damaged.
+        bucket.set_faults(Faults::default());
+        bucket.plant(&keys::index(&tenant()), whole.to_vec());
+        let sound = read_index(&owner.store, &tenant()).await;
+        let is_repaired = bits == 0b01 && format!("{index:?}") == format!("{sound:?}");
+        assert!(
+            is_repaired || matches!(index, Err(IndexError::Corrupt(_))),
+            "seed {seed}: {index:?}"
+        );
     }
 }
 
