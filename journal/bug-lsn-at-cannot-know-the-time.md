@@ -29,6 +29,18 @@ A commit is sent at second 0, and the owner crashes before it stores another. Th
 
 A store that dates a root at second 2 and makes it visible at second 10 is the same case.
 
+## One clock is a little ahead from a start
+
+A server starts, and its clock says second 50 while the store's says second 0. It commits, and is later asked for second 40.
+
+| | The server's clock is ahead | The store's clock is behind |
+|---|---|---|
+| The commit landed at | second 0 | second 50 |
+| The right answer for second 40 | the new position | the old position |
+
+Here one clock is wrong in both histories, so the server could refuse, and it does once they differ by over a minute. A lower limit would refuse times on
+sound machines too, since a reply that is slow makes the store's clock seem behind by as much. So the older position is given, which was at least durable by then.
+
 ## What was done
 
 - **No history is lost by either.** Expiry needs the period to have been [measured](bug-clocks-ahead-from-a-start-erased-history.md) too
@@ -39,4 +51,9 @@ A store that dates a root at second 2 and makes it visible at second 10 is the s
 
 ## The tests
 
-The three in `remote/tests/remote/retention/known_issues.rs` are expected to fail.
+The four in `remote/tests/remote/retention/known_issues.rs` are expected to fail.
+
+## Attempts to break it
+
+An independent review checked the tables, and added the third. The first holds when every clock is wrong together, as with one bad source of time. If the controllers' or the
+clients' clocks were right they could serve as a further witness, but servers do not ask them.

@@ -29,5 +29,13 @@ would be too new in the other history. They now demand the refusal. So does `sta
 
 ## What it cost
 
-A field for each stamp. Some times are refused whose answers would have been right: above all those during a commit that was held up for over a minute, if its owner then crashed.
+A field for each stamp. Some times are refused whose answers would have been right: those during a commit that was held up for over a minute, if its owner ended just as it landed,
+and recent ones while one clock is over a minute *behind*, which cannot be told from the other being ahead. A commit that takes over 30 s is followed by a second one.
 The library retries such a refusal until its deadline. An error of under a minute is still taken for skew, and can make an answer that much too old.
+
+## Attempts to break it
+
+An independent review got the refusal with clocks that were right. A commit was held up for 5 minutes, and the tenant then moved or was restarted before its next commit, which
+could be a day away. The owner now commits again a second after any commit that took over 30 s
+(`no_time_is_refused_after_a_commit_was_held_up…` in `tenant`). With that, random histories of slow commits, lost replies and changes of owner meet no refusal
+(`retention/sound.rs` in `remote`). If the owner ends within that second, the root still looks like a copy, and `no_time_is_refused_if_the_owner_ends…` is expected to fail.

@@ -206,7 +206,7 @@ pub struct TimeInDoubt {
 pub enum Dating {
     /// It does.
     Done,
-    /// It does not, and any commit would put that right.
+    /// It does not, or the next owner would have doubts about it, and any commit would put that right.
     Due,
     /// It has no stamp, and the wall clocks disagree. The store's may have been corrected since its last reply.
     AwaitsAgreement,
@@ -239,6 +239,9 @@ impl Store {
 
     /// Whether the durable position of an attachment's index has a time. It makes no request.
     pub fn dating(&self, index: &Index) -> Dating {
+        if index.head().timeline.has_unsaved_delay() {
+            return Dating::Due;
+        }
         let is_found_at = |seconds| index.lsn_at(seconds) == Some(index.durable().lsn);
         let Reading { believed, wall, .. } = self.read_clocks();
         // A stamp is always a little later than the earliest clock.

@@ -106,6 +106,14 @@ impl Timeline {
         self.written
     }
 
+    /// Whether the last stamp is only in memory, and so much later than the proposal of its commit
+    /// that the next owner could take the stored root for a copy.
+    pub(crate) fn has_unsaved_delay(&self) -> bool {
+        let confirmed_ms = self.stamps.last().map_or(0, |last| last.measured_ms);
+        // The other half of the tolerance is left for skew.
+        confirmed_ms.saturating_sub(self.written.measured_ms) > 1000 * TOLERANCE_SECONDS / 2
+    }
+
     pub(super) fn lsn_at(&self, seconds: u64) -> Option<Lsn> {
         let reached = self.stamps.partition_point(|stamp| stamp.seconds <= seconds);
         self.stamps[..reached].last().map(|stamp| stamp.lsn)

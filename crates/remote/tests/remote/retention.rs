@@ -3,6 +3,7 @@
 mod dating;
 mod known_issues;
 mod measured;
+mod sound;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -242,8 +243,9 @@ async fn stamps_that_an_earlier_process_left_in_the_future_go_only_if_the_operat
 
 #[tokio::test(start_paused = true)]
 async fn a_commit_that_an_inherited_stamp_keeps_undated_for_minutes_is_counted() {
-    for (ahead_seconds, count) in [(30, 0), (600, 1)] {
-        let tenant = Clocked::moved_after_clocks_were_ahead(ahead_seconds, ahead_seconds).await;
+    // One clock that was ahead keeps nothing undated.
+    for (local, store, count) in [(0, 30, 0), (0, 600, 0), (30, 30, 0), (600, 600, 1)] {
+        let tenant = Clocked::moved_after_clocks_were_ahead(local, store).await;
         let (mut registry, mut text) = (Registry::default(), String::new());
         tenant.owner.store.register_metrics(&mut registry);
         encode(&mut text, &registry).unwrap();

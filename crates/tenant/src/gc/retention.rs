@@ -1,5 +1,5 @@
 //! Moves the horizon of a tenant that makes no commits of its own to carry it along, saves the
-//! time that its owner has measured, and dates its last commit if wrong clocks left that without a time.
+//! time that its owner has measured, and dates its last commit if that was slow or met wrong clocks.
 
 use std::sync::Arc;
 use std::time::Duration;

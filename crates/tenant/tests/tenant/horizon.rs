@@ -9,7 +9,7 @@ use tidewell_types::{ErrorCode, Lsn, PAGE_BYTES, PageNo, Retention, TenantSettin
 use tokio::time::sleep;
 
 use crate::checked::{Checked, WAIT, refusal};
-use crate::server::{HOUR, MINUTE, Server, Setup, settle, simulate, simulate_for};
+use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, settle, simulate, simulate_for};
 use crate::timed_disk::TimedDisk;
 
 async fn retaining(server: &Server, retention: Retention) -> Checked {
@@ -309,5 +309,30 @@ fn a_time_whose_position_is_in_doubt_is_refused_with_the_reason() {
         server.clock_skew.store(0, Ordering::SeqCst);
         sleep(2 * MINUTE).await;
         assert_eq!(checked.tenant.lsn_at(now + 30), Ok(checked.tip()));
+    });
+}
+
+#[test]
+fn no_time_is_refused_after_a_commit_was_held_up_for_minutes_and_the_tenant_then_moved() {
+    simulate_for(3 * HOUR, async {
+        let mut server = Server::new(Setup::roomy());
+        let mut checked = Checked::create(&server, "a").await;
+        sleep(2 * HOUR).await;
+        // No save of measured time is due for an hour after this commit.
+        checked.touch(0..4).await;
+        checked.flush().await;
+        let before = checked.tip();
+
+        let hold = server.bucket.hold(Logged::is_index_put);
+        checked.touch(0..4).await;
+        _ = checked.tenant.flush(Some(checked.end()), SECOND).await;
+        sleep(5 * MINUTE).await;
+        let asked = server.bucket.seconds() - 100;
+        hold.release();
+        checked.flush().await;
+        sleep(5 * SECOND).await;
+        server.wipe();
+        checked.reattach(&server).await;
+        assert_eq!(checked.tenant.lsn_at(asked), Ok(before));
     });
 }

@@ -38,3 +38,16 @@ async fn a_store_that_steps_back_only_while_a_commit_is_held_up_does_not_date_it
     tenant.restart().await;
     assert_eq!(tenant.lsn_at(landed - 1), Some(10), "lsn-at is too late");
 }
+
+/// It could as well be the other clock that is behind, and then the commit was made at the later time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "lsn-at is too early")]
+async fn a_clock_that_is_under_a_minute_ahead_makes_no_position_too_old() {
+    let mut tenant = Clocked::written_for(1).await;
+    pass(HOUR).await;
+    tenant.skew_by_seconds(50, 0);
+    tenant.restart().await;
+    tenant.owner.flush(1).await;
+    pass(60).await;
+    assert_ne!(tenant.ask(tenant.clocks.now() - 20), Ok(Some(10)), "lsn-at is too early");
+}

@@ -94,13 +94,30 @@ async fn history_expires_on_a_machine_that_runs_for_eight_hours_a_day() {
 
 #[tokio::test(start_paused = true)]
 async fn history_expires_although_no_attachment_lasts_an_hour() {
+    for gap_seconds in [0, DAY - HOUR / 2] {
+        let mut tenant = Clocked::new().await;
+        for attachments in 1..=48 * 31_u64 {
+            pass(gap_seconds).await;
+            tenant.restart().await;
+            pass(HOUR / 2).await;
+            tenant.owner.flush(1).await;
+            let most = 10 * attachments.saturating_sub(48 * 30);
+            assert!(tenant.horizon() <= most, "history expired early");
+        }
+        assert!(tenant.horizon() > 0, "nothing has expired");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "nothing has expired")]
+async fn an_idle_tenants_history_expires_although_no_attachment_lasts_five_minutes() {
     let mut tenant = Clocked::new().await;
-    for attachments in 1..=48 * 31_u64 {
+    let settings = TenantSettings { retention: Retention::Seconds(HOUR), layer_bytes: None };
+    let edit = Edit { settings: Some(settings), ..tenant.owner.plan_flush(1).await };
+    tenant.owner.commit(edit).await.unwrap();
+    for _ in 0..100 {
+        tenant.idle_for(4 * 60).await;
         tenant.restart().await;
-        pass(HOUR / 2).await;
-        tenant.owner.flush(1).await;
-        let most = 10 * attachments.saturating_sub(48 * 30);
-        assert!(tenant.horizon() <= most, "history expired early");
     }
     assert!(tenant.horizon() > 0, "nothing has expired");
 }
