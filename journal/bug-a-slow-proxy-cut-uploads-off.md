@@ -17,10 +17,17 @@ left more bytes in the way of the next.
 
 ## The test
 
-`an_upload_that_a_slow_proxy_holds_back_is_ended_only_by_its_deadline` (`remote`). It waits for three minutes of real time, since the timer is the kernel's.
+`an_upload_that_a_slow_proxy_holds_back_is_ended_only_by_its_deadline` (`remote`). It asks the kernel for the
+timer of the upload's own socket, which must be off, and then lets a day pass on a paused clock for the library's timers.
 
 ## What it cost
 
 A request whose peer vanishes in the middle of it now waits for its own deadline, which for a large one that has timed out before can be more
 than 30 s. Idle connections are still probed by TCP keepalive. A client option that a later `object_store` adds must be added to that file too.
 The default `User-Agent` is now `tidewell/VERSION`.
+
+## Attempts to break it
+
+An independent review compared the client with `object_store`'s, option by option. It also ran `scrub --deep` with the old and the new binary in 19 settings:
+trusted, untrusted and misnamed certificates, proxies by either kind of variable and their exclusions, timeouts, and credentials from an instance's or a
+container's endpoint. The two behaved alike in each.

@@ -295,10 +295,25 @@ async fn a_census_finds_the_names_that_have_objects_and_no_index() {
     assert_eq!(census(&s3.store("s3://tidewell/prod")).await.unwrap(), living);
 }
 
-/// It is a timer of the kernel's that would cut it off, so the wait is real.
-#[tokio::test(flavor = "multi_thread")]
+/// The `TCP_USER_TIMEOUT` of this process's socket that is connected from `local` to `peer`.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "the HTTP client does not hand out its sockets")]
+fn kernels_timeout(local: std::net::SocketAddr, peer: std::net::SocketAddr) -> Option<Duration> {
+    let names = std::fs::read_dir("/proc/self/fd").unwrap().map(|it| it.unwrap().file_name());
+    let mut timeouts = names.filter_map(|name| {
+        // SAFETY: the descriptor is only asked about itself, which fails if it has been closed since.
+        let descriptor =
+            unsafe { std::os::fd::BorrowedFd::borrow_raw(name.to_str()?.parse().ok()?) };
+        let socket = socket2::SockRef::from(&descriptor);
+        let ends = (socket.local_addr().ok()?.as_socket()?, socket.peer_addr().ok()?.as_socket()?);
+        (ends == (local, peer)).then(|| socket.tcp_user_timeout().unwrap())
+    });
+    timeouts.next().expect("the socket is open")
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
 async fn an_upload_that_a_slow_proxy_holds_back_is_ended_only_by_its_deadline() {
-    // The kernel accepts the connection, and shuts its window once the buffer is full.
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", proxy.local_addr().unwrap());
     let variables =
@@ -306,7 +321,17 @@ async fn an_upload_that_a_slow_proxy_holds_back_is_ended_only_by_its_deadline() 
     let variables = variables.map(|(name, it)| (name.into(), it.into()));
     let bucket = S3Bucket::open(BUCKET, variables, 1).unwrap();
     let put = bucket.put("key", noise(16 << 20).into(), Condition::None);
-    if let Ok(outcome) = tokio::time::timeout(Duration::from_secs(180), put).await {
-        panic!("an upload was cut off below the store's deadlines: {outcome:?}");
+    let hold_back = async {
+        // Nothing is read, so the window shuts once the buffer is full.
+        let (connection, client) = proxy.accept().await.unwrap();
+        connection.peek(&mut [0]).await.unwrap();
+        // The kernel's timer cannot be hurried, so it must be off. The library's timers get a day.
+        assert_eq!(kernels_timeout(client, proxy.local_addr().unwrap()), None);
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(24 * 3600)).await;
+    };
+    tokio::select! {
+        outcome = put => panic!("an upload was cut off below the store's deadlines: {outcome:?}"),
+        () = hold_back => {}
     }
 }
