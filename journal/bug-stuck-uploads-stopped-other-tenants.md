@@ -23,3 +23,10 @@ that quarter. So any number of stuck tenants delay the others only until each of
 ## What it cost
 
 A few bulk writers together use about three quarters of the connections for uploads, and no longer all.
+
+## Attempts to break it
+
+An independent review found a gap. Beside 60 tenants whose tiny uploads always timed out, an upload of 8 MiB that had timed out once was still waiting a minute
+later, and would have waited for 128 rounds of theirs. The queue counted only bytes, although a stuck request holds its place for up to 32 s. A request now counts for at least
+four times as much with each timeout, up to 16 MiB (`a_large_upload_that_has_timed_out_once…`). So a small upload that has timed out several times no longer
+passes bulk writers' parts. The review also found that [refused uploads held back the others](bug-refused-uploads-held-back-the-others.md).

@@ -83,6 +83,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Behind a slow proxy, an upload was cut off after 30 s and never ended](bug-a-slow-proxy-cut-uploads-off.md)
 - [Two tenants with stuck uploads stopped every tenant's durability](bug-stuck-uploads-stopped-other-tenants.md)
 - [A modest tenant's upload waited behind all bulk writers'](bug-modest-uploads-waited-behind-bulk.md)
+- [Uploads that the store refused held back every other tenant's](bug-refused-uploads-held-back-the-others.md)
 
 ### Which bucket, and which index
 

@@ -187,14 +187,14 @@ impl Store {
         request: Request<'_>,
         setbacks: Setbacks,
     ) -> Result<Slot, Failure> {
-        let turn = self.outage(request).turn();
+        let turn = self.outage(request).turn(request.tenant, setbacks.failures > 0);
         if request.tries == Tries::Few {
             let down = |_| Failure::Unsettled("the store is down".into());
             timeout(OUTAGE_WAIT, turn).await.map_err(down)?;
         } else {
             turn.await;
         }
-        let mut slot = self.0.link.slot(request, setbacks.timeouts > 0).await;
+        let mut slot = self.0.link.slot(request, setbacks.timeouts).await;
         let pace = match request.operation {
             Operation::Put => &self.0.outbound,
             _ => &self.0.inbound,

@@ -80,7 +80,7 @@ impl Link {
         [&lane.shares[share_of(tenant)], &lane.all, &self.pool].map(Arc::clone)
     }
 
-    pub(super) async fn slot(&self, request: Request<'_>, has_timed_out: bool) -> Slot {
+    pub(super) async fn slot(&self, request: Request<'_>, timeouts: u32) -> Slot {
         struct Waiting<'a>(&'a AtomicUsize);
         impl Drop for Waiting<'_> {
             fn drop(&mut self) {
@@ -89,7 +89,7 @@ impl Link {
         }
         let Request { lane, tenant, bytes, .. } = request;
         let ticket = match lane {
-            Lane::Upload => Some(self.uploads.turn(tenant, bytes, has_timed_out).await),
+            Lane::Upload => Some(self.uploads.turn(tenant, bytes, timeouts).await),
             _ => None,
         };
         self.waiting.fetch_add(1, Ordering::Relaxed);

@@ -5,6 +5,8 @@
 //! - A tenant may have as many requests in flight as there are places still free. A request is *extra*
 //!   if its tenant has one in flight already, or if it has timed out before. Those together get three
 //!   quarters of the places. So however many tenants' uploads are stuck, the others find a place.
+//! - A request holds its place for longer after each timeout, and so counts for more. Otherwise small ones
+//!   that are stuck would go before a large one that has timed out once, for hours.
 //! - Only about one part has left this queue and still waits for the link, since the order is lost there.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +18,8 @@ use tidewell_types::TenantName;
 
 /// A request counts for at least this many bytes, since it takes a connection for a round trip.
 const LEAST_COST: u64 = 64 << 10;
+/// That grows fourfold with each timeout up to this many, and is then as much as the largest request.
+const COUNTED_TIMEOUTS: u32 = 4;
 
 /// When a request would end, in bytes that each tenant has been served, and its number.
 type Rank = (u64, u64);
@@ -29,7 +33,7 @@ struct State {
     /// The extra requests in flight, and the limit on their number.
     extra: BTreeSet<Rank>,
     most_extra: usize,
-    /// The cost of the requests that have a place and wait for the link, and the limit on that.
+    /// The bytes of the requests that have a place and wait for the link, and the limit on that.
     unpaced: u64,
     most_unpaced: u64,
     /// The virtual time: how many bytes a tenant that always had a backlog would have been served.
@@ -42,6 +46,7 @@ struct State {
 
 struct Waiter {
     owner: Owner,
+    bytes: u64,
     cost: u64,
     has_timed_out: bool,
     called: oneshot::Sender<()>,
@@ -76,13 +81,14 @@ impl UploadQueue {
         &self,
         tenant: Option<&TenantName>,
         bytes: u64,
-        has_timed_out: bool,
+        timeouts: u32,
     ) -> Ticket {
-        let (owner, cost) = (tenant.cloned(), bytes.max(LEAST_COST));
+        let (owner, bytes, has_timed_out) = (tenant.cloned(), bytes.max(LEAST_COST), timeouts > 0);
+        let cost = bytes.max(LEAST_COST << (2 * timeouts.min(COUNTED_TIMEOUTS)));
         let (called, call) = oneshot::channel();
-        let rank =
-            self.0.lock().enter(Waiter { owner: owner.clone(), cost, has_timed_out, called });
-        let ticket = Ticket { state: self.0.clone(), owner, rank, unpaced: cost };
+        let waiter = Waiter { owner: owner.clone(), bytes, cost, has_timed_out, called };
+        let rank = self.0.lock().enter(waiter);
+        let ticket = Ticket { state: self.0.clone(), owner, rank, unpaced: bytes };
         let _ = call.await;
         ticket
     }
@@ -107,11 +113,11 @@ impl State {
             if self.is_extra(waiter) {
                 self.extra.insert(rank);
             }
-            let Waiter { owner, cost, called, .. } =
+            let Waiter { owner, bytes, cost, called, .. } =
                 self.waiting.remove(&rank).expect("it was found");
             self.account(&owner).in_flight += 1;
             self.free_places -= 1;
-            self.unpaced += cost;
+            self.unpaced += bytes;
             self.now = (self.now + cost / self.tenants.len() as u64).max(rank.0 - cost);
             let _ = called.send(());
         }

@@ -1,5 +1,6 @@
 //! Who gets the connections and the bytes. Time is paused, so every duration here is exact.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -116,6 +117,23 @@ async fn uploads_that_keep_timing_out_leave_connections_to_the_others() {
         timeout(Duration::from_secs(5), upload).await.unwrap().unwrap();
         sleep(Duration::from_secs(1)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_upload_that_has_timed_out_once_is_not_starved_by_small_ones_that_always_do() {
+    let bucket = TestBucket::new(1);
+    let (store, mut stuck) = (bucket.store(), JoinSet::new());
+    let _hung = bucket
+        .hold(|it| it.is_write() && it.key.starts_with("objects/") && !it.key.contains("/t999/"));
+    for tenant in 0..60 {
+        let Owner { store, committer } = create(&store, tenant).await;
+        stuck.spawn(async move { upload(&store, committer.names().next(), &noise(10)).await });
+    }
+    let (names, body) = (create(&store, 999).await.committer.names(), noise(8 << 20));
+    sleep(Duration::from_secs(100)).await;
+    let is_first = AtomicBool::new(true);
+    let _once = bucket.hold(move |it| it.key.contains("/t999/") && is_first.swap(false, Relaxed));
+    timeout(Duration::from_secs(60), upload(&store, names.next(), &body)).await.unwrap().unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -204,6 +204,37 @@ fn however_many_layers_a_few_tenants_have_stuck_another_saves_its_log_at_once() 
 }
 
 #[test]
+fn uploads_that_the_store_keeps_refusing_let_no_other_tenants_log_pass_its_age_limit() {
+    // So many failures in a row look like an outage, in which requests go one at a time.
+    for (refused_tenants, flushes, pages) in [(1, 50, 64), (1000, 1, 1)] {
+        simulate(async {
+            let server = Server::new(Setup::manual().without_disk());
+            let _refusals =
+                server.bucket.refuse(|it| is_layer_write(it) && it.key.contains("/refused"));
+            let mut healthy = Checked::create(&server, "healthy").await;
+            let settings = TenantSettings { layer_bytes: Some(1), ..TenantSettings::default() };
+            let mut tenants = Vec::new();
+            for number in 0..refused_tenants {
+                let refused = Checked::create(&server, &format!("refused{number}")).await;
+                refused.tenant.configure(settings).await.unwrap();
+                tenants.push(refused);
+            }
+            for refused in &mut tenants {
+                for _ in 0..flushes {
+                    refused.fill(0..pages).await;
+                    sleep(SECOND / 10).await;
+                }
+            }
+            for _ in 0..5 {
+                healthy.touch([0]).await;
+                sleep(MINUTE).await;
+                assert_eq!(healthy.tenant.progress().durable, healthy.end(), "{refused_tenants}");
+            }
+        });
+    }
+}
+
+#[test]
 fn a_tenant_that_is_asked_for_does_not_wait_behind_a_stuck_attach() {
     simulate(async {
         let server = Server::new(Setup::roomy().with(|config| config.concurrent_attaches = 1));
