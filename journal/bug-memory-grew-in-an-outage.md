@@ -42,3 +42,8 @@ The case that first showed the bug, run for 600 s, peaked at 131 MB.
 
 A flush by age no longer overlaps with an earlier upload of its tenant. After an outage a tenant needs two commits in a row to catch up, and gets
 two layers where it used to get one for each period. A tenant that makes very many tiny appends or flushes in an outage is now held.
+
+## Attempts to break it
+
+An independent review repeated the first of the ten-minute runs together with the admission of appends. All 480,000 appends were taken, the peak was 214 MB, and all
+log was durable 18 s after the outage. In the second run nothing is kept twice: the tenants offer 108 MB of log, which is more than the budget.

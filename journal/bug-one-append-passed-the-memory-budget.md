@@ -49,3 +49,10 @@ A large append is scanned and hashed twice, and every append changes two more sh
 do not fit wait for one another, each until the one before is flushed, and each makes a flush of its own. A memtable that is larger than the budget
 leaves no copy in the cache, so its pages are first read from the store, and in an outage it keeps the loan. If a tenant stops asking while
 it is first in line, the loan lies unused for 5 s. No format or frame has changed.
+
+## Attempts to break it
+
+An independent review sent the largest append to a server of 500 MB with 4,000 writing tenants. While the process had no room for it, it stayed first in line, and
+kept another tenant's append of 21 MB out until its writer gave up, after 69 s. The first in line now goes to the back after 2 s without room
+(`a_large_append_that_the_process_has_no_room_for…`). With its entries counted once, it got in, at a peak of 429 MB. 150 random histories of
+appends that were refused, abandoned, detached or fenced, through outages, left no charge or loan behind (`tenant/tests/tenant/churn.rs`).

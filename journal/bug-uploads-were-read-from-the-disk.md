@@ -44,3 +44,8 @@ a load of about 90 on 32 cores, so their latencies mean nothing:
 No answer was wrong, and no read failed from 20 s after the outage on. A larger budget for log would not mend it: by these figures that log takes
 about 1,200 MB, and the busiest tenant's allowance needs several hundred more to be free, which is more than such a server has. Other workloads
 with long outages, such as `bulk-outage.toml` and `memory-64000.toml`, have not been run since.
+
+## Attempts to break it
+
+An independent review found no way to lose log or to report it durable too early. It judged the replaced tests to be as strict as the old ones, and halved
+what `a_spared_flush_leaves_no_file…` allows for bookkeeping.

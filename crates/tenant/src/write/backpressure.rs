@@ -7,7 +7,7 @@
 //! *allowance* of each, which is `free² / limit`. The allowance shrinks as the budget fills, so the
 //! largest holders are stopped first, and early: one bulk writer stops at 38% of the budget, and
 //! forty of them together at 85%. A tenant that holds a ten-thousandth of the budget writes until
-//! 99% is used. So modest tenants keep writing through an outage of the store.
+//! 99% is used. So modest tenants are the last to be held in an outage of the store.
 //!
 //! Compaction debt is a tenant's own, and only that tenant is slowed by it.
 

@@ -9,6 +9,7 @@
 //! A loan covers a memtable that holds only that append, and then any layers that wait in its place.
 //! Tenants get loans in the order in which they first asked. A tenant keeps its place between
 //! attempts, so that a writer which waits briefly and retries is not passed by those which wait long.
+//! One whose turn has come, but for which the process has no room, soon goes to the back of the line.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,6 +25,8 @@ use crate::state::attachment::Attachment;
 
 /// A tenant that has not asked for this long loses its place.
 const PLACE_KEPT_FOR: Duration = Duration::from_secs(5);
+/// The first in line waits this long for the process to have room, and then lets the others try.
+const ROOM_AWAITED_FOR: Duration = Duration::from_secs(2);
 const REPAYMENT_POLL: Duration = Duration::from_millis(20);
 /// A process that aims at less might never have room for the largest append, so it lends regardless.
 const LEAST_AIM_BYTES: u64 = 400_000_000;
@@ -38,8 +41,15 @@ pub struct Overdraft {
     room_bytes: Mutex<Option<u64>>,
     /// The most that the layers of that append can take, or 0 while there is no loan.
     layer_bytes: Arc<AtomicU64>,
-    /// The tenants that want a loan, each with the time at which it last asked.
-    queue: Mutex<VecDeque<(TenantName, Instant)>>,
+    queue: Mutex<VecDeque<Place>>,
+}
+
+/// A tenant that wants a loan.
+struct Place {
+    tenant: TenantName,
+    asked_at: Instant,
+    /// Since when it has lacked nothing but room.
+    turn_began: Option<Instant>,
 }
 
 /// The right to charge [`Overdraft::memory`], until this is dropped.
@@ -66,15 +76,23 @@ impl Overdraft {
     /// turn and there is room, and otherwise a place.
     pub fn ask(&self, tenant: &TenantName, log_bytes: u64, memory_bytes: u64) -> Option<Loan> {
         let (mut queue, now) = (self.queue.lock(), Instant::now());
-        queue.retain(|&(_, asked_at)| now - asked_at < PLACE_KEPT_FOR);
-        match queue.iter_mut().find(|(name, _)| name == tenant) {
-            Some((_, asked_at)) => *asked_at = now,
-            None => queue.push_back((tenant.clone(), now)),
+        queue.retain(|place| now - place.asked_at < PLACE_KEPT_FOR);
+        match queue.iter_mut().find(|place| place.tenant == *tenant) {
+            Some(place) => place.asked_at = now,
+            None => {
+                queue.push_back(Place { tenant: tenant.clone(), asked_at: now, turn_began: None })
+            }
+        }
+        if queue[0].tenant != *tenant || self.layer_bytes.load(Relaxed) != 0 {
+            return None;
         }
         // Its entries are among what the process keeps already.
         let more_bytes = memory_bytes.saturating_sub(log_bytes);
-        let has_room = self.room_bytes.lock().is_none_or(|room_bytes| more_bytes <= room_bytes);
-        if !has_room || queue[0].0 != *tenant || self.layer_bytes.load(Relaxed) != 0 {
+        if self.room_bytes.lock().is_some_and(|room_bytes| more_bytes > room_bytes) {
+            if now - *queue[0].turn_began.get_or_insert(now) >= ROOM_AWAITED_FOR {
+                queue[0].turn_began = None;
+                queue.rotate_left(1);
+            }
             return None;
         }
         queue.pop_front();
@@ -90,7 +108,7 @@ impl Overdraft {
 
     /// Gives up the place of `tenant`, whose append no longer needs a loan.
     pub fn withdraw(&self, tenant: &TenantName) {
-        self.queue.lock().retain(|(name, _)| name != tenant);
+        self.queue.lock().retain(|place| place.tenant != *tenant);
     }
 }
 

@@ -189,6 +189,24 @@ fn a_large_append_that_never_waits_is_not_passed_for_ever_by_those_that_do() {
 }
 
 #[test]
+fn a_large_append_that_the_process_has_no_room_for_keeps_no_smaller_one_out() {
+    simulate(async {
+        let server = server_with_log_memory(MB / 8);
+        let [larger, smaller] = &mut create_many(&server, 2).await[..] else { unreachable!() };
+        // That leaves 2 MB.
+        server.host.fit_process(462_000_000, 437_000_000);
+        let meanwhile = async {
+            for _ in 0..5 {
+                sleep(SECOND).await;
+                smaller.try_append(tiny_patches(5000, 5000), 5 * SECOND).await.unwrap();
+            }
+            server.host.fit_process(300_000_000, 437_000_000);
+        };
+        tokio::join!(larger.append(tiny_patches(RECORDS, RECORDS)), meanwhile);
+    });
+}
+
+#[test]
 fn copies_of_a_large_append_take_the_memory_of_one_and_end_as_conflicts() {
     simulate(async {
         let server = server_with_log_memory(2 * MB);

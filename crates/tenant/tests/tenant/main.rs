@@ -3,6 +3,7 @@
 
 mod admission;
 mod checked;
+mod churn;
 mod compaction;
 mod crash;
 mod damage;

@@ -58,7 +58,7 @@ fn a_spared_flush_leaves_no_file_and_every_position_is_exact_at_every_stage() {
             // The memtable is gone, so the staged extents are the only copy.
             let staged_bytes = server.cache.staged_bytes();
             let bookkeeping_bytes = server.host.usage().log_memory_bytes - staged_bytes;
-            assert!(staged_bytes > 0 && bookkeeping_bytes < 16 << 10);
+            assert!(staged_bytes > 0 && bookkeeping_bytes < 8 << 10);
             if !stage.starts_with("unsaved") {
                 drop(uploads);
                 checked.flush().await;
