@@ -34,3 +34,6 @@ The first fix guarded only the environment's token. An independent review got th
 other token's file could still be sent anywhere. The list beside the file closed both.
 
 A name can still choose `tls_ca`. That is of use only to somebody who can also intercept the connections to the token's own cluster.
+
+A second review found no way to write the list. But statements could make a database that is valid UTF-8 and holds a certificate, and name it as `tls_ca`. Whoever could also intercept the connection would
+have got the token. A PEM file with a zero byte is now refused (`a_certificate_inside_a_database_is_not_trusted`).

@@ -38,9 +38,16 @@ pub(crate) fn read(path: &Path) -> Result<String, KeyError> {
 }
 
 /// Every PEM section of one kind, of which there must be at least one.
+///
+/// The file must be text. PEM allows anything between its sections, so a statement of SQL could
+/// otherwise put an authority into a database or a journal, which always have a zero byte.
 pub(crate) fn read_pem<T: PemObject>(path: &Path, what: &'static str) -> Result<Vec<T>, KeyError> {
-    let sections = T::pem_slice_iter(read(path)?.as_bytes()).collect::<Result<Vec<T>, _>>();
-    sections.ok().filter(|all| !all.is_empty()).ok_or_else(|| KeyError::Contents(path.into(), what))
+    let text = read(path)?;
+    let sections = T::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<T>, _>>();
+    sections
+        .ok()
+        .filter(|all| !all.is_empty() && !text.contains('\0'))
+        .ok_or_else(|| KeyError::Contents(path.into(), what))
 }
 
 /// Makes a file that only its owner can read. One that exists is never replaced.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tidewell_access::{Claims, Grants, Keyring, Scope, Token, Verifier};
+use tidewell_access::{Claims, Grants, Keyring, Scope, Token, Verifier, trusting};
 use tidewell_protocol::wire::Operation;
 use tidewell_types::{ErrorCode, Lsn, Mark, TenantName};
 
@@ -127,4 +127,15 @@ fn the_key_that_signs_tokens_is_in_the_form_that_openssl_reads() {
     // RFC 8410, section 10.3: version 1 of PKCS #8, which ends with the 32 bytes of the seed.
     let pem = fs::read_to_string(Keys::new().0.signing_key()).unwrap();
     assert!(pem.lines().nth(1).unwrap().starts_with("MC4CAQAwBQYDK2VwBCIEI"));
+}
+
+/// A statement can make a database that is valid UTF-8, and then name it as `tls_ca`.
+#[test]
+fn a_certificate_inside_a_database_is_not_trusted() {
+    let keys = Keys::new();
+    let (path, pem) = (keys.0.authority(), fs::read_to_string(keys.0.authority()).unwrap());
+    fs::write(&path, format!("Our authority\n{pem}")).unwrap();
+    assert!(trusting(&path).is_ok());
+    fs::write(&path, format!("SQLite format 3\0\n{pem}")).unwrap();
+    assert!(trusting(&path).is_err());
 }
