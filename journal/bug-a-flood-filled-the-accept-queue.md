@@ -11,7 +11,7 @@ Each stranger kept its place for a grace, so a port accepted at most 4,096 conne
 
 ## The fix
 
-Once the strangers have all been replaced without showing a token, they get no grace, so the port accepts as fast as it can. The address with the most
+Once more places have been wasted within a second than there are strangers (`access/src/serving/flood_watch.rs`), those get no grace, so the port accepts as fast as it can. The address with the most
 strangers loses its oldest (`access/src/serving/strangers.rs`), so a flood replaces only its own connections. An IPv6 network of 64 bits counts as one address.
 Against a flood with more addresses than the port has places, an address from which administration has called counts as having 16 strangers less.
 
@@ -25,7 +25,8 @@ since whoever can reach it can flood it too.
 ## What it cost
 
 A client that shares the flood's address, as behind a proxy, has only the time in which the flood replaces all strangers: 10 ms in that run. On a machine with three times more work than cores, 37 of 46 such
-newcomers got in. The controller needs one in 9 s.
+newcomers got in. The controller needs one in 9 s. Nothing tells such a client from the flood until it has shown a token, and a grace for it would be one for the flood.
+So `a_newcomer_that_shares_the_address_of_a_flood_gets_in` is expected to fail.
 
 A flood that is faster than the server's cores can accept still fills the queue, as one that fills the link loses packets. In one run with four times more work than cores, 6 of 10 newcomers failed.
 Only a filter in front of the server helps against that.
@@ -33,3 +34,10 @@ Only a filter in front of the server helps against that.
 ## Attempts to break it
 
 The earlier rule also took newcomers that replaced idle connections for a flood, and cut their grace. Only replaced strangers count now (`newcomers_that_only_replace_idle…`).
+
+An independent review shut both ports of a server with no token. Its connections closed themselves after 0.4 s, so none was replaced, no flood was seen, and the queue stood: none of 21 newcomers
+got in within 2 s. Showing one token after 0.4 s would have done the same. Now a place is *wasted* however its stranger goes, and so is one that takes over 25 ms to show a tenant's token, beyond 16 a second
+(`a_flood_whose_connections_leave_within_their_grace…`). The cost is that one tenant which keeps a port full of its own slow handshakes is taken for a flood, and loses some of them.
+
+That alone was not enough. Each of those connections sent a recorded first message of TLS, whose answer took 0.45 ms of processor time, and a busy machine then accepted only 2,000 a second. So in a flood, only the four oldest
+strangers of an address may shake hands, and one other every 2 ms (`a_flood_gets_few_handshakes…`). A flood from dozens of addresses can still keep the cores busy with handshakes.

@@ -41,3 +41,7 @@ connections. So what remains rests on the allowance for a connection being above
 On a busy machine, JSON bodies of 95 MiB took 1.2 to 2.3 s, where they had taken 0.9 to 1.5 s. A refusal of a wrong change now names its line and column, and not its entry's position.
 
 An append that needs a loan is held, and then refused as `overloaded`, for as long as the rest of the process leaves no room for it. At 500 MB, the worst shape needs over 200 MB.
+
+## Attempts to break it
+
+[An independent attack](attack-on-memory-and-shares.md) reached 484 MB of 500 and 1,927 of 2,000, and found the new decoder to agree with the old. It found two ways in which the cut and the loan shut others out.

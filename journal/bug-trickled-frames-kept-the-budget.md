@@ -48,3 +48,5 @@ While the budget is full, their senders can lose their connections, and must sen
 An independent review found that the first least rate, 64 KiB a second, cut off an honest append of 1 MiB at 30 KB a
 second, which the unfixed server took. It is now 8 KiB, which
 `forty_writers_that_share_a_link_of_400_kb_a_second_get_their_appends_through` holds; a higher one bought little, since a flood can connect again.
+
+A second review found that one flood still [kept out every large frame](bug-one-unfinished-append-kept-out-large-ones.md).

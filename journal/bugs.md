@@ -130,6 +130,10 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Busy HTTP connections took the controller and a small server past their memory](bug-busy-http-connections-passed-the-budget.md)
 - [The bounds on what clients can keep added up to more than the budget](bug-client-bounds-added-up-to-more-than-the-budget.md)
 - [A flood of strangers filled the kernel's queue, and kept a new connection of the controller out](bug-a-flood-filled-the-accept-queue.md)
+- [One tenant's unfinished appends kept out every other's large frames](bug-one-unfinished-append-kept-out-large-ones.md) (partly open)
+- [A cut of the budgets let one flood shut out every waiting request](bug-a-cut-let-one-flood-shut-others-out.md)
+- [A loan that had no room held up all others](bug-a-loan-without-room-held-up-all-others.md) (partly open)
+- [An independent attack on the memory budget and the shares](attack-on-memory-and-shares.md) found those three, and says what else was tried.
 - Bodies that the controller discards for tenants could keep a server from registering. [The fix for trickled frames](bug-trickled-frames-kept-the-budget.md) charges nothing for them, as `bodies_that_the_controller_discards…` shows.
 - One token could keep all of a controller's connections, idle. [The fix for idle connections](bug-connections-kept-their-buffers.md) bounds those, and they make way for newcomers, as `a_tenant_cannot_keep_a_large_port_full…` shows.
 - A connection ran all the small appends in its inbox at once, whatever was left of its turn. [The fix for untaken refusals](bug-untaken-refusals-spent-the-read-budget.md) ends such a turn too, as `a_connection_yields_its_thread_in_the_midst_of_many_small_appends` in `fuzz/src/served.rs` shows.

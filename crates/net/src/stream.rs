@@ -2,6 +2,7 @@
 //!
 //! It is an enum and not a trait object, so a read over TCP pays for one predictable branch.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -57,6 +58,11 @@ impl Stream {
             Stream::Tls(session) => session.poll_read_ready(context),
             Stream::Simulated(_) => Poll::Ready(Ok(())),
         }
+    }
+
+    /// Waits until a read would find something.
+    pub async fn readable(&mut self) -> io::Result<()> {
+        poll_fn(move |context| self.poll_read_ready(context)).await
     }
 
     /// A frugal stream keeps small buffers, and makes more system calls. One that has been accepted

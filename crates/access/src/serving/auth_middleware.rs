@@ -92,10 +92,11 @@ impl AuthMiddleware {
 
     async fn converse(
         self: Arc<Self>,
-        stream: Stream,
+        mut stream: Stream,
         permit: ConnectionPermit,
         stop: CancellationToken,
     ) -> io::Result<()> {
+        permit.turn_to_shake_hands(stream.readable()).await;
         let (stream, permit) = (self.keys.secure(stream).await?, Mutex::new(permit));
         let stream = WriteTimeout::new(stream, STALL_LIMIT);
         let service = service_fn(|request: Request<_>| {

@@ -6,6 +6,8 @@
 //!
 //! Halving alone would let five floods leave too little for an ordinary append. So the last third of
 //! the budget is only for *modest* callers, who hold no more than one such append.
+//! One flood's half and that third would leave too little for the largest frame. So a tenant that holds
+//! nothing may take one piece that reaches into the third, while large callers hold no more than one flood can.
 //!
 //! A dozen more floods would fill that too. So a modest caller who finds no room *displaces* leases of
 //! the largest caller, whose connections are then closed. The last sixteenth is kept for such callers,
@@ -54,9 +56,12 @@ struct Share {
 
 impl Accounts {
     /// Whether a caller may take `bytes` more, and then hold `own`. It displaces others if it may.
-    fn make_room(&mut self, bytes: u64, own: u64) -> bool {
+    /// `is_second` tells that this is a tenant's first piece, beside at most one flood.
+    fn make_room(&mut self, bytes: u64, own: u64, is_second: bool) -> bool {
         if own > MODEST_BYTES {
-            return self.used + bytes + own.max(self.limit / 3) + self.cut <= self.limit;
+            let is_spared = is_second && own <= self.limit / 2;
+            let left_free = if is_spared { self.limit / 16 } else { own.max(self.limit / 3) };
+            return self.used + bytes + left_free + self.cut <= self.limit;
         }
         // One large append may be the cause of a cut, and is neither displaced for it nor held against others.
         if self.cut > 0 && self.used - self.immodest + bytes + own + self.cut > self.limit {
@@ -152,7 +157,9 @@ impl Lease {
         let accounts = &mut *self.budget.0.lock();
         let share = self.scope.as_ref().and_then(|scope| accounts.scopes.get(scope));
         let own = share.map_or(self.bytes, |share| share.bytes) + bytes;
-        if self.eviction.is_cancelled() || !accounts.make_room(bytes, own) {
+        let is_first_piece = self.scope.is_some() && own == bytes;
+        let is_second = is_first_piece && accounts.immodest <= accounts.limit / 2;
+        if self.eviction.is_cancelled() || !accounts.make_room(bytes, own, is_second) {
             return Err(Error::overloaded("too many large requests are in progress"));
         }
         accounts.used += bytes;
@@ -294,6 +301,45 @@ mod tests {
         assert!(lease_of(&budget, "large").grow(64 << 20).is_err());
         budget.cut_by(0);
         assert_eq!(lease_of(&budget, "large").grow(96 << 20), Ok(()));
+    }
+
+    /// What each of so many tenants can take, in leases of each of these sizes.
+    fn hog(budget: &Budget, tenants: usize, sizes_mib: &[u64]) -> Vec<Lease> {
+        let pieces = (0..tenants).flat_map(|tenant| sizes_mib.iter().map(move |mib| (tenant, mib)));
+        let take = |(tenant, mib): (usize, &u64)| {
+            let mut lease = lease_of(budget, &format!("t{tenant}"));
+            lease.grow(mib << 20).ok().map(|()| lease)
+        };
+        pieces.filter_map(take).collect()
+    }
+
+    #[test]
+    fn one_flood_leaves_room_for_the_largest_frame_and_then_for_an_ordinary_one() {
+        for sizes_mib in [&[96][..], &[64, 32], &[1; 200]] {
+            let budget = Budget::new(192 << 20);
+            let (_flood, mut large) = (hog(&budget, 1, sizes_mib), lease_of(&budget, "large"));
+            assert_eq!(budget.used(), 96 << 20);
+            assert_eq!(large.grow((64 << 20) + 1000), Ok(()));
+            assert!(lease_of(&budget, "large").grow(1 << 20).is_err());
+            assert_eq!(lease_of(&budget, "calm").grow(4 << 20), Ok(()));
+            assert!(!large.eviction.is_cancelled());
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "too many large requests")]
+    fn one_flood_leaves_room_for_a_large_json_body() {
+        let budget = Budget::new(192 << 20);
+        let (_flood, mut body) = (hog(&budget, 1, &[96]), lease_of(&budget, "large"));
+        (0..33).try_for_each(|_| body.grow(1 << 20)).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "too many large requests")]
+    fn two_unfinished_large_appends_leave_room_for_a_third() {
+        let budget = Budget::new(192 << 20);
+        let _floods = hog(&budget, 2, &[64]);
+        lease_of(&budget, "large").grow(6 << 20).unwrap();
     }
 
     /// Given up: they cannot be told from fifty writers on a slow link, and no more fit.

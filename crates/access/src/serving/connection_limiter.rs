@@ -10,9 +10,10 @@
 //! *displaces* a connection of the largest scope, if that has over twice as many. That is the only way
 //! to lose a claimed permit.
 //!
-//! Nobody can be preferred in that queue, so a flood must not fill it. Once strangers have all been
-//! replaced without showing a token, they get no grace, and the port accepts as fast as it can.
-//! [`Strangers`] then decides who makes way.
+//! Nobody can be preferred in that queue, so a flood must not fill it. While the
+//! [`FloodWatch`] sees one, strangers get no grace, and the port accepts as fast as it can.
+//! [`Strangers`] then decides who makes way. A handshake costs far more than an accept, and can be asked
+//! for with recorded bytes. So in a flood, only a few strangers of each source get one at once.
 //!
 //! The controller judges a server by probes over one HTTP connection. So administration's connections
 //! are *favoured* while they are few: they are not asked to close, and may stay idle for longer.
@@ -25,14 +26,22 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tidewell_types::Error;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::flood_watch::FloodWatch;
+use super::pace::STALL_LIMIT;
 use super::strangers::{Key, Source, Strangers};
 use crate::scope::Scope;
 
 /// How long a connection is left alone to shake hands and show a token, or to take its answer.
 const GRACE: Duration = Duration::from_millis(500);
+/// In a flood, so many of a source's oldest strangers may shake hands...
+const HANDSHAKES_OF_A_SOURCE: usize = 4;
+/// ...and one other this often, which is all that a newcomer among connections that send nothing needs.
+const FURTHER_HANDSHAKE_PERIOD: Duration = Duration::from_millis(2);
+/// The rest ask again this often.
+const HANDSHAKE_POLL: Duration = Duration::from_millis(50);
 /// Each connection has buffers that are charged to no budget, so this bounds those of one scope...
 const MOST_OF_A_SCOPE: usize = 512;
 /// ...and half of a port, within this range, those of everybody who has no token...
@@ -65,9 +74,9 @@ struct Permits {
     strangers: Strangers,
     idle: BTreeMap<Key, CancellationToken>,
     serial: u64,
-    /// How many more newcomers have lately taken a stranger's place than have found another place
-    /// or shown a token.
-    evictions: usize,
+    watch: FloodWatch,
+    stranger_evicted_at: Option<Instant>,
+    further_handshake_at: Option<Instant>,
 }
 
 impl Permits {
@@ -91,7 +100,7 @@ impl Permits {
     }
 
     /// The permit that is the next to be given to a newcomer, and when it may be.
-    fn next_to_make_way(&self, has_too_many_strangers: bool) -> Option<(Key, Instant)> {
+    fn next_to_make_way(&mut self, has_too_many_strangers: bool) -> Option<(Key, Instant)> {
         let (now, with_grace) = (Instant::now(), |key: Key| (key, key.0 + GRACE));
         let idle = self.idle.keys().next().copied().map(with_grace);
         let are_strangers_many = has_too_many_strangers || self.strangers.len() > self.idle.len();
@@ -101,13 +110,33 @@ impl Permits {
             stranger
         } else if !are_strangers_many && is_due(idle) {
             idle
-        } else if self.evictions > self.strangers.len() && stranger.is_some() {
+        } else if self.watch.is_flood(self.strangers.len()) && stranger.is_some() {
             self.strangers.oldest_of_largest_source().map(|key| (key, now))
         } else if are_strangers_many {
             stranger
         } else {
             [stranger, idle].into_iter().flatten().min_by_key(|(_, due)| *due)
         }
+    }
+
+    /// Whether a flood fills the port, and this stranger is not among the first of its source.
+    fn is_suspect(&mut self, key: Key, source: Source) -> bool {
+        self.stranger_evicted_at.is_some_and(|at| at.elapsed() < GRACE)
+            && self.watch.is_flood(self.strangers.len())
+            && self.strangers.is_behind(key, source, HANDSHAKES_OF_A_SOURCE)
+    }
+
+    /// Whether a stranger may begin its handshake, in which case it must.
+    fn may_shake_hands(&mut self, key: Key, source: Source) -> bool {
+        if !self.is_suspect(key, source) {
+            return true;
+        }
+        let is_due =
+            self.further_handshake_at.is_none_or(|at| at.elapsed() >= FURTHER_HANDSHAKE_PERIOD);
+        if is_due {
+            self.further_handshake_at = Some(Instant::now());
+        }
+        is_due
     }
 
     /// Evicts a connection of the largest scope but administration, if that has more than `most`.
@@ -127,7 +156,9 @@ impl Permits {
 
     /// Removes a permit from whichever list has it.
     fn remove(&mut self, key: Key) {
-        self.strangers.remove(key);
+        if self.strangers.remove(key).is_some() {
+            self.watch.note_gone();
+        }
         self.idle.remove(&key);
         if let Some((scope, _)) = self.claims.remove(&key)
             && let Some(own @ 2..) = self.claimed_by.remove(&scope)
@@ -165,7 +196,7 @@ impl ConnectionLimiter {
     /// call this.
     pub async fn acquire(&self, peer: IpAddr) -> ConnectionPermit {
         let most_strangers = (self.0.limit / 2).clamp(MOST_STRANGERS.0, MOST_STRANGERS.1);
-        let (mut has_evicted, mut was_stranger) = (false, false);
+        let mut has_evicted = false;
         loop {
             let changed = self.0.changed.notified();
             let mut look_again = None;
@@ -173,17 +204,17 @@ impl ConnectionLimiter {
                 let mut permits = self.0.permits.lock();
                 let has_too_many_strangers = permits.strangers.len() >= most_strangers;
                 if permits.taken < self.0.limit && !has_too_many_strangers {
-                    permits.evictions = match was_stranger {
-                        true => (permits.evictions + 1).min(2 * permits.strangers.len()),
-                        false => permits.evictions.saturating_sub(1),
-                    };
                     return self.take(&mut permits, peer.into());
                 }
                 permits.expire_claims();
                 match permits.next_to_make_way(has_too_many_strangers).filter(|_| !has_evicted) {
                     Some((key, due)) if due <= Instant::now() => {
                         let stranger = permits.strangers.remove(key);
-                        (has_evicted, was_stranger) = (true, stranger.is_some());
+                        if stranger.is_some() {
+                            permits.watch.note_gone();
+                            permits.stranger_evicted_at = Some(Instant::now());
+                        }
+                        has_evicted = true;
                         stranger.or_else(|| permits.idle.remove(&key)).inspect(|it| it.cancel());
                     }
                     next => look_again = next.map(|(_, due)| due),
@@ -208,6 +239,23 @@ impl ConnectionPermit {
         self.eviction.clone()
     }
 
+    /// Ends when a new connection may shake hands. If it may have to wait for that, it first waits
+    /// until its peer `has_spoken`, so that a silent one takes nobody's turn.
+    pub fn turn_to_shake_hands<F: Future>(
+        &self,
+        has_spoken: F,
+    ) -> impl Future<Output = ()> + use<F> {
+        let (shared, key, source) = (self.limiter.0.clone(), self.key, self.source);
+        async move {
+            if shared.permits.lock().is_suspect(key, source) {
+                _ = timeout(STALL_LIMIT, has_spoken).await;
+                while !shared.permits.lock().may_shake_hands(key, source) {
+                    sleep(HANDSHAKE_POLL).await;
+                }
+            }
+        }
+    }
+
     /// Makes the permit safe for `time_left`, at the cost of `scope`, in place of any earlier claim.
     /// Fails, and changes nothing, if that scope has too many.
     pub fn claim(&mut self, scope: &Scope, time_left: Duration) -> Result<(), Error> {
@@ -227,7 +275,7 @@ impl ConnectionPermit {
             return Err(Error::overloaded(format!("there are too many connections for {scope}")));
         }
         if permits.strangers.remove(self.key).is_some() {
-            permits.evictions = permits.evictions.saturating_sub(1);
+            permits.watch.note_token(scope, self.key.0.elapsed());
         }
         if *scope == Scope::Admin {
             permits.strangers.know(self.source);

@@ -5,6 +5,7 @@ mod budget;
 mod certificate;
 mod config;
 mod connection_limiter;
+mod flood_watch;
 mod pace;
 mod rules;
 mod server_keys;

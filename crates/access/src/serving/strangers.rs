@@ -56,6 +56,12 @@ impl Strangers {
         self.ranks.last().map(|(_, Reverse(key))| *key)
     }
 
+    /// Whether `source` has so many strangers that are `older` than this one.
+    pub(super) fn is_behind(&self, key: Key, source: Source, older: usize) -> bool {
+        let Some((keys, _)) = self.by_source.get(&source) else { return false };
+        keys.contains(&key) && keys.range(..key).take(older).count() == older
+    }
+
     pub(super) fn insert(&mut self, key: Key, source: Source, eviction: CancellationToken) {
         self.all.insert(key, (source, eviction));
         self.change(source, |keys| keys.insert(key));

@@ -4,7 +4,8 @@
 //! *dynamic threshold* that network switches use for their shared buffers (Choudhury and Hahne).
 //! One flooding holder can take half of a budget and `n` of them `n / (n + 1)`, so a holder with
 //! few waiting requests always finds room, and no list of active holders has to be kept. A holder
-//! with none is admitted even to a full budget, up to a quarter beyond it.
+//! with none is admitted even to a full budget, up to a quarter beyond it. A cut takes nothing
+//! back from a flood, so such a holder is also admitted beyond what two floods took before the cut.
 //!
 //! A backlog can fill the budgets faster than the cache can give way. So while the process waits for
 //! memory to be reclaimed, a read is admitted only if its holder has nothing waiting. The log is not
@@ -86,33 +87,34 @@ impl WaitBudgets {
 
     /// Whether a holder may start another wait. Its bytes are looked up only if they can matter.
     pub fn has_room(&self, kind: WaitKind, held_bytes: impl FnOnce() -> u64) -> bool {
-        self.has_room_while(PROCESS_MEMORY.awaits_reclaim(), kind, held_bytes)
+        let limit_bytes = PROCESS_MEMORY.allow(self.limit_bytes);
+        self.has_room_while(PROCESS_MEMORY.awaits_reclaim(), limit_bytes, kind, held_bytes)
     }
 
+    /// `limit_bytes` is what a cut has left of the budget.
     fn has_room_while(
         &self,
         awaits_reclaim: bool,
+        limit_bytes: u64,
         kind: WaitKind,
         held_bytes: impl FnOnce() -> u64,
     ) -> bool {
         let used_bytes = self.used.bytes(kind);
-        let limit_bytes = PROCESS_MEMORY.allow(self.limit_bytes);
-        if awaits_reclaim && matches!(kind, WaitKind::QueuedRead | WaitKind::ActiveRead) {
-            return held_bytes() == 0 && admits(0, used_bytes, limit_bytes);
+        // Any room admits a request of any size, so the bound is passed by at most one request for
+        // each thread. Demanding room for the whole request would let small ones starve a large one.
+        if used_bytes >= limit_bytes.max(self.limit_bytes / 4 * 3) + limit_bytes / 4 {
+            return false;
         }
-        used_bytes < limit_bytes / 2 || admits(held_bytes(), used_bytes, limit_bytes)
+        if awaits_reclaim && matches!(kind, WaitKind::QueuedRead | WaitKind::ActiveRead) {
+            return held_bytes() == 0;
+        }
+        used_bytes < limit_bytes / 2 || held_bytes() <= limit_bytes.saturating_sub(used_bytes)
     }
 
     pub fn reserve(&self, kind: WaitKind, holder: &Holdings, bytes: usize) -> Reservation {
         let charge = |holdings: &Holdings| holdings.0[kind as usize].charge(bytes as u64);
         Reservation { _charges: [charge(&self.used), charge(holder)] }
     }
-}
-
-/// Any room admits a request of any size, so the bound is passed by at most one request for
-/// each thread. Demanding room for the whole request would let small ones starve a large one.
-fn admits(held_bytes: u64, used_bytes: u64, limit_bytes: u64) -> bool {
-    held_bytes <= limit_bytes.saturating_sub(used_bytes) && used_bytes < limit_bytes / 4 * 5
 }
 
 #[cfg(test)]
@@ -152,10 +154,24 @@ mod tests {
     #[test]
     fn a_wait_for_the_reclaimer_refuses_further_reads_but_no_log() {
         let budgets = WaitBudgets::new(100_000);
-        let admitted =
-            |held| WaitKind::REFUSABLE.map(|kind| budgets.has_room_while(true, kind, || held));
+        let admitted = |held| {
+            WaitKind::REFUSABLE.map(|kind| budgets.has_room_while(true, 100_000, kind, || held))
+        };
         assert_eq!(admitted(0), [true, true, true]);
         assert_eq!(admitted(1000), [false, false, true]);
+    }
+
+    #[test]
+    fn what_a_flood_took_before_a_cut_does_not_shut_others_out() {
+        for (kind, floods) in WaitKind::REFUSABLE.into_iter().flat_map(|it| [(it, 1), (it, 2)]) {
+            let budgets = WaitBudgets::new(1_200_000);
+            let holders = Vec::from_iter((0..floods).map(|_| Holdings::default()));
+            let _reservations = flood(&budgets, kind, &holders);
+            for awaits_reclaim in [false, true] {
+                let admits = |held| budgets.has_room_while(awaits_reclaim, 300_000, kind, || held);
+                assert!(admits(0) && !admits(holders[0].bytes(kind)));
+            }
+        }
     }
 
     #[test]

@@ -118,6 +118,10 @@ impl Caller {
         Caller { grants, account: Account { payer: None, permit, shares } }
     }
 
+    pub fn permit(&self) -> &ConnectionPermit {
+        &self.account.permit
+    }
+
     pub fn present(&mut self, admission: &Admission, token: &Token) -> Result<(), Error> {
         let Caller { grants: Some(grants), account } = self else { return Ok(()) };
         grants.present(token, |claims| match account.valid_payer() {

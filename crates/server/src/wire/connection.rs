@@ -55,7 +55,8 @@ pub async fn accept_connections(server: Arc<Server>, mut listener: Listener, lim
     }
 }
 
-async fn serve(server: Arc<Server>, stream: Stream, caller: Caller) -> io::Result<()> {
+async fn serve(server: Arc<Server>, mut stream: Stream, caller: Caller) -> io::Result<()> {
+    caller.permit().turn_to_shake_hands(stream.readable()).await;
     let mut stream = server.admission.keys.secure(stream).await?;
     stream.write_all(&GREETING).await?;
     stream.flush().await?;

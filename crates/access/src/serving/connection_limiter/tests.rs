@@ -203,3 +203,107 @@ async fn newcomers_that_only_replace_idle_connections_are_not_taken_for_a_flood(
     }
     assert!(start.elapsed() >= GRACE);
 }
+
+/// The longest that the kernel's queue takes to drain, if each connection ends just before its grace
+/// does, and shows `token` then.
+async fn time_behind_strangers_that_leave_in_time(token: Option<Scope>) -> Duration {
+    let limiter = ConnectionLimiter::new(128);
+    let drain = async || {
+        let start = Instant::now();
+        for _ in 0..4096 {
+            let (mut permit, token) = (limiter.acquire(HOME).await, token.clone());
+            tokio::spawn(permit.eviction().run_until_cancelled_owned(async move {
+                tokio::time::sleep(GRACE / 5 * 4).await;
+                token.map(|scope| permit.claim(&scope, Duration::MAX))
+            }));
+        }
+        start.elapsed()
+    };
+    drain().await.max(drain().await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_whose_connections_leave_within_their_grace_keeps_nobody_waiting() {
+    for token in [None, Some(Scope::Read("shop".parse().unwrap()))] {
+        let waited = time_behind_strangers_that_leave_in_time(token.clone()).await;
+        assert!(waited < Duration::from_millis(1500), "{waited:?} with {token:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_slow_handshakes_of_many_tenants_is_not_taken_for_a_flood() {
+    let (limiter, mut evictions) = (ConnectionLimiter::new(128), Vec::new());
+    for count in 0..4096 {
+        let mut permit = limiter.acquire(HOME).await;
+        let scope = Scope::Read(format!("t{}", count / 8).parse().unwrap());
+        evictions.push(permit.eviction());
+        tokio::spawn(async move {
+            tokio::time::sleep(GRACE / 5 * 4).await;
+            permit.claim(&scope, Duration::MAX)
+        });
+    }
+    assert!(!evictions.iter().any(CancellationToken::is_cancelled));
+}
+
+#[tokio::test(start_paused = true)]
+async fn strangers_get_their_grace_again_once_a_flood_is_over() {
+    let limiter = ConnectionLimiter::new(128);
+    for _ in 0..1000 {
+        let permit = limiter.acquire(HOME).await;
+        tokio::spawn(timeout(2 * GRACE, async move { permit.eviction().cancelled().await }));
+    }
+    tokio::time::sleep(6 * GRACE).await;
+    let (first, start) = (hold_idle(limiter.acquire(HOME).await), Instant::now());
+    while !first.is_cancelled() {
+        hold_idle(limiter.acquire(HOME).await);
+    }
+    assert!(start.elapsed() >= GRACE);
+}
+
+/// How many of 20,000 strangers in a second get a handshake, if they are `talkative`. A newcomer
+/// from `source` must then get its own at once.
+async fn handshakes_in_flood(talkative: bool, source: IpAddr) -> usize {
+    let (limiter, handshakes) = (ConnectionLimiter::new(128), Arc::new(Mutex::new(0)));
+    for number in 0..20_000 {
+        let (permit, handshakes) = (limiter.acquire(HOME).await, handshakes.clone());
+        tokio::spawn(permit.eviction().run_until_cancelled_owned(async move {
+            let has_spoken = sleep(if talkative { Duration::ZERO } else { 100 * GRACE });
+            permit.turn_to_shake_hands(has_spoken).await;
+            *handshakes.lock() += usize::from(talkative);
+            sleep(100 * GRACE).await;
+        }));
+        if number % 20 == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+    let newcomer = limiter.acquire(source).await;
+    assert!(newcomer.turn_to_shake_hands(async {}).now_or_never().is_some());
+    *handshakes.lock()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_gets_few_handshakes_and_a_newcomer_gets_its_own_at_once() {
+    let handshakes = handshakes_in_flood(true, Ipv4Addr::new(10, 0, 0, 1).into()).await;
+    assert!(handshakes < 2000, "{handshakes}");
+    handshakes_in_flood(false, HOME).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_handshake_waits_at_a_port_that_has_room() {
+    let (limiter, mut permits) = (ConnectionLimiter::new(128), Vec::new());
+    for _ in 0..1000 {
+        limiter.acquire(HOME).await;
+    }
+    for _ in 0..100 {
+        permits.push(limiter.acquire(HOME).await);
+    }
+    assert!(permits.iter().all(|it| it.turn_to_shake_hands(async {}).now_or_never().is_some()));
+}
+
+/// Given up: until it has shown a token, nothing tells it from the flood.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was replaced during its handshake")]
+async fn a_newcomer_that_shares_the_address_of_a_flood_gets_in() {
+    let has_lasted = outlasts_flood(&ConnectionLimiter::new(128), |_| HOME).await;
+    assert!(has_lasted, "it was replaced during its handshake");
+}
