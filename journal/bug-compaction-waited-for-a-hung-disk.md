@@ -19,4 +19,10 @@ A write that was given up removes its file when the disk answers again, since it
 
 ## What the fix cost
 
-Layers that are made during a stall are not on the disk afterwards. The writes that had begun, at most 16 of 8 MiB, keep their bytes until the disk answers. No budget but the process's counts them then.
+Layers that are made during a stall are not on the disk afterwards.
+
+## Attempts to break it
+
+An independent review mended a gap: writes that had begun, up to 16 of 8 MiB, kept their bytes in no budget until the disk answered. Such a write now keeps only the piece that is in the kernel, and fails at its next
+(`a_write_that_is_given_up_keeps_no_memory_while_the_disk_hangs`). It keeps its room and its name until it ends, so it cannot land on a newer file. A device that hung and came back at random for 90 s, under writes and evictions on a
+server of 500 MB, gave 14 stalls, 27,100 exact reads and no refusal. The server kept to its memory, and its files to their account.

@@ -22,7 +22,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
-use crate::disk::directory::{Disk, is_transient};
+use crate::disk::directory::{Disk, Payload, is_transient};
 use crate::disk::extent_table::{ExtentTable, Removal, Room, Site};
 use crate::disk::watchdog::{Call, Lane, TICK, Watchdog};
 use crate::error::Error;
@@ -180,8 +180,8 @@ impl DiskCache {
     /// Writes an extent that the extent table holds in memory, evicting others to make room.
     /// Resolves to whether it is on the disk; the work goes on if that is not waited for.
     ///
-    /// A stall makes it false at once. A write that has begun then keeps its bytes until the disk
-    /// answers, and its file is removed again, since the layer may have been evicted by then.
+    /// A stall makes it false at once. A write that has begun then lets go of its bytes, which no budget
+    /// counts any longer. If it still ends well, its file is removed, since the layer may have been evicted.
     pub fn keep(
         self: &Arc<Self>,
         tenant: TenantName,
@@ -259,10 +259,12 @@ impl DiskCache {
             self.extent_table().write_failed(&site.file);
             return None;
         };
-        let key = site.file.key;
-        let mut write = Box::pin(self.clone().write_in_turn(turn, site, data));
+        let (key, data) = (site.file.key, Arc::new(Payload::new(data)));
+        let mut write = Box::pin(self.clone().write_in_turn(turn, site, data.clone()));
         let written = self.unless_stalled(&mut write).await;
         if written.is_none() {
+            data.withdraw();
+            self.extent_table().abandon_write(key);
             let disk_cache = self.clone();
             self.background.spawn(async move {
                 let _ = write.await;
@@ -273,7 +275,12 @@ impl DiskCache {
         written
     }
 
-    async fn write_in_turn(self: Arc<Self>, turn: Turn, site: Site, data: Bytes) -> io::Result<()> {
+    async fn write_in_turn(
+        self: Arc<Self>,
+        turn: Turn,
+        site: Site,
+        data: Arc<Payload>,
+    ) -> io::Result<()> {
         let (file, Site { file: copy, neighbour }) = (site.file.clone(), site);
         let write = move |disk: &Disk, call: &mut Call| match neighbour {
             Some(neighbour) => disk.write_beside(&neighbour, &copy, &data, call),

@@ -11,6 +11,7 @@ use std::thread;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{OptionsBuilder, UnitWeighter};
 use rustix::io::Errno;
@@ -36,6 +37,29 @@ const NAMES_PER_THREAD: usize = 10_000;
 enum Inode {
     Alone(ExtentKey),
     Bundle(u64),
+}
+
+/// The bytes of a write. They can be taken back while it hangs, and it then fails at its next piece.
+pub struct Payload(Mutex<Option<Bytes>>);
+
+impl Payload {
+    pub fn new(data: Bytes) -> Payload {
+        Payload(Mutex::new(Some(data)))
+    }
+
+    pub fn withdraw(&self) {
+        self.0.lock().take();
+    }
+
+    /// Fills `piece` with the bytes from `start` on, and with zeros where they end.
+    fn copy(&self, start: usize, piece: &mut [u8]) -> io::Result<()> {
+        let data = self.0.lock().clone().ok_or(Errno::CANCELED)?;
+        let rest = &data[start.min(data.len())..];
+        let (copied, padding) = piece.split_at_mut(rest.len().min(piece.len()));
+        copied.copy_from_slice(&rest[..copied.len()]);
+        padding.fill(0);
+        Ok(())
+    }
 }
 
 pub struct Disk {
@@ -129,7 +153,7 @@ impl Disk {
     ///
     /// Its new name is not synced. A rename that a power cut undoes costs a download, and a
     /// restart drops everything that was not uploaded anyway.
-    pub fn write(&self, file: &ExtentFile, data: &[u8], call: &mut Call) -> io::Result<()> {
+    pub fn write(&self, file: &ExtentFile, data: &Payload, call: &mut Call) -> io::Result<()> {
         let path = self.path(file);
         let spare = self.spares.take_covered_by(file.bytes).map(|spare| spare.path);
         let reused = spare.as_ref().map(|spare| self.reopen(spare));
@@ -150,11 +174,11 @@ impl Disk {
         &self,
         neighbour: &ExtentFile,
         file: &ExtentFile,
-        data: &[u8],
+        data: &Payload,
         call: &mut Call,
     ) -> io::Result<()> {
         let bundle = self.path(neighbour);
-        let bytes = data.len().next_multiple_of(self.files.sector_bytes());
+        let bytes = (file.bytes as usize).next_multiple_of(self.files.sector_bytes());
         self.fill(&*self.files.open_to_write(&bundle)?, file.offset(), data, bytes, call)?;
         self.files.link(&bundle, &self.path(file))
     }
@@ -214,7 +238,7 @@ impl Disk {
         &self,
         descriptor: &dyn OpenFile,
         offset: u64,
-        data: &[u8],
+        data: &Payload,
         bytes: usize,
         call: &mut Call,
     ) -> io::Result<()> {
@@ -222,10 +246,8 @@ impl Disk {
         let buffer = &mut buffer[aligned];
         self.bulk.in_pieces(bytes, |piece| {
             // The last block is padded. The file's name has its true length.
-            let (rest, padded) = (&data[piece.start.min(data.len())..], &mut buffer[..piece.len()]);
-            let (copied, padding) = padded.split_at_mut(rest.len().min(piece.len()));
-            copied.copy_from_slice(&rest[..copied.len()]);
-            padding.fill(0);
+            let padded = &mut buffer[..piece.len()];
+            data.copy(piece.start, padded)?;
             descriptor.write(padded, offset + piece.start as u64).map(|()| call.renew())
         })?;
         descriptor.sync()

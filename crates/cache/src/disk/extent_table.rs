@@ -12,6 +12,7 @@
 //!
 //! - Space is counted from `reserve` until `removed`, so the files never pass the budget.
 //! - An eviction that a read-only disk refuses is taken back: `reinstate` leads from Leaving to OnDisk.
+//! - A write that is given up is *abandoned*: it keeps its space and its name, but not its bytes, until it ends.
 //! - A reader of a file holds its `Arc<ExtentFile>`, and a [`Removal`] waits for it to let go.
 //! - An extent that is leaving cannot be fetched, so a late unlink never hits a newer file.
 //! - A *pinned* extent is the only copy. It does not leave, and is read from memory even if it has a file.
@@ -42,6 +43,7 @@ enum State<A> {
     Arriving(A),
     InMemory(Bytes),
     Writing(Bytes),
+    Abandoned,
     OnDisk(Arc<ExtentFile>),
     Leaving,
 }
@@ -162,7 +164,7 @@ impl<A: Clone> ExtentTable<A> {
                 ExtentLocation::Memory(data.clone())
             }
             Some(State::Arriving(arrival)) => ExtentLocation::Arriving(arrival.clone()),
-            Some(State::Leaving) | None => ExtentLocation::Store,
+            Some(State::Abandoned | State::Leaving) | None => ExtentLocation::Store,
         }
     }
 
@@ -326,17 +328,30 @@ impl<A: Clone> ExtentTable<A> {
 
     pub fn written(&mut self, file: ExtentFile) {
         let entry = &mut self.entries[&file.key];
-        debug_assert!(matches!(entry.state, State::Writing(_)));
+        debug_assert!(matches!(entry.state, State::Writing(_) | State::Abandoned));
         entry.state = State::OnDisk(Arc::new(file));
     }
 
     pub fn write_failed(&mut self, file: &ExtentFile) {
         let entry = &mut self.entries[&file.key];
-        if let State::Writing(data) = &entry.state {
-            entry.state = State::InMemory(data.clone());
-            self.bundles.close(&file.tenant);
-            self.used_bytes -= self.bundles.remove(file);
+        let data = match &entry.state {
+            State::Writing(data) => Some(data.clone()),
+            State::Abandoned => entry.pinned.as_deref().cloned(),
+            _ => return,
+        };
+        match data {
+            Some(data) => entry.state = State::InMemory(data),
+            None => self.forget(file.key),
         }
+        self.bundles.close(&file.tenant);
+        self.used_bytes -= self.bundles.remove(file);
+    }
+
+    /// Lets go of the bytes of a write that has not ended. Readers go to the store, unless it is pinned.
+    pub fn abandon_write(&mut self, key: ExtentKey) {
+        let entry = &mut self.entries[&key];
+        debug_assert!(matches!(entry.state, State::Writing(_)));
+        entry.state = State::Abandoned;
     }
 
     /// Lets go of an extent that is only in memory, unless it is pinned.

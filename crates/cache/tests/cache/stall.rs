@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use tidewell_cache::Config;
+use tidewell_layer::LayerId;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::hanging_disk::{Behaviour, FROZEN, HUNG, HangingDisk, SOUND};
@@ -76,6 +78,36 @@ async fn a_compaction_goes_round_a_disk_that_hangs_and_leaves_no_file_behind() {
     };
     in_time(made).await;
     disk.set(SOUND);
+    rig.assert_accounted_for(&[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_is_given_up_keeps_no_memory_while_the_disk_hangs() {
+    for is_flush in [false, true] {
+        let (rig, disk) = rig_with(|_| {});
+        let data = Bytes::from(vec![7; 1 << 20]);
+        disk.set(FROZEN);
+        let mut staging = rig.cache.stage("shop".parse().unwrap(), LayerId([1; 16]), is_flush);
+        staging.add(data.clone()).await;
+        sleep(IN_TIME).await;
+        drop(staging);
+        assert!(rig.cache.is_disk_stalled() && rig.cache.staged_bytes() == 0);
+        assert!(data.is_unique(), "the write keeps bytes that no budget counts");
+        disk.set(SOUND);
+        rig.assert_accounted_for(&[]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pinned_layer_outlives_its_write_that_was_given_up() {
+    let (rig, disk) = rig_with(|_| {});
+    disk.set(FROZEN);
+    let staged = in_time(rig.stage(1, SMALL, true)).await;
+    assert!(!rig.read(staged.layer(), 0).await.unwrap(), "the store was asked");
+    disk.set(SOUND);
+    settle().await;
+    assert!(!rig.read(staged.layer(), 1).await.unwrap(), "the store was asked");
+    drop(staged);
     rig.assert_accounted_for(&[]).await;
 }
 
