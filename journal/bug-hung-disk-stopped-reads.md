@@ -33,3 +33,8 @@ That showed that a flush spent the whole second which the simulation allows it o
 
 Each call to the disk takes one more lock, twice. That was not measured. While reads have stalled, each miss of a file that is on the disk is a ranged request, with no merged download.
 A freeze of the file system for more than about 35 s now causes a failover if the server writes meanwhile. Earlier controllers ignore the new fields, and earlier servers lack them.
+
+## Attempts to break it
+
+An independent review found that [a log on the hung disk stopped the watchdog and the heartbeats](bug-a-hung-log-stopped-heartbeats.md). With every server's disk hung for a minute nothing was failed over, and reads, flushes and a drain worked.
+A device that answered only every 1.6 s was not taken for stalled, as intended, so its server kept its tenants and refused a sixth of the reads as `overloaded`.

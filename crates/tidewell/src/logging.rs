@@ -1,9 +1,14 @@
 //! Logs go to standard error, as text for people or as one JSON object a line. `RUST_LOG` filters.
 
+mod queue;
+
 use std::io::{self, IsTerminal};
 
 use clap::{Arg, ArgMatches};
 use tracing_subscriber::EnvFilter;
+
+pub use self::queue::Drain;
+use self::queue::LogQueue;
 
 const FORMAT: &str = "log-format";
 
@@ -18,15 +23,16 @@ pub fn format_flag() -> Arg {
         .help("How logs are written")
 }
 
-pub fn start(matches: &ArgMatches) {
+pub fn start(matches: &ArgMatches) -> io::Result<Drain> {
+    let (queue, drain) = LogQueue::start(io::stderr())?;
     let format = matches.subcommand().and_then(|(_, it)| it.try_get_one::<String>(FORMAT).ok()?);
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tidewell=info".into());
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
-    // The library reports a failed write with `eprintln!`, which then panics. A full disk for logs
-    // must lose the lines, and not stop a server.
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(queue);
+    // The library would report its own errors with `eprintln!`, which can block or panic.
     let logger = logger.log_internal_errors(false);
     match format.map(String::as_str) {
         Some("json") => logger.json().flatten_event(true).init(),
         _ => logger.with_ansi(io::stderr().is_terminal()).init(),
     }
+    Ok(drain)
 }

@@ -77,7 +77,7 @@ fn run() -> Result<()> {
     let matches = settings::parse(grammar(), std::env::args_os().collect())?;
     let matches = matches.unwrap_or_else(|usage| usage.exit());
     let command = Command::from_arg_matches(&matches)?;
-    logging::start(&matches);
+    let _drain = logging::start(&matches).context("cannot start a thread")?;
     execute(command)
 }
 

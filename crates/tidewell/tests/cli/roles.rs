@@ -1,13 +1,18 @@
 //! Each role by itself.
 
 use std::fs;
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewell_emulator::aws_variables;
 use tidewell_local::{Cluster, Node, Port};
+use tokio::time::timeout;
 
 use crate::shell::{
     Shell, Site, TIDEWELL, eventually, http, lines, next_line, signal, small_cluster,
@@ -69,13 +74,28 @@ async fn every_line_of_a_json_log_is_an_object_with_its_fields() {
 
 #[tokio::test]
 async fn a_role_whose_log_cannot_be_written_serves_on() {
+    serve_and_stop_with_log(fs::File::create("/dev/full").unwrap().into()).await;
+}
+
+/// A socket that is full blocks a write, as a file on a disk that hangs does.
+#[tokio::test]
+async fn a_role_whose_log_hangs_serves_on() {
+    let (mut log, _unread) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(&[0; 4096]).is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let served = serve_and_stop_with_log(OwnedFd::from(log).into());
+    timeout(Duration::from_secs(120), served).await.expect("it waited for its log");
+}
+
+async fn serve_and_stop_with_log(log: Stdio) {
     let dir = TempDir::new().unwrap();
     let mut controller = tokio::process::Command::new(TIDEWELL)
         .args(["controller", "--listen", "127.0.0.1:0", "--dir"])
         .arg(dir.path())
         .env("RUST_LOG", "trace")
         .stdout(Stdio::piped())
-        .stderr(fs::File::create("/dev/full").unwrap())
+        .stderr(log)
         .kill_on_drop(true)
         .spawn()
         .unwrap();

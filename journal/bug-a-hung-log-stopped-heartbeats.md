@@ -1,0 +1,22 @@
+# A log that hung stopped a server's heartbeats
+
+## How it showed
+
+A server's standard error was a file on the same file system as its cache, which was frozen. The controller was then paused for 12 s. Afterwards the server stayed `silent`.
+
+## The cause
+
+Each thread wrote its own lines. The watchdog's warning about the stall never returned, so the watchdog watched no more, and every other thread that logged a line stopped too.
+The heartbeat logs a line when the controller does not answer. A pipe that nobody reads had the same effect on every role.
+
+## The fix
+
+One thread writes the log (`tidewell/src/logging/queue.rs`). Whoever logs a line waits for it to be written, so a crash still loses none, but for 50 ms at the most. After that nobody waits until the log has caught up.
+
+## The test
+
+`a_role_whose_log_hangs_serves_on`, whose log is a socket that is full.
+
+## What the fix cost
+
+One more thread in each process, and a switch of threads for each line. While the log hangs, up to 2 MiB of lines wait, and further ones are lost without a trace. An exit waits up to 1 s for them.
