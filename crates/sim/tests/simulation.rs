@@ -65,9 +65,8 @@ fn an_overloaded_server_recovers_while_its_load_continues() {
     assert_eq!(simulate("seed 199"), simulate("seed 199"));
 }
 
-/// A known issue, in about one of 40 runs with this disturbance.
+/// In these runs the hot pages' chains grew long just as the deferred compactions began.
 #[test]
-#[should_panic(expected = "Metastability")]
 fn reads_recover_in_time_after_a_spell_of_a_slow_disk() {
     for seed in [29_799, 53_399, 5399, 73_399] {
         simulate(&format!("seed {seed}"));

@@ -128,6 +128,11 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
         return;
     }
     let is_cold = !is_in_memory(attachment, page, lsn);
+    // On a busy disk its flush would come first, and the next memtable would begin the same cut again.
+    // Those wasted reads can keep the disk busy by themselves.
+    if is_cold && context.disk_pressure.is_burst() {
+        return;
+    }
     let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };
     let view = attachment.view.load_full();
     let mut contents = Box::new([0; PAGE_BYTES]);

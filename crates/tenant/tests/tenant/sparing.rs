@@ -139,6 +139,24 @@ fn a_flush_goes_to_the_disk_if_that_is_calm_or_the_flush_small_or_its_pages_not_
 }
 
 #[test]
+fn a_cut_that_needs_files_leaves_the_disk_to_a_burst_of_reads_but_not_for_ever() {
+    simulate(async {
+        let server = Server::new(busy());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill([7]).await;
+        for is_burst in [true, false] {
+            checked.flush().await;
+            checked.tenant.evict().await;
+            sleep(if is_burst { SECOND } else { 2 * MINUTE }).await;
+            checked.touch([7; 120]).await;
+            sleep(SECOND).await;
+            assert_eq!(server.metric("inline_images_total") == 0, is_burst);
+        }
+        checked.check_history().await;
+    });
+}
+
+#[test]
 fn a_tenant_whose_reads_need_files_is_not_spared_until_they_have_stopped() {
     simulate(async {
         let server = Server::new(busy().without_disk());
@@ -267,6 +285,8 @@ fn a_flush_does_not_wait_for_cuts_whose_reads_would_queue_on_a_busy_disk() {
         checked.fill([0]).await;
         checked.flush().await;
         settle().await;
+        // No such cut begins until the disk has been busy for longer than a burst.
+        sleep(2 * MINUTE).await;
         checked.tenant.evict().await;
         let bases = server.bucket.hold(is_layer_read);
         checked.touch([0; 200]).await;
