@@ -22,3 +22,8 @@ disks need root, and were tried by hand. The script that stood for this bug amon
 ## What the fix cost
 
 A disk that is too slow to be listed in 60 s is not used.
+
+## Attempts to break it
+
+An independent review repeated the start on a full disk, which served. One gap is open: a server that has started without its disk does not go back to it, and its heartbeats do not say that it has none.
+To go back it would have to take the lock, list the files and reconcile them with tenants that are already attached. `a_server_that_started_without_its_disk_uses_it_once_it_is_mended` shows it.

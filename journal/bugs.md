@@ -167,10 +167,12 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A server did not start on a disk that was full or read-only](bug-no-start-on-a-bad-disk.md)
 - [A read-only disk lost the use of one good file for each write](bug-read-only-disk-lost-its-files.md)
 - [A deleted tenant's files stayed on the disk](bug-deleted-tenants-files-stayed.md)
+- [A log that hung stopped a server's heartbeats](bug-a-hung-log-stopped-heartbeats.md)
+- [Cuts that were begun again and again kept a disk busy](bug-repeated-cuts-kept-the-disk-busy.md)
 - A drain took 31 s while a detach waited for a hung disk's unlinks. The server already answers before them, and now no eviction waits for a disk that has stalled
   (`an_eviction_does_not_wait_for_a_disk_that_hangs_and_is_carried_out_later`).
 - After `SIGTERM`, a server with a thread inside a call to a hung disk does not exit until the disk answers. No fix is possible in the process, since the kernel does not end such a thread.
-  The server has saved its log, closed its ports and unlocked its directory by then.
+  The server has saved its log, closed its ports and unlocked its directory by then. `known-issues/disk/no_exit_on_a_hung_disk.py` shows it.
 - [Uploads were read back from the local disk, so a bad disk stopped durability](bug-uploads-were-read-from-the-disk.md)
 - [Writes that waited for a slow or hung disk held every tenant's appends](bug-writes-to-the-disk-held-appends.md)
 

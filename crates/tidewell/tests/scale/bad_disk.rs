@@ -91,6 +91,23 @@ async fn a_server_starts_and_serves_although_its_directories_cannot_be_made_or_l
     eventually("a write failed", is_alarming).await;
 }
 
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the disk is still unused")]
+async fn a_server_that_started_without_its_disk_uses_it_once_it_is_mended() {
+    let rig = Rig::launch().await;
+    let (tenant, lock) = (rig.create("shop", None).await, rig.cluster.dir_of(SERVER).join("lock"));
+    rig.cluster.kill(SERVER).await;
+    fs::remove_file(&lock).and(fs::create_dir(&lock)).unwrap();
+    rig.start().await;
+    fs::remove_dir(&lock).unwrap();
+    Pattern::DENSE.save(&tenant, 0..100).await;
+    let was_tried =
+        async || !rig.files().is_empty() || rig.metric("failed_disk_writes_total").await > 0;
+    eventually("a write was tried", was_tried).await;
+    assert!(!rig.files().is_empty(), "the disk is still unused");
+}
+
 #[tokio::test]
 async fn a_deleted_tenants_files_leave_the_disk() {
     let rig = Rig::launch().await;
