@@ -21,3 +21,8 @@ The pause begins whenever a downloaded extent does not reach the disk, for whate
 ## What it cost
 
 For ten seconds after one failed write, a crowd on that layer makes a request for each block, as it already did on a disk that was too small.
+
+## Attempts to break it
+
+An independent review found the same waste on a disk that takes each write and then cannot give it back: ten crowds made ten downloads. Damage within
+ten seconds of a crowd's download now pauses all downloads of that layer for ten seconds (`crowds_do_not_download…that_spoils_it`). One garbled download has that effect too.

@@ -24,3 +24,8 @@ everything. The same case now takes 8 to 18 requests, for 0.43 times the layer.
 ## What it cost
 
 A crowd of 32 or more that wants one page of a large layer now waits for that page's extent of 8 MiB, and not for its block alone.
+
+## Attempts to break it
+
+An independent review found that the fix had caused a bug. If the disk had no room for the extent of a crowd of 40, that paused all downloads of the layer, and a stampede
+of 5,000 readers then made 4,137 requests. A refused part now pauses only downloads of parts (`crowds_on_one_extent…`).

@@ -479,6 +479,7 @@ impl LayerCache {
             Err(why) => Extent::covering(layer, range.clone())
                 .for_each(|extent| self.disk_cache.drop_damaged(extent.key, &why)),
         }
+        self.fetcher.record_damage(layer);
 
         let value = Box::pin(self.fetcher.fetch_checked(layer, range, priority, check)).await?;
         Ok(Sourced { value, waited_on_store: true })
@@ -522,7 +523,8 @@ impl LayerCache {
             let near = match location {
                 ExtentLocation::Memory(data) => Some(extent.slice(&data, &range)),
                 ExtentLocation::Disk(file) => {
-                    self.disk_cache.read(file, extent.within(&range)).await.ok()
+                    let read = self.disk_cache.read(file, extent.within(&range)).await;
+                    read.inspect_err(|_| self.fetcher.record_damage(layer)).ok()
                 }
                 ExtentLocation::Arriving(_) | ExtentLocation::Store
                     if let Some(pattern) = pattern =>

@@ -31,7 +31,7 @@ use crate::error::Error;
 use crate::extent::{EXTENT_BYTES, Extent, SMALL_BYTES};
 use crate::fetch::readahead::Readahead;
 use crate::fetch::single_flight::SingleFlight;
-use crate::fetch::stampede::{Member, Place, StampedeDetector};
+use crate::fetch::stampede::{Member, Place, Scope, StampedeDetector};
 use crate::metrics::Metrics;
 
 /// A stampede is at least this many readers.
@@ -53,6 +53,7 @@ struct Claim {
     readers: oneshot::Sender<Result<Bytes, Error>>,
     /// Whether the extent table has already said that it may stay.
     admitted: bool,
+    scope: Scope,
 }
 
 pub struct Fetcher {
@@ -102,6 +103,11 @@ impl Fetcher {
         let member = (layer.bytes > SMALL_BYTES).then(|| self.stampedes.join(layer.id, place))?;
         self.download_for_stampede(layer, &member, false);
         Some(member)
+    }
+
+    /// Notes that some of `layer` could not be read back from this machine, or failed its check.
+    pub fn record_damage(&self, layer: &Layer) {
+        self.stampedes.record_damage(layer.id);
     }
 
     /// Gets `range`, which lies in `extent`, for a reader that did not find it on this machine.
@@ -215,7 +221,7 @@ impl Fetcher {
         member: &Member,
         has_formed: bool,
     ) {
-        if member.readers() < STAMPEDE_READERS || !member.may_download() {
+        if member.readers() < STAMPEDE_READERS || !member.may_download(Scope::Whole) {
             return;
         }
         // One hold of the lock, so that two readers cannot each claim a part of the layer.
@@ -223,13 +229,15 @@ impl Fetcher {
         let mut missing: Vec<Extent> = Extent::covering(layer, 0..layer.tail().start)
             .filter(|extent| matches!(extent_table.location(extent.key), ExtentLocation::Store))
             .collect();
-        if !member.is_worth(&missing) {
-            missing.retain(|extent| has_formed && member.is_crowded(extent));
+        let scope = if member.is_worth(&missing) { Scope::Whole } else { Scope::Part };
+        if scope == Scope::Part {
+            let may_download = has_formed && member.may_download(scope);
+            missing.retain(|extent| may_download && member.is_crowded(extent));
         }
         let part_extents = missing.len().div_ceil(self.download_parts);
         let mut parts: Vec<Vec<Claim>> = Vec::new();
         for extent in missing {
-            let (claim, arrival) = Claim::new(extent, true, false);
+            let (claim, arrival) = Claim::new(extent, scope, true, false);
             if !extent_table.begin_fetch(&claim.extent, arrival) {
                 continue;
             }
@@ -264,13 +272,13 @@ impl Fetcher {
         let Ok(buffer) = self.buffers.clone().try_acquire_many_owned(extent.bytes() as u32) else {
             return;
         };
-        let is_wanted = self.disk_cache.wants_downloads();
+        let is_wanted = self.disk_cache.wants_downloads() && !self.stampedes.is_spoilt(layer.id);
         let mut extent_table = self.disk_cache.extent_table();
         let admitted = is_wanted && extent_table.deserves_download(extent);
         if !admitted && extent.bytes() > TINY_BYTES {
             return;
         }
-        let (claim, arrival) = Claim::new(extent.clone(), urgent, admitted);
+        let (claim, arrival) = Claim::new(extent.clone(), Scope::Part, urgent, admitted);
         if extent_table.begin_fetch(extent, arrival) {
             drop(extent_table);
             let priority = if urgent { Priority::Reader } else { Priority::Background };
@@ -329,6 +337,9 @@ impl Fetcher {
     ) {
         let key = claim.extent.key;
         self.metrics.downloaded_bytes.inc_by(data.len() as u64);
+        if !claim.admitted && claim.extent.bytes() > TINY_BYTES {
+            self.stampedes.record_download(layer.id);
+        }
         let stays = {
             let mut extent_table = self.disk_cache.extent_table();
             extent_table.hold(key, data.clone());
@@ -340,7 +351,7 @@ impl Fetcher {
         // Holding the layer puts off its deletion until there is a file to delete with it.
         let finish = move |is_kept: bool| {
             if !is_kept && claim.extent.bytes() > TINY_BYTES {
-                fetcher.stampedes.record_refusal(layer.id);
+                fetcher.stampedes.record_refusal(layer.id, claim.scope);
             }
             drop(buffer);
         };
@@ -354,8 +365,8 @@ impl Fetcher {
 }
 
 impl Claim {
-    fn new(extent: Extent, urgent: bool, admitted: bool) -> (Claim, Arrival) {
+    fn new(extent: Extent, scope: Scope, urgent: bool, admitted: bool) -> (Claim, Arrival) {
         let (readers, data) = oneshot::channel();
-        (Claim { extent, readers, admitted }, Arrival { data: data.shared(), urgent })
+        (Claim { extent, readers, admitted, scope }, Arrival { data: data.shared(), urgent })
     }
 }

@@ -34,6 +34,13 @@ pub enum Place {
     Scanned(u32),
 }
 
+/// How much of what a layer is missing a download brings.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    Whole,
+    Part,
+}
+
 #[derive(Default)]
 struct Stampede {
     readers: usize,
@@ -41,11 +48,17 @@ struct Stampede {
     gathers_until: Option<Instant>,
     no_requests_until: Option<Instant>,
     no_downloads_until: Option<Instant>,
+    no_partial_downloads_until: Option<Instant>,
+    /// Until then, damage is blamed on the last download.
+    is_fresh_until: Option<Instant>,
+    /// Until then, not even the disk is warmed with the layer.
+    is_spoilt_until: Option<Instant>,
 }
 
 impl Stampede {
     fn is_over(&self) -> bool {
-        let pauses = self.no_requests_until.max(self.no_downloads_until);
+        let pauses = (self.no_requests_until.max(self.no_downloads_until))
+            .max(self.no_partial_downloads_until.max(self.is_fresh_until));
         self.readers == 0 && pauses.is_none_or(|until| until <= Instant::now())
     }
 }
@@ -81,8 +94,30 @@ impl StampedeDetector {
         self.pause(layer, |stampede| &mut stampede.no_requests_until, PAUSE_AFTER_FAILURE);
     }
 
-    pub fn record_refusal(&self, layer: LayerId) {
-        self.pause(layer, |stampede| &mut stampede.no_downloads_until, PAUSE_AFTER_REFUSAL);
+    /// A small crowd must not cost a large one its download, so a refused part pauses only parts.
+    pub fn record_refusal(&self, layer: LayerId, scope: Scope) {
+        let what: fn(&mut Stampede) -> &mut Option<Instant> = match scope {
+            Scope::Whole => |stampede| &mut stampede.no_downloads_until,
+            Scope::Part => |stampede| &mut stampede.no_partial_downloads_until,
+        };
+        self.pause(layer, what, PAUSE_AFTER_REFUSAL);
+    }
+
+    pub fn record_download(&self, layer: LayerId) {
+        self.pause(layer, |stampede| &mut stampede.is_fresh_until, PAUSE_AFTER_REFUSAL);
+    }
+
+    /// An old copy that has gone bad is worth replacing. If a new one is bad, the next will be too.
+    pub fn record_damage(&self, layer: LayerId) {
+        let until = self.0.lock().get(&layer).and_then(|stampede| stampede.is_fresh_until);
+        if until > Some(Instant::now()) {
+            self.record_refusal(layer, Scope::Whole);
+            self.pause(layer, |stampede| &mut stampede.is_spoilt_until, PAUSE_AFTER_REFUSAL);
+        }
+    }
+
+    pub fn is_spoilt(&self, layer: LayerId) -> bool {
+        self.0.lock().get(&layer).is_some_and(|it| it.is_spoilt_until > Some(Instant::now()))
     }
 
     /// When requests for `layer` may be made again, if they may not now.
@@ -137,10 +172,12 @@ impl Member<'_> {
         }
     }
 
-    pub fn may_download(&self) -> bool {
+    pub fn may_download(&self, scope: Scope) -> bool {
         let stampedes = self.stampedes.0.lock();
-        let Stampede { no_requests_until, no_downloads_until, .. } = stampedes[&self.layer];
-        no_requests_until.max(no_downloads_until).is_none_or(|until| until <= Instant::now())
+        let stampede = &stampedes[&self.layer];
+        let of_parts = stampede.no_partial_downloads_until.filter(|_| scope == Scope::Part);
+        let pauses = stampede.no_requests_until.max(stampede.no_downloads_until).max(of_parts);
+        pauses.is_none_or(|until| until <= Instant::now())
     }
 }
 

@@ -247,3 +247,36 @@ async fn crowds_do_not_download_a_layer_again_and_again_for_a_disk_that_refuses_
     }
     assert_eq!(rig.bucket.take_log().iter().filter(|request| is_download(request)).count(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn crowds_do_not_download_a_layer_again_and_again_for_a_disk_that_spoils_it() {
+    for is_cut_short in [false, true] {
+        let rig = Rig::with(|config| config.cache_bytes = 0);
+        let layer = rig.remote(1, LARGE);
+        for _ in 0..10 {
+            rig.stampede(&layer, LARGE, 100).all_served().await;
+            sleep(LATENCY).await;
+            for path in rig.files() {
+                let bytes = if is_cut_short { 0 } else { fs::metadata(&path).unwrap().len() };
+                fs::File::create(path).unwrap().set_len(bytes).unwrap();
+            }
+        }
+        assert_eq!(rig.bucket.take_log().iter().filter(|request| is_download(request)).count(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn crowds_on_one_extent_that_the_disk_has_no_room_for_do_not_cost_a_stampede_its_download() {
+    let rig = Rig::with(|config| config.disk_bytes = 0);
+    let layer = rig.remote(1, 5 * LARGE);
+    rig.cache.table(&layer).await.unwrap();
+    for round in 0..10 {
+        let read = |reader: u64| tokio::spawn(rig.read(&layer, reader * 17 % 40 * 25 + round));
+        crate::rig::Stampede((0..40).map(read).collect()).all_served().await;
+        sleep(LATENCY).await;
+    }
+    assert_eq!(rig.bucket.take_log().iter().filter(|request| is_download(request)).count(), 1);
+    rig.stampede(&layer, 5 * LARGE, 5000).all_served().await;
+    let requests = rig.body_requests(&layer).len();
+    assert!(requests <= 2, "{requests} requests");
+}
