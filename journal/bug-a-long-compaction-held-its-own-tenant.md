@@ -31,3 +31,8 @@ In the order of the causes: `flushes_are_merged_beside_a_compaction_that_was_ask
 
 A tenant that is behind writes some bytes once more. A merge in a hurry may leave chains uncut until a later merge, so reads of those pages
 apply more records. They stay exact.
+
+## Attempts to break it
+
+An independent review found no way for nested merges, a collection and a job to share an input. It found that
+[one stall of a merge beside a long job](bug-long-compactions-stopped-all-others.md#attempts-to-break-it) still held the tenant, which is fixed.

@@ -29,3 +29,7 @@ that has been busy for a minute.
 
 Readers share a disk that stays busy with more compaction. A tenant that commits tiny flushes faster than they can be merged is slowed.
 Neither was measured, and `soak.toml` has not been run again.
+
+## Attempts to break it
+
+An independent review found that depth still has no bound [while no layer can be read](bug-one-failed-read-discarded-a-compaction.md#attempts-to-break-it).

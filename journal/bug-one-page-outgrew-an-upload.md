@@ -21,3 +21,8 @@ merge, they get images, whatever those cost. A merge cuts no more chains in a la
 ## What it cost
 
 Such a tenant gets images more often, and keeps more of its old ones. So may a huge tenant that has chosen layers of several GB.
+
+## Attempts to break it
+
+An independent review confirmed one gap, which stays open. Above a damaged layer there can be no images, so deltas that each hold over 5.3 GiB of one page get no job
+at all, and 60 of them hold the tenant until the layer is restored (`a_huge_history_of_one_page_above_damage…`).

@@ -186,6 +186,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - Still open: an attached tenant's index takes [about 230 bytes for each layer](chunked-index.md), in no budget. The cache shrinks to make room, but
   two million layers need all of a server of 500 MB. Refusing the attach would leave a tenant unserved after a failover, and holding its log would not
   end by itself. The cure is to load chunks of the index on demand, which was not tried. `the_indexes_of_attached_tenants…` shows it.
+  In one run on a server of 500 MB, the cache shrank from 136 MB to 10 MB as the layers grew. Appends of 8 MB were often refused from 1.5 million layers on, and
+  at 1.84 million the process peaked at 548 MB.
 
 ## Wrong bytes or lost data
 

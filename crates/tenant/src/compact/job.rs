@@ -2,7 +2,7 @@
 //!
 //! Between turns a job holds no buffer, only the layers that it has uploaded. Those cover all the
 //! pages below some page, and the next turn opens the inputs at that page. So a turn that fails or is
-//! cut short loses two layers at most.
+//! cut short loses two layers at most. If the store loses a layer's parts, the next turn begins there.
 //!
 //! Thousands of jobs can wait for a turn, in no budget. So the futures of their steps are boxed.
 
@@ -16,7 +16,6 @@ use tidewell_types::{Error, ErrorCode, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::plan::Plan;
-use super::policy::Debt;
 use super::scan::WINDOWS_BYTES;
 use super::scheduler::JobPermit;
 use super::turn::{Turn, Unreadable};
@@ -29,6 +28,8 @@ use crate::write::run_writer::{Destination, RunWriter, Written};
 const JOB_MEMORY_BYTES: u64 = WINDOWS_BYTES + 8 * EXTENT_BYTES;
 /// A turn that makes no progress for this long has stalled. It is twice the store's deadline for a part.
 const STALL: Duration = Duration::from_secs(12);
+/// After this many stalls in a row, a job queues behind even those with no debt.
+const MOST_DOUBLINGS: u32 = 6;
 /// A layer that has ended this many turns, while the store gave other objects, counts as damaged.
 const MOST_REFUSALS: usize = 3;
 
@@ -47,7 +48,8 @@ struct Job<'a> {
     refused: Vec<ObjectName>,
     /// How long a turn may seem to stall. Above [`STALL`], it needs the scheduler's one place for that.
     patience: Duration,
-    has_just_stalled: bool,
+    /// How many turns in a row have stalled.
+    stalls: u32,
 }
 
 pub async fn run(attachment: &Attachment, plan: &Plan, requester: Requester) -> Result<(), Error> {
@@ -73,7 +75,7 @@ pub async fn run(attachment: &Attachment, plan: &Plan, requester: Requester) -> 
         advanced_at: Instant::now(),
         refused: Vec::new(),
         patience: STALL,
-        has_just_stalled: false,
+        stalls: 0,
     };
     let Err(Unreadable { object, error }) = job.write().await else {
         let written = Box::pin(job.output.finish(start, last.end())).await;
@@ -104,8 +106,9 @@ impl<'a> Job<'a> {
             if reached > self.next_page {
                 (self.next_page, self.advanced_at) = (reached, Instant::now());
                 self.refused.clear();
+                self.stalls = 0;
             }
-            self.has_just_stalled = outcome.is_none();
+            self.stalls = if outcome.is_none() { self.stalls + 1 } else { 0 };
             let pause = match outcome {
                 Some(Ok(next)) if next == Some(reached) => {
                     tracing::debug!(page = %reached, "a compaction gives way to another");
@@ -155,14 +158,13 @@ impl<'a> Job<'a> {
         }
     }
 
-    /// Waits for its turn, and moves up in the queue as its tenant's debt grows.
+    /// Waits for its turn, and moves up in the queue as its tenant's debt grows. Each stall in a
+    /// row doubles how far back it queues, so a job that stays stuck yields to all that can work.
     async fn admit(&self) -> JobPermit<'a> {
-        let (bytes, due_at) = (JOB_MEMORY_BYTES.min(3 * self.plan.input_bytes()), Instant::now());
+        let bytes = JOB_MEMORY_BYTES.min(3 * self.plan.input_bytes());
+        let due_at = Instant::now() + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
         loop {
-            let debt = match self.has_just_stalled {
-                true => Debt::default(),
-                false => self.requester.urgency(self.attachment),
-            };
+            let debt = self.requester.urgency(self.attachment);
             let turn = self.attachment.context.compactions.admit(bytes, due_at, debt);
             if let Ok(permit) = timeout(REVIEW_PERIOD, turn).await {
                 return permit;

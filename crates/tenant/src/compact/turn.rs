@@ -3,6 +3,7 @@
 //! A turn ends between two layers of the output when another job should go first. It is cut short if
 //! it stalls while another job waits. So no job, however long or stuck, keeps another from running.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use super::{REVIEW_PERIOD, Requester, debt};
 use crate::state::attachment::Attachment;
 use crate::write::run_writer::RunWriter;
 
-/// The end of a turn wastes what had been read ahead, so a turn lasts at least this long.
+/// The end of a turn wastes what had been read ahead, so a turn works for at least this long.
 pub const SHORTEST_TURN: Duration = Duration::from_secs(2);
 /// A job may read for minutes to fill one layer, so after this long it ends the layer early.
 const LONGEST_TURN: Duration = Duration::from_secs(8);
@@ -47,6 +48,8 @@ pub struct Turn<'a> {
     permit: JobPermit<'a>,
     duty_cycle: DutyCycle<'a>,
     began: Instant,
+    /// When its first page was done. Until then it opens its inputs, which every turn must do anew.
+    working_since: OnceLock<Instant>,
     /// Since [`Turn::stalled`] last looked.
     has_advanced: AtomicBool,
     /// What it found then, so that no page has to ask the scheduler.
@@ -56,8 +59,16 @@ pub struct Turn<'a> {
 impl<'a> Turn<'a> {
     pub fn begin(attachment: &'a Attachment, requester: Requester, permit: JobPermit<'a>) -> Self {
         let (duty_cycle, began) = (DutyCycle::begin(attachment), Instant::now());
-        let (has_advanced, is_long_over) = Default::default();
-        Turn { attachment, requester, permit, duty_cycle, began, has_advanced, is_long_over }
+        Turn {
+            attachment,
+            requester,
+            permit,
+            duty_cycle,
+            began,
+            working_since: OnceLock::new(),
+            has_advanced: false.into(),
+            is_long_over: false.into(),
+        }
     }
 
     pub fn memory_bytes(&self) -> u64 {
@@ -70,10 +81,16 @@ impl<'a> Turn<'a> {
 
     /// Whether it should end here, when `output` has all the pages below `page`.
     pub fn ends_before(&self, output: &RunWriter, page: PageNo) -> bool {
-        self.is_long_over.load(Relaxed) || output.may_pause_at(page) && self.is_over()
+        self.working_since.get_or_init(Instant::now);
+        self.is_long_over.load(Relaxed)
+            || output.may_pause_at(page) && self.has_worked(SHORTEST_TURN) && self.is_over()
     }
 
-    /// Whether it should end as soon as that leaves no small layer.
+    fn has_worked(&self, time: Duration) -> bool {
+        self.working_since.get().is_some_and(|since| since.elapsed() >= time)
+    }
+
+    /// Whether it is keeping another job from its turn.
     fn is_over(&self) -> bool {
         let scheduler = &self.attachment.context.compactions;
         self.elapsed() >= SHORTEST_TURN
@@ -102,7 +119,7 @@ impl<'a> Turn<'a> {
         let (context, mut advanced_at) = (&self.attachment.context, Instant::now());
         while advanced_at.elapsed() < patience || context.compactions.waiting_jobs() == 0 {
             sleep(REVIEW_PERIOD).await;
-            self.is_long_over.store(self.elapsed() >= LONGEST_TURN && self.is_over(), Relaxed);
+            self.is_long_over.store(self.has_worked(LONGEST_TURN) && self.is_over(), Relaxed);
             if self.has_advanced.swap(false, Relaxed) || context.store.seems_down() {
                 advanced_at = Instant::now();
             }

@@ -51,11 +51,11 @@ pub fn keys(checked: &Checked) -> BTreeSet<String> {
     checked.tenant.layers().iter().map(|report| report.layer.object.to_string()).collect()
 }
 
-fn reads_of(keys: BTreeSet<String>) -> impl Fn(&Logged) -> bool + Send + Sync {
+pub fn reads_of(keys: BTreeSet<String>) -> impl Fn(&Logged) -> bool + Send + Sync {
     move |request| is_layer_read(request) && keys.contains(&request.key)
 }
 
-fn ask_to_compact(checked: &Checked) -> JoinHandle<()> {
+pub fn ask_to_compact(checked: &Checked) -> JoinHandle<()> {
     let tenant = checked.tenant.clone();
     tokio::spawn(async move { tenant.compact(WAIT).await.unwrap() })
 }
@@ -68,7 +68,7 @@ async fn stall_next_job(server: &Server) -> Hold {
     upload
 }
 
-async fn assert_all_is_exact(server: &Server, tenants: &[Checked]) {
+pub async fn assert_all_is_exact(server: &Server, tenants: &[Checked]) {
     server.assert_bucket_is_tidy().await;
     for checked in tenants {
         checked.tenant.evict().await;
@@ -372,7 +372,7 @@ fn jobs_are_exact_wherever_their_turns_end() {
 }
 
 /// Changes some stretches of pages and leaves others alone, so that images share some layers.
-async fn flush_at_random(checked: &mut Checked, random: &mut Rng) {
+pub async fn flush_at_random(checked: &mut Checked, random: &mut Rng) {
     let pages = Vec::from_iter((0..3).flat_map(|_| {
         let first = random.u64(..44);
         first..first + random.u64(1..8)

@@ -32,6 +32,7 @@ mod stress;
 mod threads;
 mod timed_disk;
 mod tip;
+mod turns;
 mod upgrade;
 mod verify;
 mod warming;

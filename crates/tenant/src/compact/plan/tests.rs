@@ -296,6 +296,22 @@ fn no_merge_gives_one_page_more_history_than_an_upload_can_carry() {
     check(planner, &script.replace('G', "000000000"));
 }
 
+/// Images would need the damaged stratum, and any merge would be too large for one upload.
+#[test]
+#[should_panic(expected = "the tenant stays held")]
+fn a_huge_history_of_one_page_above_damage_is_compacted() {
+    let (mut stack, mask) = (Stack::default(), PageMask(1 << 7));
+    (0..61).for_each(|_| stack.flush(14_000_000_000));
+    let of_one_page = |stratum: &Stratum| {
+        let layer = Arc::new(Layer { mask, ..Layer::clone(&stratum.tiles()[0].layer) });
+        let tiles = vec![Tile { first_page: PageNo(0), layer }];
+        Stratum::new(stratum.start(), stratum.end(), tiles).unwrap()
+    };
+    let strata = Vec::from_iter(stack.strata.iter().map(of_one_page));
+    let plan = plan_around(strata.iter(), Lsn(0), 800, Place::of(&strata[0]));
+    assert!(plan.is_some(), "the tenant stays held");
+}
+
 /// Some stacks have many short intervals and some a few long ones, of like sizes or of wild ones.
 fn random_stack(seed: u64) -> Stack {
     let (mut stack, mut random) = (Stack::default(), fastrand::Rng::with_seed(seed));
