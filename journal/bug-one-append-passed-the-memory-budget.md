@@ -56,3 +56,6 @@ An independent review sent the largest append to a server of 500 MB with 4,000 w
 kept another tenant's append of 21 MB out until its writer gave up, after 69 s. The first in line now goes to the back after 2 s without room
 (`a_large_append_that_the_process_has_no_room_for…`). With its entries counted once, it got in, at a peak of 429 MB. 150 random histories of
 appends that were refused, abandoned, detached or fenced, through outages, left no charge or loan behind (`tenant/tests/tenant/churn.rs`).
+
+**One case is still open.** When those 4,000 tenants each wrote 2 KB every 2 s, the process kept 220 MB beside its log, and the largest append was refused for
+all the 70 s that it was tried. To close that, such an append would have to be saved before it is ingested. `a_large_append_gets_in_although…` shows it.

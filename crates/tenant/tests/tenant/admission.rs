@@ -219,6 +219,19 @@ fn a_large_append_that_the_process_has_no_room_for_keeps_no_smaller_one_out() {
     });
 }
 
+/// A known issue: its memtable must be in memory whole, and what other tenants keep does not give way.
+#[test]
+#[should_panic(expected = "a valid append is never taken")]
+fn a_large_append_gets_in_although_other_tenants_keep_the_process_nearly_full() {
+    simulate(async {
+        let server = server_with_log_memory(MB);
+        let mut checked = Checked::create(&server, "a").await;
+        server.host.fit_process(462_000_000, 437_000_000);
+        let outcome = checked.try_append(tiny_patches(RECORDS, RECORDS), WAIT).await;
+        outcome.expect("a valid append is never taken");
+    });
+}
+
 #[test]
 fn copies_of_a_large_append_take_the_memory_of_one_and_end_as_conflicts() {
     simulate(async {
