@@ -22,7 +22,8 @@ has one loan at a time, and waits only for storage while it has one, so there is
 has no more than is still free, and those that have least go first. A page that needs under 16 KiB borrows nothing.
 
 There are three pools. Requests have a sixteenth of the memory. Cuts and merges have a quarter as much, so readers cannot starve them.
-So do reads whose bytes are all local, because in an outage the first pool fills with reads that wait for the store.
+So do reads, cuts and merges whose bytes are all local, because in an outage the other pools fill with loads that wait for the store.
+A page that finds no room for all its tables first borrows for the upper ones that are local, since its base may be among them.
 
 A read now copies its blocks' offsets out of a table and lets the table go (`cache/cache/excerpt.rs`). We rejected charging
 each read for its tables: thousands of reads share the same few, and would have had to take turns for no reason.
@@ -34,7 +35,8 @@ With the same reads, the server peaked at 321 to 396 MB.
 
 `tenant/tests/tenant/read_memory.rs` holds the store's answers, and counts the bytes that were asked for and the tables that
 cannot be evicted. It also demands that a neighbour, a local read and a cut go on meanwhile.
-`no_more_windows_are_in_flight_than_can_be_kept` is in `cache/src/fetch/readahead.rs`. The copy of a piece has no test of its own.
+`no_more_windows_are_in_flight_than_can_be_kept` is in `cache/src/fetch/readahead.rs`. `a_read_that_waits_for_one_extent_does_not_keep_another_in_memory`,
+in `cache/tests/cache/space.rs`, tests the copy of a piece.
 
 ## What it cost
 
@@ -42,3 +44,9 @@ Deep cold reads take turns. At 500 MB one tenant loads about 15 MB at once, so a
 about 14 round trips to the store. The wait counts towards the read's 10 s for storage. A page that needs more than one
 block takes a lock that all tenants share, twice. A chain of over 128 blocks looks its table up again for each window.
 The effect on the speed of ordinary reads was not measured. No format changes.
+
+## Attempts to break it
+
+An independent review found two gaps while a silent store kept a pool full, and both are closed and tested in `read_memory.rs`. A read whose base was on the disk waited, because tables below
+that base were only in the store. A cut whose chain was on the disk waited behind other tenants' cuts. Such a cut now queues with local reads, and only when its own pool has no room.
+It found no wrong byte and no leaked loan in chains of several windows, with tables evicted and reads given up at random (`tenant/tests/tenant/read_churn.rs`).

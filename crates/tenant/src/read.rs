@@ -426,12 +426,23 @@ impl<'a> Read<'a> {
         let at_hand = sources.iter().take_while(|&&it| !self.found_base && self.consult(it));
         let consulted = at_hand.count();
         let awaited = sources[consulted..].iter().filter_map(|source| source.file());
-        self.guards.extend(awaited.clone().map(|layer| cache.guard(layer)));
-        if self.found_base {
-            return Ok(());
+        self.guards.extend(awaited.map(|layer| cache.guard(layer)));
+        let mut rest = &sources[consulted..];
+        while !self.found_base && !rest.is_empty() {
+            let loan = self.borrow_for_tables(rest).await;
+            self.load_and_consult(&rest[..loan.sources], loan.at_once).await?;
+            rest = &rest[loan.sources..];
         }
-        let (at_once, _loan) = self.borrow_for_tables(awaited.collect()).await;
-        let Read { page, lsn, .. } = *self;
+        Ok(())
+    }
+
+    /// Consults `sources` in order until one has a base, and loads `at_once` tables ahead.
+    async fn load_and_consult(
+        &mut self,
+        sources: &[Source<'a>],
+        at_once: usize,
+    ) -> Result<(), Error> {
+        let Read { context: Context { cache, .. }, slice, page, lsn, .. } = *self;
         let load = |source: Source<'a>| async move {
             match source {
                 Source::Open(_) => Ok((source, None)),
@@ -440,7 +451,7 @@ impl<'a> Read<'a> {
                 }
             }
         };
-        let loads: Vec<_> = sources.into_iter().skip(consulted).map(load).collect();
+        let loads: Vec<_> = sources.iter().copied().map(load).collect();
         let mut loads = stream::iter(loads).buffered(at_once);
         while !self.found_base {
             let loaded = slice.run_in_turns(loads.next()).await;

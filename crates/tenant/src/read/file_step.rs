@@ -12,6 +12,7 @@ use tidewell_types::{Lsn, Malformed, PAGE_BYTES, PageNo};
 use super::{CONCURRENT_TABLES, Read, Step, WINDOW_BLOCKS};
 use crate::shared::context::Context;
 use crate::shared::load_memory::Loan;
+use crate::state::view::Source;
 
 /// What the load of a table takes beside its bytes: its futures, and its place in several lists.
 const TABLE_LOAD_BYTES: u64 = 2 << 10;
@@ -25,6 +26,13 @@ pub struct FileStep<'a> {
     pub chain: Chain,
     /// The first blocks of the chain: all of them, unless they do not fit the window.
     pub blocks: SmallVec<[Block; 2]>,
+}
+
+/// Permission to load the tables of the next `sources` layers, `at_once` at a time.
+pub struct TablesLoan<'a> {
+    pub sources: usize,
+    pub at_once: usize,
+    _loan: Option<Loan<'a>>,
 }
 
 /// At most `most` of these blocks.
@@ -96,22 +104,36 @@ impl<'a> FileStep<'a> {
 }
 
 impl<'a> Read<'a> {
-    /// Borrows for loading the tables of `layers`, and returns how many of them may be loaded at once.
-    pub(super) async fn borrow_for_tables(
-        &self,
-        layers: Vec<&Arc<Layer>>,
-    ) -> (usize, Option<Loan<'a>>) {
+    /// Borrows for loading the tables of `sources`. If that would mean waiting, it borrows only for the
+    /// first ones that are local, since the base may be among them and the store may be silent.
+    pub(super) async fn borrow_for_tables(&self, sources: &[Source<'a>]) -> TablesLoan<'a> {
         let Context { cache, load_memory, .. } = self.context;
-        let Some(first) = layers.first() else { return (1, None) };
-        let sizes = layers.iter().map(|layer| cache.table_load_bytes(layer));
-        let (all_bytes, largest_bytes) =
-            sizes.fold((0, 1), |(all, most), it| (all + it, it.max(most)));
+        let Some(first) = sources.iter().find_map(|source| source.file()) else {
+            return TablesLoan { sources: sources.len(), at_once: 1, _loan: None };
+        };
+        let borrower = (&first.object.namespace.tenant, self.slice.borrower);
+        let (at_once, bytes) = self.plan_tables(sources);
+        if let Ok(_loan) = load_memory.try_borrow(borrower, bytes) {
+            return TablesLoan { sources: sources.len(), at_once, _loan };
+        }
+        let is_remote = |layer: &Arc<Layer>| cache.locate_table(layer) > Location::Disk;
+        let local = sources.iter().take_while(|it| !it.file().is_some_and(is_remote)).count();
+        let sources = if local > 0 { &sources[..local] } else { sources };
+        let (at_once, bytes) = self.plan_tables(sources);
+        let _loan = load_memory.borrow(borrower, bytes, || local > 0).await;
+        TablesLoan { sources: sources.len(), at_once, _loan }
+    }
+
+    /// How many of these tables to load at once, and the bytes that this takes.
+    fn plan_tables(&self, sources: &[Source]) -> (usize, u64) {
+        let Context { cache, load_memory, .. } = self.context;
+        let layers = sources.iter().filter_map(|source| source.file());
+        let sizes = layers.map(|layer| cache.table_load_bytes(layer));
+        let (count, all_bytes, largest_bytes) =
+            sizes.fold((0, 0, 1), |(count, all, most), it| (count + 1, all + it, it.max(most)));
         let at_once =
             (load_memory.large_loan_bytes() / largest_bytes).clamp(1, CONCURRENT_TABLES as u64);
-        let bytes = all_bytes.min(at_once * largest_bytes) + layers.len() as u64 * TABLE_LOAD_BYTES;
-        let is_local = || layers.iter().all(|layer| cache.locate_table(layer) <= Location::Disk);
-        let borrower = (&first.object.namespace.tenant, self.slice.borrower);
-        (at_once as usize, load_memory.borrow(borrower, bytes, is_local).await)
+        (at_once as usize, all_bytes.min(at_once * largest_bytes) + count * TABLE_LOAD_BYTES)
     }
 
     /// Borrows for the blocks that it loads at first, and for a window of any others.

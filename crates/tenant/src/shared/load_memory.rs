@@ -7,7 +7,7 @@
 //! - **A share for each tenant.** A tenant may borrow while it has no more of a pool than is still
 //!   free, as in the server's budgets for requests. Those that have least go first.
 //! - **No starvation.** Any room admits a loan of any size, so a pool is passed by at most one loan.
-//!   Cuts and merges have a pool of their own, and so do reads that can do without the store.
+//!   Cuts and merges have a pool of their own, and so do loads that can do without the store.
 
 use std::collections::BTreeMap;
 
@@ -32,22 +32,33 @@ pub enum Borrower {
 
 pub struct LoadMemory {
     requests: FairPool,
-    /// For requests that find no room in that one, which may be full of loads from a silent store.
-    local_requests: FairPool,
     background: FairPool,
+    /// For local loads that find no room in those, which may be full of loads from a silent store.
+    local: FairPool,
 }
 
 impl LoadMemory {
     /// Requests get `bytes`, and each of the other pools a quarter of that.
     pub fn new(bytes: u64) -> LoadMemory {
-        let [requests, local_requests, background] =
-            [bytes, bytes / 4, bytes / 4].map(FairPool::new);
-        LoadMemory { requests, local_requests, background }
+        let [requests, background, local] = [bytes, bytes / 4, bytes / 4].map(FairPool::new);
+        LoadMemory { requests, background, local }
     }
 
     /// The most that a page should borrow, if it has a choice.
     pub fn large_loan_bytes(&self) -> u64 {
         self.background.limit_bytes
+    }
+
+    /// Lets `tenant` load `bytes`, if that takes no waiting.
+    pub fn try_borrow(
+        &self,
+        (tenant, borrower): (&TenantName, Borrower),
+        bytes: u64,
+    ) -> Result<Option<Loan<'_>>, NoRoom> {
+        if bytes <= UNCOUNTED_BYTES {
+            return Ok(None);
+        }
+        self.pool_of(borrower).try_borrow(tenant, bytes).map(Some).ok_or(NoRoom)
     }
 
     /// Waits until `tenant` may load `bytes`. `is_local` tells whether they are all on this machine.
@@ -57,20 +68,23 @@ impl LoadMemory {
         bytes: u64,
         is_local: impl FnOnce() -> bool,
     ) -> Option<Loan<'_>> {
-        if bytes <= UNCOUNTED_BYTES {
-            return None;
+        if let Ok(loan) = self.try_borrow((tenant, borrower), bytes) {
+            return loan;
         }
-        let pool = match borrower {
-            Borrower::Background => &self.background,
-            Borrower::Request => match self.requests.try_borrow(tenant, bytes) {
-                Some(loan) => return Some(loan),
-                None if is_local() => &self.local_requests,
-                None => &self.requests,
-            },
-        };
+        let pool = if is_local() { &self.local } else { self.pool_of(borrower) };
         Some(Box::pin(pool.borrow(tenant, bytes)).await)
     }
+
+    fn pool_of(&self, borrower: Borrower) -> &FairPool {
+        match borrower {
+            Borrower::Request => &self.requests,
+            Borrower::Background => &self.background,
+        }
+    }
 }
+
+/// A loan would have to be waited for.
+pub struct NoRoom;
 
 struct FairPool {
     limit_bytes: u64,

@@ -124,6 +124,80 @@ fn many_tenants_cold_reads_keep_to_the_pool_and_stop_no_local_read_or_cut() {
     });
 }
 
+/// Tables are small, and are let through.
+fn hold_blocks_of_hogs(server: &Server) -> Hold {
+    server.bucket.hold(|request| {
+        let is_large = |range: &Range<u64>| range.end - range.start > 10_000;
+        request.key.starts_with("objects/hog") && request.range.as_ref().is_some_and(is_large)
+    })
+}
+
+/// Starts reads that take the whole pool for requests, and wait for a silent store.
+async fn fill_the_pool(server: &Server, reads: &mut JoinSet<()>) -> Hold {
+    let mut hogs = Vec::new();
+    for number in 0..12 {
+        let hog = with_long_chains(server, &format!("hog{number}"), 2).await;
+        hog.tenant.evict().await;
+        hogs.push(hog);
+    }
+    let store = hold_blocks_of_hogs(server);
+    server.cache.set_disk_saturated(true);
+    hogs.iter().for_each(|hog| start_reads(reads, hog, 0..2));
+    sleep(SECOND / 10).await;
+    server.cache.set_disk_saturated(false);
+    store
+}
+
+#[test]
+fn a_full_pool_stops_no_read_whose_base_is_local_although_older_layers_are_not() {
+    simulate(async {
+        let server = Server::new(small_server());
+        let mut local = Checked::create(&server, "local").await;
+        for _ in 0..20 {
+            local.touch([0]).await;
+            local.flush().await;
+        }
+        settle().await;
+        local.tenant.evict().await;
+        let mut reads = JoinSet::new();
+        let hogs = fill_the_pool(&server, &mut reads).await;
+        let store = hold_reads_of(&server, "local");
+        local.fill([0, 1, 2]).await;
+        local.flush().await;
+        sleep(2 * SECOND).await;
+        server.cache.set_cache_limit(0);
+        let read = timeout(SECOND, local.try_check(PageNo(0), local.tip())).await;
+        read.expect("it waited for the pool").unwrap();
+        [hogs, store].into_iter().for_each(Hold::release);
+        reads.join_all().await;
+    });
+}
+
+#[test]
+fn cuts_that_wait_for_a_silent_store_stop_no_cut_whose_chain_is_local() {
+    simulate(async {
+        let server = Server::new(small_server());
+        let mut hogs = Vec::new();
+        for number in 0..4 {
+            let hog = with_long_chains(&server, &format!("hog{number}"), 1).await;
+            hog.tenant.evict().await;
+            hogs.push(hog);
+        }
+        let mut local = with_long_chains(&server, "local", 1).await;
+        let store = hold_blocks_of_hogs(&server);
+        server.cache.set_disk_saturated(true);
+        for hog in &mut hogs {
+            hog.touch([0; 20]).await;
+        }
+        sleep(SECOND / 10).await;
+        local.touch([0; 20]).await;
+        sleep(SECOND / 2).await;
+        assert_eq!(server.metric("inline_images_total"), 1);
+        store.release();
+        local.check_at(local.tip()).await;
+    });
+}
+
 #[test]
 fn reads_that_wait_for_blocks_keep_no_table_in_memory() {
     simulate(async {
