@@ -22,3 +22,7 @@ pass for each time slice of a long chain.
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review looked, by reading, for a read that is now never refused, and found none. A second is excused only if a slice ends in it, and a read has a finite number of slices.

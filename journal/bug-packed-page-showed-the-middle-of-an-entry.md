@@ -27,3 +27,8 @@ step. The entry lies in a memtable, in a cached page and in a file in turn.
 
 A page that one entry changes twice is built by the server until that entry has reached the page cache, and is packed
 once more when it does. That was not measured. No format changes.
+
+## Attempts to break it
+
+An independent review applied packed answers step by step after random entries of 1 to 130 changes to one page, with flushes, evictions, compactions and late reads between them.
+None showed a state that a plain read could not return. The test is in `tenant/tests/tenant/read_churn.rs`.

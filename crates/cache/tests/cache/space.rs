@@ -3,12 +3,15 @@
 use std::collections::HashMap;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use bytes::Bytes;
 use futures::future::join_all;
-use tidewell_cache::{FileSystem, OpenFile, Staged};
+use futures::poll;
+use tidewell_cache::{EXTENT_BYTES, FileSystem, OpenFile, Staged};
 use tidewell_layer::{Layer, checksum};
 use tokio::runtime::Handle;
 use tokio::task::yield_now;
@@ -328,4 +331,26 @@ async fn a_power_cut_that_undoes_half_of_a_files_reuse_changes_no_page() {
         rig.read(layer, 0).await.unwrap();
     }
     assert_eq!(rig.counter("damaged_files"), reused.len() as u64);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_waits_for_one_extent_does_not_keep_another_in_memory() {
+    let rig = Rig::new();
+    let layer = rig.remote(1, LARGE);
+    let table = rig.cache.table(&layer).await.unwrap().value;
+    let is_across = |&block: &u32| table.span(block..block + 1).end > EXTENT_BYTES;
+    let block = (0..table.blocks()).find(is_across).unwrap();
+    assert!(table.span(block..block + 1).start < EXTENT_BYTES);
+
+    // The first extent is in memory until it has been written, and the second is in the store.
+    let first: Arc<[u8]> = build(1, LARGE).rest[..EXTENT_BYTES as usize].into();
+    let mut staging = rig.cache.stage(layer.object.namespace.tenant.clone(), layer.id, false);
+    staging.add(Bytes::from_owner(first.clone())).await;
+    let store = rig.bucket.hold(|_| true);
+    let mut read = pin!(rig.read(&layer, block.into()));
+    assert!(poll!(&mut read).is_pending());
+    sleep(LATENCY).await;
+    assert_eq!(Arc::strong_count(&first), 1, "the read keeps the whole extent");
+    store.release();
+    read.await.unwrap();
 }

@@ -23,6 +23,7 @@ mod overload;
 mod packed;
 mod preemption;
 mod random;
+mod read_churn;
 mod read_memory;
 mod reads;
 mod record_cache;

@@ -8,7 +8,7 @@ use tidewell_types::{
 use crate::checked::{Checked, WAIT};
 use crate::server::{Server, Setup, settle, simulate};
 
-const PAGE: PageNo = PageNo(7);
+pub const PAGE: PageNo = PageNo(7);
 
 /// A tenant whose one page is cached, and is mostly zeros.
 async fn with_a_cached_page(server: &Server) -> Checked {
@@ -82,15 +82,14 @@ fn a_base_that_was_replaced_at_the_horizon_is_not_sent() {
 
 /// Asserts that a packed answer shows only versions that plain reads can return too: as its base,
 /// and after each of its changes.
-fn assert_shows_only_readable_versions(checked: &Checked) {
+pub fn assert_shows_only_readable_versions(checked: &Checked) {
     let (mut packed, mut is_packed) = ([0xa5; PAGE_BYTES], [false]);
     let pages = &mut [(PAGE, &mut packed, false)];
     assert!(checked.tenant.begin_read(checked.tip(), pages, &mut is_packed).unwrap().is_none());
     if !is_packed[0] {
         return assert!(packed[..] == checked.model.page(PAGE, checked.tip()));
     }
-    let readable =
-        Vec::from_iter(checked.model.positions(PAGE).map(|lsn| checked.model.page(PAGE, lsn)));
+    let readable = Vec::from_iter(checked.model.positions(PAGE).map(checked.model.replay(PAGE)));
     let mut records = Cursor::new(&packed[2..packed_page_bytes(&packed)]);
     let (mut page, mut steps) = ([0; PAGE_BYTES], 0);
     while let Ok(length) = records.u16() {
