@@ -159,6 +159,28 @@ With seeds 500 and 501, 41 shapes had TLS and 28 had the longest history. Every 
 from the store. Seven unfinished searches on the way had 269 runs, of which 6 were over 50 ms, with up to 75. None of the three searches of `fea35f9` drew the shape
 of the previous section, so a search that passes does not prove that no slow shape exists.
 
+## Where the time of the long chains goes
+
+We traced six runs of the shape that is [still over the limit](#what-is-left), with `perf`'s records of context switches. The build was a release build without
+link-time optimisation, at a niceness of -20, on a machine of 32 cores with a load average of about 160. The longest request of each run was the bystander's read from the store.
+
+- **No step on a read thread fails to yield.** Between two looks at its sockets, a read thread used at most 6.5 ms of CPU, and an HTTP thread 2.5 ms.
+- **A background thread that was ready to run stayed off the cores for up to 39 ms.** Meanwhile the cores ran the threads for ingest, the disk and memory, and the
+  reclaimer, which all have a higher priority. Other programs had a part of that time. A read from the store needs several turns of the background threads.
+- The delays came while the chains were appended, cut and flushed, as well as during the cold read.
+
+We then counted the waits in which the server's own threads had a background thread's core for over 10 ms, in five runs of each variant, at a load average of about 300.
+
+| Background threads | Waits over 10 ms | Longest, ms |
+|---|--:|--:|
+| As they are | 153 | 32 |
+| With turns of 500 µs | 103 | 39 |
+| At the read threads' priority | 151 | 33 |
+| With turns of 200 µs, and the reclaimer at the read threads' priority | 103 | 37 |
+
+None removed the long waits, so we changed nothing. Sending readers' requests to the store from threads that do no flushing has not been tried.
+`known-issues/load/long_chains_delay.py` repeats the shape, and is expected to fail.
+
 ## Under faults
 
 In one seed of twenty, a tenant of the simulation sends entries of 1,000 to 5,000 changes. Two tenants of the history
