@@ -34,4 +34,5 @@ One token cannot have an honest writer displaced. It holds at most half of the b
 
 - 500 JSON bodies, of which 285 were valid, went to the old decoder and the new. They had escapes, fields that were null, repeated or out of order, wrong bytes and trailing text, at the ends of pieces too.
   Both gave the same status and digest for each, and no refused body left any log.
+- With `journal_size_limit`, another VFS could still [call a tenant's commit "full"](bug-busy-commit-had-happened-in-another-database.md#attempts-to-break-it), which is fixed.
 - A statement could [make its own authority trusted](bug-attach-sent-the-token-to-any-host.md#attempts-to-break-it), which is fixed.

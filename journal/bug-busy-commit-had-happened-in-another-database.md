@@ -51,3 +51,5 @@ the first version of the extension called "full" too.
 A second review found that the first wrapper covered only the write, and only SQLite's own VFSs. Another VFS may also be full when it cuts or
 syncs the journal, which is now covered too.
 Both wrappers bore some 5,700 random transactions from six threads, over five VFSs and changing journal, locking and sync modes, with freed memory overwritten.
+
+A third review found that with `journal_size_limit`, SQLite cuts the journal after that sync, where another VFS's "full" still got through. The wrapper now stays for that too (the test's variant `limit`).

@@ -1,7 +1,8 @@
 //! Keeps a later plain file from saying "full" about a transaction that a tenant has committed.
 //!
 //! A file that keeps its journal ends its commit by overwriting the journal's header, or by cutting
-//! the journal, and then syncs that. A copy-on-write file system may have no room for it. SQLite
+//! the journal, and then syncs that. With a `journal_size_limit`, it then measures the journal and
+//! may cut it. A copy-on-write file system may have no room for any of that. SQLite
 //! calls an earlier tenant at no later moment. So the journal gets a table of methods that turn
 //! "full" into an I/O error.
 //!
@@ -18,8 +19,8 @@ use libsqlite3_sys::*;
 struct Wrapper {
     methods: sqlite3_io_methods,
     original: *const sqlite3_io_methods,
-    /// The commit's last change has been made, so any further one belongs to another transaction.
-    awaits_only_sync: bool,
+    /// The journal has been cleared, so any further write belongs to another transaction.
+    is_cleared: bool,
 }
 
 /// # Safety
@@ -45,10 +46,10 @@ pub unsafe fn doubt_end_of_commit(journal: *mut sqlite3_file) {
 /// # Safety
 ///
 /// `journal` is open, and has its own table.
-unsafe fn wrap(journal: *mut sqlite3_file, awaits_only_sync: bool) {
+unsafe fn wrap(journal: *mut sqlite3_file, is_cleared: bool) {
     // SAFETY: as above. The table is the first field of the wrapper.
     unsafe {
-        let wrapper = Wrapper { methods: METHODS, original: (*journal).pMethods, awaits_only_sync };
+        let wrapper = Wrapper { methods: METHODS, original: (*journal).pMethods, is_cleared };
         (*journal).pMethods = Box::into_raw(Box::new(wrapper)).cast();
     }
 }
@@ -80,12 +81,12 @@ macro_rules! forward {
     };
 }
 
-forward!(write, xWrite(data: *const c_void, length: c_int, offset: sqlite3_int64), after_change);
-forward!(truncate, xTruncate(bytes: sqlite3_int64), after_change);
+forward!(write, xWrite(data: *const c_void, length: c_int, offset: sqlite3_int64), after_write);
+forward!(truncate, xTruncate(bytes: sqlite3_int64), after_truncate);
 forward!(sync, xSync(flags: c_int), after_sync);
 forward!(close, xClose(), unchanged);
 forward!(read, xRead(buffer: *mut c_void, length: c_int, offset: sqlite3_int64), unchanged);
-forward!(file_size, xFileSize(bytes: *mut sqlite3_int64), unchanged);
+forward!(file_size, xFileSize(bytes: *mut sqlite3_int64), go_on);
 forward!(lock, xLock(level: c_int), unchanged);
 forward!(unlock, xUnlock(level: c_int), unchanged);
 forward!(check_reserved_lock, xCheckReservedLock(is_held: *mut c_int), unchanged);
@@ -119,19 +120,36 @@ const METHODS: sqlite3_io_methods = sqlite3_io_methods {
 /// # Safety
 ///
 /// `journal` is open, and has its own table.
-unsafe fn after_change(journal: *mut sqlite3_file, wrapper: &Wrapper, code: c_int) -> c_int {
-    match code {
-        _ if wrapper.awaits_only_sync => {}
+unsafe fn go_on(journal: *mut sqlite3_file, _: &Wrapper, code: c_int) -> c_int {
+    if code == SQLITE_OK {
         // SAFETY: as above.
-        SQLITE_OK => unsafe { wrap(journal, true) },
-        SQLITE_FULL => return SQLITE_IOERR_WRITE,
-        _ => {}
+        unsafe { wrap(journal, true) };
     }
     code
 }
 
-fn after_sync(_: *mut sqlite3_file, _: &Wrapper, code: c_int) -> c_int {
-    if code == SQLITE_FULL { SQLITE_IOERR_FSYNC } else { code }
+/// # Safety
+///
+/// `journal` is open, and has its own table.
+unsafe fn after_write(journal: *mut sqlite3_file, wrapper: &Wrapper, code: c_int) -> c_int {
+    // SAFETY: as above.
+    if wrapper.is_cleared { code } else { unsafe { after_truncate(journal, wrapper, code) } }
+}
+
+/// # Safety
+///
+/// `journal` is open, and has its own table.
+unsafe fn after_truncate(journal: *mut sqlite3_file, wrapper: &Wrapper, code: c_int) -> c_int {
+    // SAFETY: as above.
+    if code == SQLITE_FULL { SQLITE_IOERR_WRITE } else { unsafe { go_on(journal, wrapper, code) } }
+}
+
+/// # Safety
+///
+/// `journal` is open, and has its own table.
+unsafe fn after_sync(journal: *mut sqlite3_file, wrapper: &Wrapper, code: c_int) -> c_int {
+    // SAFETY: as above.
+    if code == SQLITE_FULL { SQLITE_IOERR_FSYNC } else { unsafe { go_on(journal, wrapper, code) } }
 }
 
 fn unchanged(_: *mut sqlite3_file, _: &Wrapper, code: c_int) -> c_int {

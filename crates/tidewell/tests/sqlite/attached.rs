@@ -240,7 +240,7 @@ async fn a_commit_that_cannot_clear_a_later_files_journal_is_not_called_full() {
 
 #[tokio::test]
 async fn a_later_file_of_a_foreign_vfs_does_not_call_a_tenants_commit_full() {
-    for variant in ["", "truncate", "sync"] {
+    for variant in ["", "truncate", "sync", "limit"] {
         let outcome = commit_in_variant(SHOP, "file:file.db?vfs=foreign", variant).await;
         assert_eq!(outcome, (IO_ERROR.to_owned(), 1), "{variant}");
     }

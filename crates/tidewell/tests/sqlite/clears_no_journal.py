@@ -1,6 +1,6 @@
 """Commits to a file and a tenant, on a disk that has no room to overwrite the journal's header.
 
-The last argument may have the foreign VFS fail to `truncate` or `sync` instead, or SQLite pass for `3.38`.
+The last argument may have the foreign VFS fail to `truncate` or `sync` instead, or to cut the journal to its `limit`, or SQLite pass for `3.38`.
 """
 
 import ctypes
@@ -17,7 +17,7 @@ real_write = Write(("pwrite64", ctypes.CDLL(None)))
 
 @Write
 def write(file, data, length, offset):
-    if offset == 0 and ctypes.string_at(data, length) == bytes(28):
+    if variant != "limit" and offset == 0 and ctypes.string_at(data, length) == bytes(28):
         ctypes.set_errno(errno.ENOSPC)
         return -1
     return real_write(file, data, length, offset)
@@ -44,7 +44,7 @@ def shim(name, own):
             print("a journal has a strange table")
         calls.append(name)
         is_last = calls[-2:] == ["truncate", "sync"] if name == "sync" else True
-        return SQLITE_FULL if is_committing and name == variant and is_last else own(file, *arguments)
+        return SQLITE_FULL if is_committing and name == variant.replace("limit", "truncate") and is_last else own(file, *arguments)
 
     return method
 
@@ -92,6 +92,7 @@ connection = sqlite3.connect(main, uri=True, isolation_level=None)
 connection.executescript(f"""
     ATTACH '{attached}' AS other; CREATE TABLE main.t(x); CREATE TABLE other.t(x);
     PRAGMA main.journal_mode=PERSIST; PRAGMA other.journal_mode={mode};
+    PRAGMA other.journal_size_limit={100 if variant == "limit" else -1};
     BEGIN; INSERT INTO main.t VALUES (1); INSERT INTO other.t VALUES (1);""")
 
 address = c_void_p.from_address(vfs + SET_SYSTEM_CALL_OFFSET).value
