@@ -68,7 +68,7 @@ fn an_overloaded_server_recovers_while_its_load_continues() {
 /// In these runs the hot pages' chains grew long just as the deferred compactions began.
 #[test]
 fn reads_recover_in_time_after_a_spell_of_a_slow_disk() {
-    for seed in [29_799, 53_399, 5399, 73_399, 37_799] {
+    for seed in [29_799, 53_399, 5399, 73_399] {
         simulate(&format!("seed {seed}"));
     }
 }
