@@ -24,4 +24,4 @@ The largest append can be passed while the process is short of memory.
 ## What remains
 
 The largest append of tiny records needs about 225 MB beside its entries. A server of 500 MB refused it for as long as one other tenant kept 96 MiB of frames unfinished. A fix must take from clients
-what they keep within their shares, which has not been tried. `a_loan_is_given_although_clients_keep_the_memory` is expected to fail.
+what they keep within their shares, which has not been tried. `a_large_append_gets_in_although…` is expected to fail.

@@ -112,19 +112,6 @@ fn a_loan_needs_no_room_for_the_entries_that_have_arrived_already() {
     });
 }
 
-/// Still open: what clients keep within their shares is not taken from them.
-#[test]
-#[should_panic(expected = "the append was held back")]
-fn a_loan_is_given_although_clients_keep_the_memory() {
-    simulate(async {
-        let server = server_with_log_memory(MB);
-        let mut checked = Checked::create(&server, "a").await;
-        server.host.fit_process(462_000_000, 437_000_000);
-        let outcome = checked.try_append(tiny_patches(RECORDS, RECORDS), 60 * SECOND).await;
-        assert!(outcome.is_ok(), "the append was held back");
-    });
-}
-
 #[test]
 fn small_appends_go_on_beside_one_that_does_not_fit_in_the_memory_for_log() {
     // In the outage, the first keeps its memtable and the second only its layers.
