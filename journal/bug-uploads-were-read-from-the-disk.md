@@ -49,3 +49,5 @@ with long outages, such as `bulk-outage.toml` and `memory-64000.toml`, have not 
 
 An independent review found no way to lose log or to report it durable too early. It judged the replaced tests to be as strict as the old ones, and halved
 what `a_spared_flush_leaves_no_file…` allows for bookkeeping.
+The new planted bug fails two tests of `tenant`, but the simulation missed it in its first 2,000 seeds, probably because it only causes refusals that may be retried.
+`scripts/plant-bugs` tries 10,000 seeds, which were not all run.
