@@ -97,6 +97,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### Clocks and power cuts
 
+- [A new owner whose clocks were behind dated earlier commits anew](bug-new-owner-dated-earlier-commits-anew.md)
 - [A power cut under `tidewell up` lost durable commits](bug-power-cut-under-up.md)
 - [One wrong clock erased history for good](bug-wrong-clock-erased-history.md)
 - [A wrong `Date` spoiled `lsn-at` for all earlier history](bug-wrong-date-spoiled-lsn-at.md)
@@ -155,6 +156,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### The local disk
 
+- [A move to a server whose disk had stalled was undone at once](bug-move-to-a-stalled-disk-was-undone.md)
 - [While the disk refused writes, every crowd downloaded its layer again](bug-full-disk-repeated-downloads.md)
 - [A stampede on a part of a layer was not merged](bug-partial-stampede-was-not-merged.md)
 - [A tenant that left during a flush or a compaction left files behind](bug-files-left-after-a-detach.md)

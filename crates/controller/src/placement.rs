@@ -155,6 +155,9 @@ impl Placement {
         if !self.roster.is_in_touch(target, now) {
             return Err(Error::unavailable(format!("server {target} is out of touch")));
         }
+        if owner != target && self.roster.is_too_stalled_to_take(target, now) {
+            return Err(Error::unavailable(format!("the disk of server {target} has stalled")));
+        }
         let flush = !force && owner != target && self.roster.is_well(owner, now);
         Ok(self.served_route(name)?.filter(|_| flush))
     }

@@ -366,6 +366,12 @@ impl Roster {
         stalled().filter(|(_, signs)| has_room && is_due(signs)).map(|(id, _)| id).collect()
     }
 
+    /// Whether a tenant that is put on this server would be failed over again for its disk.
+    pub(crate) fn is_too_stalled_to_take(&self, id: ServerId, now: Instant) -> bool {
+        let is_sound = |id| self.servers[&id].signs.has_a_proven_disk(now);
+        self.servers[&id].signs.has_lost_its_disk() && self.takers(now).any(is_sound)
+    }
+
     fn owners(&self) -> impl Iterator<Item = (ServerId, &Signs)> {
         let all = self.members().map(|(id, server)| (id, &server.signs));
         all.filter(|&(id, _)| self.burden(id).tenants > 0)

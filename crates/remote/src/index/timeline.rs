@@ -226,11 +226,10 @@ impl Timeline {
             let latest = present.saturating_sub((age_ms - age_ms / 20) / 1000);
             let mut seconds = stamp.seconds;
             if seconds > present {
-                let least = match seconds {
-                    UNDATED.. => now.floor_seconds,
-                    _ => stamp.doubt_from.filter(|&from| from <= present).unwrap_or(0),
-                };
-                seconds = latest.max(least);
+                let doubt_from =
+                    stamp.doubt_from.filter(|&from| from <= present && seconds < UNDATED);
+                // These clocks may be behind, and measured time lacks the time without an owner.
+                seconds = latest.max(now.floor_seconds).max(doubt_from.unwrap_or(0));
             }
             self.push(Stamp { seconds, ..stamp }.doubted_from(latest), now);
         }

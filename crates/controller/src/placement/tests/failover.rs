@@ -180,6 +180,20 @@ fn a_server_whose_disk_stays_stalled_loses_its_tenants_and_is_given_no_others() 
 }
 
 #[test]
+fn a_move_that_the_failover_of_a_stalled_disk_would_undo_is_refused() {
+    let mut world = World::with_tenants(&[1, 1], false);
+    let prepare = |world: &World| {
+        let request = Migrate { server: ServerId(0), force: true };
+        world.placement.prepare_move(&name("1-0"), &request, world.now).map_err(|why| why.code)
+    };
+    world.pass(10, &[Well; 2]);
+    world.pass(6, &[Stalled, Well]);
+    assert_eq!(prepare(&world).err(), Some(ErrorCode::Unavailable));
+    world.pass(1, &[Well; 2]);
+    assert!(prepare(&world).is_ok());
+}
+
+#[test]
 fn a_file_system_that_is_frozen_for_a_snapshot_moves_nothing_but_one_that_stays_so_does() {
     let mut world = World::with_tenants(&[2, 2], false);
     world.pass(10, &[Well; 2]);

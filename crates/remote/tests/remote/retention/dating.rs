@@ -140,3 +140,29 @@ async fn a_restart_while_both_clocks_have_stepped_back_moves_no_stamp() {
     tenant.skew_by_days(0, 0);
     assert_eq!([9, 14, 18].map(|day| tenant.at_noon_of(day)), [90, 140, 180].map(Some));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_owner_whose_clocks_are_behind_dates_no_earlier_commit_anew() {
+    for behind in [3, 25, 300] {
+        let (mut tenant, mut truth) = (Clocked::written_for(1).await, Vec::new());
+        for _ in 0..14 {
+            tenant.owner.flush(1).await;
+            truth.push((tenant.clocks.now() + 1, Some(tenant.owner.durable())));
+            pass(2).await;
+        }
+        tenant.owner.flush(1).await;
+        tenant.skew_by_seconds(-behind, -behind);
+        tenant.restart().await;
+        for _ in 0..behind + 5 {
+            tenant.owner.commit(Edit::default()).await.unwrap();
+            pass(1).await;
+        }
+        tenant.skew_by_days(0, 0);
+        for (at, durable) in truth {
+            // Clocks that are minutes behind may as well be right, and the earlier ones ahead.
+            if behind < 60 || tenant.ask(at).is_ok() {
+                assert_eq!(tenant.lsn_at(at), durable, "with clocks that were {behind} s behind");
+            }
+        }
+    }
+}
