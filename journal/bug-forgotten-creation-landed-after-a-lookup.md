@@ -21,9 +21,14 @@ A creation that comes with the answer to a registration is now left to the leade
 ## The test
 
 `a_creation_that_the_records_lack_cannot_land_once_a_lookup…` in `promises/operator.rs`, on real processes. It replaces a test of the same name in the controller, whose
-stand-in for the bucket had no part of a server in it. The model does not have the rule.
+stand-in for the bucket had no part of a server in it. [The model](index-model.md#deletion-and-creation) has the rule too.
 
 ## What it cost
 
 A creation waits for one more GET, one more PUT and one more heartbeat, which is sent at once, and is followed by a deletion. Each census and each lookup of a name in the bucket takes one more listing.
 Format: the keys under `creations/`. An announcement whose order was given up stays until its name is next looked up.
+
+## Attempts to break it
+
+An independent review saw the test fail without the announcement, and found no order of events in which a leftover announcement does more than cause a lookup. No test needed the check
+of the leader, so the review added the rule to the model, which now keeps the promise through lost records, and breaks it without either half of the rule.

@@ -90,32 +90,35 @@ in `crates/model/src/requests`, has the leader, its records, their backups, and 
 no layers. The controller restarts on its records, on none, or on any backup. Three properties must hold:
 
 - An owner's tombstone lands only if a user has asked for it since the last confirmed route.
-- A tenant is made only if a user has asked for one since the last tombstone.
+- A tenant is made only if a user has asked for one since the last tombstone, and since the name was last denied.
 - A forced tombstone replaces only an unreadable index, of the tenant that it was asked for.
 
 | Run, each with up to two creations and three attaches | States |
 |---|--:|
-| One deletion, two restarts and two backups | 41,006 |
-| Two deletions, two restarts and two failovers | 223,329 |
-| Two deletions, one restart, two failovers, and an index that is damaged twice | 737,147 |
+| One deletion, two restarts and two backups | 136,996 |
+| Two deletions, two restarts and two failovers | 588,010 |
+| Two deletions, one restart, two failovers, and an index that is damaged twice | 1,214,398 |
 
-Every property held. Each of these ten mistakes gives a counterexample:
+Every property held. Each of these thirteen mistakes gives a counterexample:
 
 | Rule | The mistake | What it costs | Fewest steps |
 |---|---|---|--:|
-| | Save a request to delete | a confirmed tenant is deleted | 15 |
-| | Save a request to create | a deleted name comes back | 16 |
-| D1 | Ignore the registration | a confirmed tenant is deleted | 12 |
-| D2 | Delete a later attachment | a confirmed tenant is deleted | 13 |
-| D3 | Serve while deleting | a confirmed tenant is deleted | 12 |
-| D4 | Confirm a route after an unanswered order, before the attach | a confirmed tenant is deleted | 10 |
-| D4 | Confirm a tenant that was only found, before the attach | a confirmed tenant is deleted | 11 |
-| D5 | Force any version | a repaired tenant is deleted | 11 |
-| D5 | Force without the leader | a later tenant is deleted | 21 |
-| D6 | Create over any tombstone | a deleted name comes back | 17 |
+| | Save a request to delete | a confirmed tenant is deleted | 16 |
+| | Save a request to create | a deleted name comes back | 10 |
+| D1 | Ignore the registration | a confirmed tenant is deleted | 13 |
+| D2 | Delete a later attachment | a confirmed tenant is deleted | 14 |
+| D3 | Serve while deleting | a confirmed tenant is deleted | 13 |
+| D4 | Confirm a route after an unanswered order, before the attach | a confirmed tenant is deleted | 11 |
+| D4 | Confirm a tenant that was only found, before the attach | a confirmed tenant is deleted | 12 |
+| D5 | Force any version | a repaired tenant is deleted | 12 |
+| D5 | Force without the leader | a later tenant is deleted | 23 |
+| D6 | Create over any tombstone | a deleted name comes back | 19 |
+| D7 | Deny a name without a fence | a denied name becomes a tenant | 8 |
+| D8 | Create without an announcement | a denied name becomes a tenant | 8 |
+| D8 | Create without the leader | a denied name becomes a tenant | 8 |
 
 Its first counterexample against the true rules was a fault of the model, which forgot an owner's registration at the
-second restart. It takes the check of a leader and the sending of a forced tombstone as one step, and it does not
+second restart. It takes the check of a leader and the sending of a forced tombstone as one step, and likewise an announcement and its check. It does not
 model the refusals that users get.
 
 ## What the first model does not show

@@ -1,4 +1,4 @@
-//! No records create or delete a tenant, in any order of events, unless one of D1 to D7 is broken.
+//! No records create or delete a tenant, in any order of events, unless one of D1 to D8 is broken.
 //!
 //! `-- --nocapture` prints the number of states, and the steps of each counterexample.
 
@@ -59,6 +59,8 @@ fn each_broken_rule_of_deletion_and_creation_costs_a_promise() {
         (ForcesWithoutItsLeader, DAMAGE, ForceSparesOthers),
         (CreatesOverAnyTombstone, FAILOVERS, DeletedNamesStayDeleted),
         (DeniesAnInterruptedCreation, RESTORES, DeletedNamesStayDeleted),
+        (CreatesUnannounced, RESTORES, DeletedNamesStayDeleted),
+        (CreatesWithoutItsLeader, RESTORES, DeletedNamesStayDeleted),
     ] {
         let requests = Requests { flaw: Some(flaw), ..size };
         let shortest = (1..=30).find_map(|depth| {

@@ -55,13 +55,11 @@ pub(super) struct Leader {
     pub(super) is_confirmed: bool,
     /// The order to delete whose answer it is waiting for.
     pub(super) awaited: Option<usize>,
-    /// Whether an earlier leader's order may still create the name.
-    is_interrupted: bool,
 }
 
 impl Leader {
     pub(super) fn starting_on(record: Record) -> Leader {
-        Leader { record, is_confirmed: false, awaited: None, is_interrupted: false }
+        Leader { record, is_confirmed: false, awaited: None }
     }
 
     pub(super) fn has_a_confirmed_route(&self) -> bool {
@@ -110,12 +108,12 @@ impl Cluster {
 
     /// Whether the name is free, and an interrupted creation has yet to be kept out.
     pub(super) fn awaits_fence(&self) -> bool {
-        let Leader { record, is_interrupted, .. } = self.leader;
-        is_interrupted && self.index.is_free_below(record.generation)
+        let is_open =
+            |it: &Order| it.task == Task::Fence && self.index.is_free_below(it.generation);
+        self.orders.iter().filter(|it| it.is_of_this_term).any(is_open)
     }
 
     pub(super) fn inspect(&mut self, rules: &Requests) {
-        self.leader.is_interrupted = false;
         match self.index {
             Index::Tombstone { generation } => self.note_tombstone(generation),
             Index::Live { incarnation, generation, .. } => {
@@ -127,7 +125,7 @@ impl Cluster {
     }
 
     pub(super) fn note_tombstone(&mut self, stored: u8) {
-        self.may_create &= self.has_lost_records;
+        self.may_create = false;
         let Record { generation, seen, .. } = self.leader.record;
         let (generation, seen) = (generation.max(stored), seen.max(stored));
         self.leader =
@@ -137,7 +135,8 @@ impl Cluster {
     pub(super) fn order_attach(&mut self) {
         let Record { life, seen, .. } = self.leader.record;
         let incarnation = if let Life::Attaching(it) = life { Some(it) } else { None };
-        self.leader.record.owner = self.give(Task::Attach { incarnation, seen }, Progress::Taken);
+        let progress = if incarnation.is_some() { Progress::Taken } else { Progress::Given };
+        self.leader.record.owner = self.give(Task::Attach { incarnation, seen }, progress);
     }
 
     pub(super) fn fail_over(&mut self, rules: &Requests) {
@@ -166,12 +165,11 @@ impl Cluster {
         self.used[RESTARTS] += 1;
         self.orders.iter_mut().for_each(|order| order.is_of_this_term = false);
         self.leader = Leader::starting_on(record);
-        if record.life == Life::Unknown
-            && record.generation > record.seen
-            && !rules.has(RequestFlaw::DeniesAnInterruptedCreation)
-        {
-            self.leader.is_interrupted = true;
-            self.give(Task::Fence, Progress::Taken);
+        let is_interrupted = record.life == Life::Unknown && record.generation > record.seen;
+        let generation = self.announced.max(if is_interrupted { record.generation } else { 0 });
+        if generation > 0 && !rules.has(RequestFlaw::DeniesAnInterruptedCreation) {
+            let (task, progress) = (Task::Fence, Progress::Taken);
+            self.orders.push(Order { task, generation, is_of_this_term: true, progress });
         }
         // Only a flaw saves a deletion, and the new leader then orders it again.
         self.order_deletion();

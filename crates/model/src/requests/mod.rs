@@ -1,4 +1,4 @@
-//! A model of rules D1 to D7: how requests to create and to delete one name reach its index, while
+//! A model of rules D1 to D8: how requests to create and to delete one name reach its index, while
 //! the controller restarts on its records, on none, or on a backup.
 //!
 //! It has no layers and no commits, which the model of the index covers. An order may be carried
@@ -59,6 +59,10 @@ pub enum RequestFlaw {
     CreatesOverAnyTombstone,
     /// D7: a name whose creation was interrupted is denied without a fence.
     DeniesAnInterruptedCreation,
+    /// D8: a creation is sent without an announcement.
+    CreatesUnannounced,
+    /// D8: a creation is sent whoever leads after it has been announced.
+    CreatesWithoutItsLeader,
 }
 
 /// Something that holds in every state.
@@ -67,7 +71,7 @@ pub enum RequestPromise {
     /// An owner's tombstone lands only if a user has asked for it since the last confirmed route.
     ConfirmedRoutesEndDeletions,
     /// A tenant is made only if a user has asked for one since the last deletion, and since the
-    /// name was last denied from records that were never lost.
+    /// name was last denied.
     DeletedNamesStayDeleted,
     /// A forced tombstone replaces only an unreadable index, of a tenant that it was asked for.
     ForceSparesOthers,
@@ -88,6 +92,8 @@ impl RequestPromise {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Cluster {
     index: Index,
+    /// The highest generation of a creation that is announced and could still land, or 0.
+    announced: u8,
     leader: Leader,
     orders: Vec<Order>,
     backups: Vec<Record>,
@@ -97,7 +103,6 @@ pub struct Cluster {
     may_create: bool,
     may_delete: bool,
     may_force: Option<u8>,
-    has_lost_records: bool,
     broken: Option<RequestPromise>,
 }
 
@@ -137,6 +142,8 @@ pub enum RequestStep {
     ChecksTheIndex(usize),
     /// An owner takes this order to delete, and ends its attachment.
     BeginsDeleting(usize),
+    /// A server announces this order to create, and checks that its leader still leads.
+    Announces(usize),
     /// A server reads the index, and sends its PUT if it may.
     ReadsTheIndex(usize),
     /// The PUT reaches the store while its condition holds.
@@ -160,6 +167,7 @@ impl Model for Requests {
     fn init_states(&self) -> Vec<Cluster> {
         vec![Cluster {
             index: Index::Tombstone { generation: 0 },
+            announced: 0,
             leader: Leader::starting_on(Record::default()),
             orders: Vec::new(),
             backups: Vec::new(),
@@ -167,7 +175,6 @@ impl Model for Requests {
             may_create: false,
             may_delete: false,
             may_force: None,
-            has_lost_records: false,
             broken: None,
         }]
     }
@@ -211,6 +218,7 @@ impl Model for Requests {
                 is_serving && order.is_of_this_term && is_on_record && index.is_owned_by(at),
             );
             offer(BeginsDeleting(at), cluster.may_begin_deleting(order));
+            offer(Announces(at), is_attach && order.progress == Progress::Given);
             offer(ReadsTheIndex(at), order.progress == Progress::Taken);
             offer(PutLands(at), order.may_land(*index, self));
             let is_buried = order.task.is_deletion() && order.progress == Progress::Done;
@@ -222,7 +230,6 @@ impl Model for Requests {
         use RequestStep::*;
         let mut next = cluster.clone();
         let saved = cluster.leader.record.as_saved(self);
-        next.has_lost_records |= matches!(step, RestartsEmpty | Restores(_));
         match step {
             UserCreates => next.create(),
             UserDeletes => next.delete(),
@@ -238,6 +245,7 @@ impl Model for Requests {
             Registers(at) => next.register(at, self),
             ChecksTheIndex(_) => next.leader.is_confirmed = true,
             BeginsDeleting(at) => next.begin_deleting(at, self),
+            Announces(at) => next.announce(at, self),
             ReadsTheIndex(at) => next.read_the_index(at, self),
             PutLands(at) => next.land(at),
             IndexIsDamaged | IndexIsRepaired => {
@@ -246,6 +254,9 @@ impl Model for Requests {
                     *is_readable = step == IndexIsRepaired;
                 }
             }
+        }
+        if !next.index.is_free_below(next.announced) {
+            next.announced = 0;
         }
         next.may_delete &= !next.leader.has_a_confirmed_route();
         Some(next)

@@ -67,7 +67,7 @@ impl Task {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Progress {
-    /// An order to delete that is on its way to the owner.
+    /// An order to delete that is on its way to the owner, or one to create that is not yet announced.
     Given,
     Taken,
     Sent {
@@ -127,6 +127,19 @@ impl Cluster {
             && !rules.has(RequestFlaw::ServesWhileDeleting)
         {
             self.orders[owner].progress = Progress::Over;
+        }
+    }
+
+    /// The announcement is in the bucket even if the leader turns out to have changed.
+    pub(super) fn announce(&mut self, at: usize, rules: &Requests) {
+        let order = &mut self.orders[at];
+        order.progress = Progress::Taken;
+        let has_tenant = matches!(self.index, Index::Live { is_readable: true, .. });
+        if !has_tenant && !rules.has(RequestFlaw::CreatesUnannounced) {
+            self.announced = self.announced.max(order.generation);
+            if !order.is_of_this_term && !rules.has(RequestFlaw::CreatesWithoutItsLeader) {
+                order.progress = Progress::Over;
+            }
         }
     }
 
