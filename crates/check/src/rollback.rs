@@ -1,7 +1,9 @@
 //! Restarts every server on indexes that have been rolled back, and then puts the newest back.
 //!
 //! Only a calm cluster is sure to have recorded its floors, so this is not among the other faults.
+//! The floor markers and the servers' notes are gone meanwhile, so that the records alone must show it.
 
+use std::fs;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,9 +17,9 @@ use crate::stage::{PATIENCE, Stage};
 
 const POLL: Duration = Duration::from_millis(50);
 
-type Indexes = Vec<(String, Bytes)>;
+type Objects = Vec<(String, Bytes)>;
 
-pub(crate) async fn copy_indexes(stage: &Stage, site: &Site) -> Result<Indexes, Error> {
+pub(crate) async fn copy_indexes(stage: &Stage, site: &Site) -> Result<Objects, Error> {
     let copies = stage.subjects().into_iter().map(async |subject| {
         let key = format!("indexes/{}", subject.name);
         let body = site.store.get(&key).await.map_err(Error::unavailable)?;
@@ -30,7 +32,7 @@ pub(crate) async fn copy_indexes(stage: &Stage, site: &Site) -> Result<Indexes, 
 pub(crate) async fn demand_refusal(
     stage: &Stage,
     site: &Site,
-    earlier: &Indexes,
+    earlier: &Objects,
 ) -> Result<(), Error> {
     let reported = async {
         for node in servers(stage) {
@@ -42,7 +44,7 @@ pub(crate) async fn demand_refusal(
     };
     timeout(PATIENCE, reported).await.map_err(|_| Error::unavailable("floors stay unreported"))?;
     stage.injected("operator: indexes rolled back", "the store");
-    let newest = restart_on(stage, site, earlier).await?;
+    let (newest, markers) = restart_on(stage, site, earlier).await?;
     let client = &stage.client(0, PATIENCE);
     let refusals = stage.subjects().into_iter().map(async |subject| {
         match client.tenant(&subject.name).state().await {
@@ -51,19 +53,29 @@ pub(crate) async fn demand_refusal(
         }
     });
     let refused = try_join_all(refusals).await;
-    if restart_on(stage, site, &newest).await? != *earlier {
+    if restart_on(stage, site, &[newest, markers].concat()).await?.0 != *earlier {
         return Err(Error::conflict("an old index was attached"));
     }
     refused.map(drop)
 }
 
-/// Returns the indexes that were replaced.
-async fn restart_on(stage: &Stage, site: &Site, indexes: &Indexes) -> Result<Indexes, Error> {
+/// Returns the indexes that were replaced, and the floor markers that were taken out.
+async fn restart_on(
+    stage: &Stage,
+    site: &Site,
+    objects: &Objects,
+) -> Result<(Objects, Objects), Error> {
     for node in servers(stage) {
         site.cluster.kill(node).await;
+        _ = fs::remove_file(site.cluster.dir_of(node).join("note"));
     }
-    let replaced = copy_indexes(stage, site).await?;
-    for (key, body) in indexes {
+    let (replaced, mut markers) = (copy_indexes(stage, site).await?, Vec::new());
+    for marker in site.store.list("floors/").await.map_err(Error::unavailable)? {
+        let body = site.store.get(&marker.key).await.map_err(Error::unavailable)?;
+        site.store.delete(&marker.key).await.map_err(Error::unavailable)?;
+        markers.extend(body.map(|body| (marker.key, body)));
+    }
+    for (key, body) in objects {
         site.store.put(key, body.clone()).await.map_err(Error::unavailable)?;
     }
     let starts = servers(stage).map(async |node| {
@@ -71,7 +83,7 @@ async fn restart_on(stage: &Stage, site: &Site, indexes: &Indexes) -> Result<Ind
         site.cluster.wait_ready(node).await
     });
     try_join_all(starts).await.map_err(Error::unavailable)?;
-    Ok(replaced)
+    Ok((replaced, markers))
 }
 
 fn servers(stage: &Stage) -> impl Iterator<Item = Node> {
