@@ -53,6 +53,9 @@ It also found that after lost records a mistyped server was admitted if it was a
 at once. The note closes both for a server that has run before (`after_lost_records_a_mistyped_server_is_refused_even_if…`), and the wait lets any other server come first
 (`after_lost_records_an_empty_bucket_of_the_right_name…`).
 
+A later review found that a server which had failed to lock its directory still read and wrote the note there, although the directory may then be another process's. It now keeps no note
+(`a_server_that_could_not_lock_its_directory…`).
+
 ## What remains
 
 Take two histories. In the first, a new cluster is started with one server on an empty bucket. In the second, a cluster loses its records, its servers are down or cut off, and a server with an

@@ -137,7 +137,8 @@ impl Placement {
         }
         request.server.map(|server| self.roster.check_open(server)).transpose()?;
         tracing::info!(tenant = %name, "creating on request");
-        let (life, generation) = (Life::Creating(request.settings), after(record.generation));
+        let last = record.generation.max(self.take_early_generation(name));
+        let (life, generation) = (Life::Creating(request.settings), after(last));
         self.creations.insert(name.clone(), generation);
         self.put(name, TenantRecord { life, server, generation, pin: request.server, ..record });
         Ok(true)

@@ -56,9 +56,14 @@ impl Floors {
         }
     }
 
-    /// Every floor, in order of name.
-    pub fn all(&self) -> Vec<(TenantName, Floor)> {
-        self.state.lock().known.iter().map(|(name, known)| (name.clone(), known.floor)).collect()
+    /// The floors to hand on to the next run, in order of name. One that no attachment of this run
+    /// needs is left out once it has been reported, or every run would hand it on for ever.
+    pub fn to_hand_on(&self) -> Vec<(TenantName, Floor)> {
+        let State { known, unreported } = &*self.state.lock();
+        let needed = known.iter().filter(|(name, known)| {
+            known.generation > Generation(0) || unreported.contains_key(*name)
+        });
+        needed.map(|(name, known)| (name.clone(), known.floor)).collect()
     }
 
     /// Up to `most` of the floors that the controller has yet to hear of.

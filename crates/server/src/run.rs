@@ -125,7 +125,9 @@ pub fn run(
     let served = own.block_on(async {
         let files;
         (lock, files) = cache_directory::take(&config, &threads.disk).await?;
-        let environment = this_machine(&config, threads, files, open_files, trim_heap)?;
+        let mut environment = this_machine(&config, threads, files, open_files, trim_heap)?;
+        // Without the lock, the directory may be another process's.
+        environment.note_path.take_if(|_| lock.is_none());
         serve(config, environment, on_ready, shutdown).await
     });
     own.shutdown_background();

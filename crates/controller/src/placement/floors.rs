@@ -26,7 +26,8 @@ pub(super) struct FloorKeeping {
     paid_until: Option<Instant>,
     /// For each rollback that has been accepted, the first generation that may attach the old index.
     accepted: HashMap<TenantName, Generation>,
-    /// The floors of names that have no record, until the census. Attaches follow that at once.
+    /// The floors of names that have no record. Attaches follow the census at once. A name that the census
+    /// lacks too has been taken out of the bucket, by a restore for example, and may be created again.
     early: BTreeMap<TenantName, Floor>,
 }
 
@@ -41,9 +42,9 @@ impl Placement {
         for (name, floor) in &report.floors {
             if self.tenants.contains_key(name) {
                 self.raise_floor(name, *floor);
-            } else if !self.has_census {
+            } else {
                 let early = self.floors.early.entry(name.clone()).or_default();
-                (*early, is_whole) = ((*early).max(*floor), false);
+                (*early, is_whole) = ((*early).max(*floor), self.has_census);
             }
         }
         self.save_floors(now);
@@ -51,9 +52,15 @@ impl Placement {
     }
 
     pub(super) fn note_early_floors(&mut self) {
-        for (name, floor) in std::mem::take(&mut self.floors.early) {
+        let found = self.floors.early.extract_if(.., |name, _| self.tenants.contains_key(name));
+        for (name, floor) in Vec::from_iter(found) {
             self.raise_floor(&name, floor);
         }
+    }
+
+    /// The generation that a new tenant must be above, lest a server's floor for the name refuse it.
+    pub(super) fn take_early_generation(&mut self, name: &TenantName) -> Generation {
+        self.floors.early.remove(name).unwrap_or_default().generation
     }
 
     fn raise_floor(&mut self, name: &TenantName, floor: Floor) {

@@ -36,7 +36,7 @@ impl DirectoryNote {
     pub async fn keep_writing(path: PathBuf, url: String, id: String, store: Store) {
         let (mut note, mut is_written) = (DirectoryNote { url, id, floors: Vec::new() }, false);
         loop {
-            let floors = store.floors().all();
+            let floors = store.floors().to_hand_on();
             if !is_written || floors != note.floors {
                 note.floors = floors;
                 let (text, new, path) = (note.encode(), path.with_extension("new"), path.clone());

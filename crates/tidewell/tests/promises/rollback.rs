@@ -284,6 +284,36 @@ async fn the_owners_directory_shows_a_rollback_of_the_whole_bucket_although_the_
     client.tenant(name).state().await.unwrap();
 }
 
+#[tokio::test]
+async fn a_note_does_not_refuse_a_new_tenant_under_a_name_that_a_restore_has_removed() {
+    let (rig, _shop, _) = scene(2).await;
+    let markers = rig.store().list("floors/").await.unwrap();
+    await_note(&rig.cluster, Node::Server(0), &markers.last().unwrap().key).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.cluster.kill(Node::Server(1)).await;
+    rig.wipe(Node::Controller).await;
+    for object in rig.store().list("").await.unwrap().iter().filter(|it| it.key.contains("/shop")) {
+        rig.store().delete(&object.key).await.unwrap();
+    }
+    rig.restart(Node::Server(0)).await;
+    rig.restart(Node::Server(1)).await;
+    await_floors(&rig, Node::Server(0)).await;
+    let new = rig.create("shop", 1).await;
+    rig.migrate(&new, 0, true).await;
+    rig.new_client().tenant(new.tenant.name()).state().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_server_that_could_not_lock_its_directory_leaves_no_note_there() {
+    let rig = Rig::start(1).await;
+    let dir = rig.cluster.dir_of(Node::Server(0));
+    rig.cluster.wipe(Node::Server(0)).await.unwrap();
+    std::fs::create_dir_all(dir.join("lock")).unwrap();
+    rig.restart(Node::Server(0)).await;
+    rig.create("shop", 0).await.save(20).await;
+    assert!(!dir.join("note").exists());
+}
+
 /// Given up: all that is left is exactly what a crash just after the backup would have left.
 #[tokio::test]
 #[should_panic(expected = "it was served")]
