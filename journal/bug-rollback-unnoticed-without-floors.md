@@ -38,6 +38,7 @@ These follow from the code. The benchmarks have not been run again.
 
 - Each commit takes one more PUT, after its own. A flush therefore waits for three PUTs in a row in place of two, as does a SQLite commit under `FULL`.
   For 4,000 tenants that flush every 45 s that is 89 more PUTs a second, or about $1,150 a month at S3's list price. `cost.toml` had $2,998 of its $4,600.
+  A compaction's commit takes a marker too, so [a whole round of compaction](flush-policy.md#measured) should now cost $4,200 to $4,600, which leaves little or nothing for reads from the store.
 - An attach takes two listings and a PUT more, and four round trips in place of two. That lengthens restarts, failovers and the pause of a move.
   A tenant cannot be attached while the store refuses listings.
 - An owner deletes its markers 32 at a time. A sweep takes two more listings, and a purge a listing and a PUT.
@@ -48,7 +49,11 @@ These follow from the code. The benchmarks have not been run again.
 
 [A restore that deletes the newer markers too](bug-rolled-back-index-adopted.md#what-remains) cannot be noticed from the bucket.
 
-One race is still open. An owner whose lease lasts reports a commit without looking for a successor. If the index is put back in the very seconds of a takeover, that
-owner's marker can land after its successor's last listing, and the successor then lacks a commit that was reported. `a_rollback_in_the_midst_of_a_commit…` in
-`tenant/tests/tenant/leases.rs` is expected to fail. Checking the index after *every* commit would close the race, at the price of a fourth round trip for each flush, and of a GET and a
-listing that together cost more than the marker. That would take `cost.toml` past its limit.
+## Attempts to break it
+
+An independent review closed [a race between a marker and a takeover](bug-commit-lost-to-a-rollback-during-a-takeover.md), and found two false alarms. A marker that landed after a rollback had been accepted
+made the tenant `corrupt` again, which the same fix prevents. And after a restore had removed a tenant from the bucket, its floor stayed in its server's note for ever, and refused a new tenant of that name as soon as that was
+moved there. The leader now creates such a name above the reported floor (`a_note_does_not_refuse_a_new_tenant…`), and a floor that a run has reported and does not need is not noted again
+(`a_floor_of_an_earlier_run_is_handed_on…`). A server that is down all that time still raises the alarm when it returns, since the bucket did go back.
+
+The review also had the history check remove the markers and the notes during its rollback, which could otherwise pass without the records' floors.

@@ -25,3 +25,7 @@ A listing beside each read of the index that checks an owner. While a controller
 is one every 1.3 s for each tenant in use, and S3 prices a listing at 12.5 GETs. A commit that nobody is waiting for then takes a check too. A store that refuses listings gives no lease.
 
 [A restore that deletes the successor's markers too](bug-rolled-back-index-adopted.md#what-remains) still gives the lease, and nothing can prevent that.
+
+## Attempts to break it
+
+An independent review found that an owner whose lease still lasted could report a commit on a root that had been put back. [Its successor now seals it](bug-commit-lost-to-a-rollback-during-a-takeover.md).

@@ -13,6 +13,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A replaced owner went on answering for ever](bug-a-replaced-owner-served-for-ever.md)
 - [An unreadable index confirmed an owner](bug-an-unreadable-index-confirmed-an-owner.md)
 - [An index that was set back gave a replaced owner a lease](bug-set-back-index-gave-a-lease.md)
+- [A commit was lost to a rollback during a takeover](bug-commit-lost-to-a-rollback-during-a-takeover.md)
 - [One index that the store did not answer for kept all of a server's routes unconfirmed](bug-one-index-kept-all-routes-unconfirmed.md)
 
 ### Clients

@@ -6,7 +6,8 @@
 //!
 //! The floor markers are listed beside the first GET, so that an index which has gone back is left as
 //! it is. They are listed again after the PUT, whose condition also holds for a root that was
-//! replaced and put back while the PUT was on its way.
+//! replaced and put back while the PUT was on its way. A seal comes before that listing, so that the
+//! former owner can add no marker after it.
 
 use tidewell_layer::Namespace;
 use tidewell_types::{Floor, Generation, Incarnation, Malformed, TenantName, TenantSettings};
@@ -15,7 +16,7 @@ use crate::clock::Tenure;
 use crate::commit::Committer;
 use crate::index::{Decoded, Head, Root, Timeline, encode_root};
 use crate::keys;
-use crate::markers::{Markers, mark};
+use crate::markers::{Markers, mark, seal_after};
 use crate::store::{Store, Tries, Version};
 use crate::stored::{Corruption, Found, IndexError, IndexKey};
 use crate::tombstone::newest_object;
@@ -87,9 +88,10 @@ pub async fn attach(
 ) -> Result<Committer, AttachError> {
     let key = IndexKey { store, tenant };
     let attach = Attach { key, generation, nonce: store.nonce(), expect };
-    let (version, root) = attach.fence().await?;
-    attach.check_inheritance(&root.head).await?;
-    mark(store, tenant, root.head.floor()).await;
+    let (version, root, replaced) = attach.fence().await?;
+    attach.check_inheritance(&root.head, replaced).await?;
+    let marked = mark(store, tenant, root.head.floor()).await;
+    marked.map_err(|stored| AttachError::Superseded { stored })?;
     store.floors().raise(tenant, root.head.floor());
     let tenure = Tenure::begin(store, &root.head.timeline);
     loop {
@@ -120,9 +122,11 @@ enum Step {
 }
 
 impl Attach<'_> {
-    async fn fence(&self) -> Result<(Version, Root), AttachError> {
+    /// Returns the stored root, and where the index was before it.
+    async fn fence(&self) -> Result<(Version, Root, Option<Floor>), AttachError> {
         let (mut refused, IndexKey { store, tenant }) = (None, self.key);
-        let (markers, mut first) = tokio::join!(biased; Markers::list(store, tenant), async {
+        let (mut sealed, mut proposed_over) = (None, None);
+        let (mut markers, mut first) = tokio::join!(biased; Markers::list(store, tenant), async {
             Some(self.read().await)
         });
         // The owner may have committed between the two requests.
@@ -144,8 +148,14 @@ impl Attach<'_> {
                 Found::Whole(_, decoded) => Some(decoded.floor()),
                 _ => None,
             };
+            let left_open = match &found {
+                Found::Whole(_, Decoded::Live(root)) => {
+                    markers.left_open_by(&root.head).map(|last| (last, root.head.generation))
+                }
+                _ => None,
+            };
             let root = match self.decide(found, floor, &markers)? {
-                Step::Won(version, root) => return Ok((version, root)),
+                Step::Won(version, root) => return Ok((version, root, proposed_over)),
                 Step::Propose(root) => root,
             };
             if root.head.namespace.incarnation.0 == self.generation.0
@@ -162,9 +172,16 @@ impl Attach<'_> {
             if reached >= self.generation {
                 return Err(AttachError::Superseded { stored: reached });
             }
+            // Our root would explain that owner's next marker, whether or not it has its commit.
+            if let Some((last, _)) = left_open.filter(|_| left_open != sealed) {
+                seal_after(store, tenant, last, self.generation).await;
+                (markers, sealed) = (Markers::list(store, tenant).await, left_open);
+                continue;
+            }
             let body = encode_root(&root.head, root.chunks.iter(), &root.top);
+            proposed_over = replaced;
             match self.key.replace(&body, &condition).await {
-                Some(version) => return Ok((version, root)),
+                Some(version) => return Ok((version, root, replaced)),
                 None => refused = Some(condition),
             }
         }
@@ -179,10 +196,16 @@ impl Attach<'_> {
 
     /// Fails if an earlier owner has marked a commit that `head` lacks. No commit follows `head` then,
     /// so its sequence number shows the same to every later attach.
-    async fn check_inheritance(&self, head: &Head) -> Result<(), AttachError> {
-        if head.namespace.incarnation.0 == self.generation.0 {
+    async fn check_inheritance(
+        &self,
+        head: &Head,
+        replaced: Option<Floor>,
+    ) -> Result<(), AttachError> {
+        let Some(replaced) = replaced.filter(|_| head.namespace.incarnation.0 < self.generation.0)
+        else {
             return Ok(());
-        }
+        };
+        seal_after(self.key.store, self.key.tenant, replaced, self.generation).await;
         let markers = Markers::list(self.key.store, self.key.tenant).await;
         match markers.unexplained(head).filter(|it| it.generation < self.generation).max() {
             Some(floor) => {

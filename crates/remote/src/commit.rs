@@ -5,7 +5,8 @@
 //! a read: our own proposal means committed, and anything else means fenced, for good. A fenced
 //! committer cannot know whether its last proposal was inherited, so it gives up nothing.
 //!
-//! A commit is confirmed only once its floor marker is in the store too.
+//! A commit is confirmed only once its floor marker is in the store too. A successor that has sealed
+//! the marker's key has fenced the committer.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -217,10 +218,13 @@ impl Committer {
         proposal.upload_chunks(key).await;
         self.streak.leave_gap().await;
         let started = Instant::now();
-        let outcome = proposal.send(key, &self.version).await;
+        let mut outcome = proposal.send(key, &self.version).await;
         self.streak.note_commit(started.elapsed());
-        if outcome.is_ok() {
-            markers::mark(key.store, key.tenant, proposal.plan.index.head().floor()).await;
+        let floor = proposal.plan.index.head().floor();
+        if outcome.is_ok()
+            && let Err(stored) = markers::mark(key.store, key.tenant, floor).await
+        {
+            outcome = Err(CommitError::Fenced { stored, deleted: false });
         }
 
         let Some(proposal) = self.open.take() else { return Ok(()) };

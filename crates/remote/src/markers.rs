@@ -7,20 +7,29 @@
 //!   would set a second copy of the floor back together with the index, but leaves newer keys alone.
 //! - A marker is deleted only once a later one is in the store.
 //! - An attach goes above every marker, so an accepted rollback raises no second alarm.
+//! - An attach puts a *seal* under the key of the marker that its predecessor would write next. Only one
+//!   of the two can be stored, so either the attach sees that commit or nobody is ever told of it.
 
 use bytes::Bytes;
 use tidewell_types::{Floor, Generation, TenantName};
 
 use crate::index::Head;
 use crate::keys;
-use crate::store::{Failure, Lane, Operation, Request, Store, Tries};
+use crate::store::{Condition, Failure, Lane, Operation, Payload, Request, Store, Tries};
 
 /// An owner deletes its old markers this many at a time.
 const DELETION_BATCH: u64 = 32;
+/// A seal is longer, so a listing tells the two apart.
+const MARKER_BODY: &[u8] = b"\n";
+/// A seal has the generation that wrote it, in decimal, and a newline.
+const MOST_SEAL_BYTES: u64 = 21;
 
 /// The markers of one name, as they were listed.
 #[derive(Default)]
-pub(crate) struct Markers(Vec<Floor>);
+pub(crate) struct Markers {
+    marked: Vec<Floor>,
+    sealed: Vec<Floor>,
+}
 
 impl Markers {
     pub(crate) async fn try_list(
@@ -31,8 +40,13 @@ impl Markers {
         let (key, tenant) = (&keys::floors_of(tenant), Some(tenant));
         let request =
             Request { operation: Operation::List, lane: Lane::Index, tenant, key, bytes: 0, tries };
-        let listed = store.list_as(request).await?;
-        Ok(Markers(listed.iter().filter_map(|object| keys::parse_floor(&object.key)).collect()))
+        let mut markers = Markers::default();
+        for object in store.list_as(request).await? {
+            let kind =
+                if is_seal(object.bytes) { &mut markers.sealed } else { &mut markers.marked };
+            kind.extend(keys::parse_floor(&object.key));
+        }
+        Ok(markers)
     }
 
     /// Lists them, however long that takes.
@@ -47,7 +61,7 @@ impl Markers {
 
     /// The highest generation that has been marked, or 0.
     pub(crate) fn generation(&self) -> Generation {
-        self.0.iter().map(|marker| marker.generation).max().unwrap_or_default()
+        self.marked.iter().map(|marker| marker.generation).max().unwrap_or_default()
     }
 
     /// The sequence number for the root that replaces `head`.
@@ -59,14 +73,28 @@ impl Markers {
     /// Those that `head` does not descend from. If it was read after they were listed, each one
     /// proves a rollback.
     pub(crate) fn unexplained(&self, head: &Head) -> impl Iterator<Item = Floor> {
-        self.0.iter().copied().filter(move |&it| it != head.floor() && !precedes(it, head))
+        self.marked.iter().copied().filter(move |&it| it != head.floor() && !precedes(it, head))
     }
 
-    /// The keys of those that the marker of `head` makes needless.
-    pub(crate) fn keys_before(&self, head: &Head) -> Vec<String> {
-        let earlier = self.0.iter().filter(|&&marker| precedes(marker, head));
-        earlier.map(|&marker| keys::floor(&head.namespace.tenant, marker)).collect()
+    /// The newest marker, if a seal after `stored` would not stop the owner that wrote it. Either
+    /// `stored` is of an attach that did not get as far as its own marker, or it has gone back.
+    pub(crate) fn left_open_by(&self, stored: &Head) -> Option<Floor> {
+        let newest = self.marked.iter().copied().max()?;
+        let is_open = newest.generation != stored.generation || newest.sequence > stored.sequence;
+        (is_open && newest.generation.0 >= stored.namespace.incarnation.0).then_some(newest)
     }
+
+    /// The keys of those that the marker of `head` makes needless, and of the seals. The attachment
+    /// must have opened, so that every earlier owner has to look for a successor after a commit.
+    pub(crate) fn keys_before(&self, head: &Head) -> Vec<String> {
+        let marked = self.marked.iter().filter(|&&marker| precedes(marker, head));
+        let sealed = self.sealed.iter().filter(|seal| seal.generation < head.generation);
+        marked.chain(sealed).map(|&floor| keys::floor(&head.namespace.tenant, floor)).collect()
+    }
+}
+
+fn is_seal(bytes: u64) -> bool {
+    bytes > MARKER_BODY.len() as u64
 }
 
 /// Within an incarnation every write raises the sequence number. So a lower generation is not enough:
@@ -76,10 +104,61 @@ fn precedes(marker: Floor, head: &Head) -> bool {
         || marker.generation <= head.generation && marker.sequence < head.sequence
 }
 
-/// Records that the index has reached `floor`, however long that takes.
-pub(crate) async fn mark(store: &Store, tenant: &TenantName, floor: Floor) {
-    let key = keys::floor(tenant, floor);
-    store.put(Lane::Index, tenant, &key, Bytes::from_static(b"\n").into()).await;
+/// Records that the index has reached `floor`, however long that takes. It fails with the generation
+/// that has sealed the key, and nobody may then be told of that write of the index.
+pub(crate) async fn mark(
+    store: &Store,
+    tenant: &TenantName,
+    floor: Floor,
+) -> Result<(), Generation> {
+    claim(store, tenant, floor, Bytes::from_static(MARKER_BODY)).await.map_or(Ok(()), Err)
+}
+
+/// Keeps the write that follows `last` from being marked, unless it has been. A listing that is made
+/// afterwards shows that marker or a later one.
+pub(crate) async fn seal_after(store: &Store, tenant: &TenantName, last: Floor, by: Generation) {
+    let mut next = Floor { sequence: last.sequence.wrapping_add(1), ..last };
+    // An earlier attach may have replaced the same root, and its own marker is then the next.
+    while let Some(earlier) = claim(store, tenant, next, format!("{by}\n").into()).await
+        && next.generation < earlier
+        && earlier < by
+    {
+        next.generation = earlier;
+    }
+}
+
+/// Stores `body` unless the key is taken. If a seal had taken it, this returns that seal's generation.
+async fn claim(
+    store: &Store,
+    tenant: &TenantName,
+    floor: Floor,
+    body: Bytes,
+) -> Option<Generation> {
+    let (key, tenant, tries) = (&keys::floor(tenant, floor), Some(tenant), Tries::ForEver);
+    let payload = Payload::from(body);
+    let request = |operation| Request {
+        operation,
+        lane: Lane::Index,
+        tenant,
+        key,
+        bytes: payload.bytes(),
+        tries,
+    };
+    loop {
+        let put = || store.bucket().put(key, payload.clone(), Condition::Absent);
+        if store.send(request(Operation::Put), put).await.is_ok() {
+            return None;
+        }
+        // An earlier try of the same PUT may be what has taken the key.
+        match store.get(request(Operation::Get), MOST_SEAL_BYTES).await {
+            Ok((_, stored, _)) if is_seal(stored.len() as u64) => {
+                let by = str::from_utf8(&stored).ok().and_then(|text| text.trim_end().parse().ok());
+                return Some(by.unwrap_or(floor.generation));
+            }
+            Ok(_) => return None,
+            Err(_) => store.pause(u32::MAX).await,
+        }
+    }
 }
 
 /// The keys of the markers that an owner deletes once it has marked `head`. The sweep finds the rest.

@@ -208,7 +208,8 @@ pub async fn fence_creations(store: &Store, tenant: &TenantName, generation: Gen
 ///
 /// Their floor markers give way to one for the tombstone, which keeps an old root from reviving them.
 pub async fn purge(store: &Store, tombstone: &Tombstone) {
-    mark(store, &tombstone.tenant, (tombstone.generation, 0).into()).await;
+    // No seal has the sequence number 0.
+    _ = mark(store, &tombstone.tenant, (tombstone.generation, 0).into()).await;
     let (tenant, prefix) = (&tombstone.tenant, keys::objects_of(&tombstone.tenant));
     loop {
         // Uploads go first, so that none can complete after the objects have been listed.

@@ -12,12 +12,15 @@ use crate::owner::{Owner, describe, hangs, keys_of, kinds, mark, stratum, tenant
 const FENCED_BY_2: CommitError = CommitError::Fenced { stored: Generation(2), deleted: false };
 
 #[tokio::test(start_paused = true)]
-async fn a_small_tenant_attaches_in_five_requests_and_commits_in_two() {
+async fn a_small_tenant_attaches_in_six_requests_and_commits_in_two() {
     let bucket = TestBucket::new(1);
     Owner::attach(bucket.store(), 1).await.flush(200).await;
     bucket.take_log();
     let mut owner = Owner::attach(bucket.store(), 2).await;
-    assert_eq!(kinds(&bucket), [Kind::List, Kind::Get, Kind::Put, Kind::List, Kind::Put]);
+    assert_eq!(
+        kinds(&bucket),
+        [Kind::List, Kind::Get, Kind::Put, Kind::Put, Kind::List, Kind::Put]
+    );
     owner.commit(Edit::default()).await.unwrap();
     assert_eq!(kinds(&bucket), [Kind::Put, Kind::Put]);
 }

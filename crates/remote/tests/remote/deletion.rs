@@ -261,7 +261,7 @@ async fn a_purge_that_names_no_tombstone_removes_only_what_the_index_shows_to_be
 
     bucket.plant("indexes/t", index);
     purge_dead(&store, &name).await;
-    let markers = ["floors/t/3-0", "floors/t/3-1", "floors/t/4-2"];
+    let markers = ["floors/t/3-0", "floors/t/3-1", "floors/t/3-2", "floors/t/4-2"];
     assert_eq!(bucket.keys(), [&markers[..], &["indexes/t", "objects/t/3/3-0"]].concat());
 
     delete_tenant(&store, &name, Incarnation(3), Generation(5)).await.unwrap();

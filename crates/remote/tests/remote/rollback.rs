@@ -1,7 +1,9 @@
 //! An attach takes no index that has gone back, and creates no tenant over another's objects.
 
 use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
-use tidewell_remote::{AttachError, Edit, delete_tenant, fence_creations, purge, read_index};
+use tidewell_remote::{
+    AttachError, CommitError, Edit, delete_tenant, fence_creations, purge, read_index,
+};
 use tidewell_types::{Generation, Incarnation};
 
 use crate::owner::{Owner, start_deleter, tenant};
@@ -218,9 +220,103 @@ async fn old_markers_go_and_the_newest_stays() {
     let (deleter, _running) = start_deleter(&owner.store);
     for sequence in 3..=100 {
         deleter.enqueue(owner.commit(Edit::default()).await.unwrap(), |_| ()).done().await;
-        let markers = markers(&bucket);
+        let mut markers = markers(&bucket);
+        markers.retain(|key| key != "floors/t/1-2"); // That is the seal.
         assert!(markers.len() <= 34 && markers.contains(&format!("floors/t/2-{sequence}")));
     }
     owner.committer.sweeper().sweep().await.unwrap();
     assert_eq!(markers(&bucket), ["floors/t/2-100"]);
+}
+
+fn is_marker_put(request: &Logged) -> bool {
+    request.kind == Kind::Put && request.key.starts_with("floors/")
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_on_a_root_that_is_put_back_after_a_takeover_is_not_confirmed() {
+    let bucket = TestBucket::new(1);
+    let (mut owner, earlier) = (Owner::attach(bucket.store(), 1).await, bucket.version(INDEX));
+    Owner::attach(bucket.store(), 2).await;
+    bucket.restore(INDEX, earlier);
+    let fenced = CommitError::Fenced { stored: Generation(2), deleted: false };
+    assert_eq!(owner.commit(Edit::default()).await.err(), Some(fenced));
+}
+
+/// Two attaches in a row die after the given numbers of requests, and the owner's marker lands last.
+#[tokio::test(start_paused = true)]
+async fn a_commit_whose_marker_is_late_is_confirmed_only_if_its_successors_have_it() {
+    let crashes = (0..8).flat_map(|first| (0..10).map(move |second| [first, second]));
+    for (crashes, is_put_back) in crashes.flat_map(|it| [(it, true), (it, false)]) {
+        let bucket = TestBucket::new(1);
+        let slow = bucket.client();
+        let (mut owner, earlier) = (Owner::attach(slow.store(), 1).await, bucket.version(INDEX));
+        let (edit, marker) = (owner.plan_flush(1).await, slow.hold(is_marker_put));
+        let take_over = async {
+            marker.caught(1).await;
+            if is_put_back {
+                bucket.restore(INDEX, earlier);
+            }
+            for (generation, requests) in (2..).zip(crashes) {
+                let doomed = bucket.client();
+                doomed.crash_after(requests);
+                let attach = Owner::attach(doomed.store(), generation);
+                tokio::select! { biased; () = doomed.crashed() => {}, _ = attach => {} }
+            }
+            let successor = Owner::attach(bucket.store(), 4).await;
+            marker.release();
+            successor
+        };
+        let (committed, successor) = tokio::join!(owner.commit(edit), take_over);
+        assert_eq!(successor.durable() == 0, is_put_back);
+        assert!(!is_put_back || committed.is_err(), "durable log was lost: {crashes:?}");
+        Owner::attach(bucket.store(), 5).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_attaches_that_replace_the_same_root_only_one_succeeds() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await;
+    let (earlier, slow) = (bucket.version(INDEX), bucket.client());
+    let marker = slow.hold(|it| it.key == "floors/t/2-1");
+    let take_over = async {
+        marker.caught(1).await;
+        bucket.restore(INDEX, earlier);
+        Owner::attach(bucket.store(), 3).await;
+        marker.release();
+    };
+    let (first, ()) = tokio::join!(Owner::try_attach(slow.store(), 2), take_over);
+    assert_eq!(first.err(), Some(AttachError::Superseded { stored: Generation(3) }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_marker_that_lands_after_an_accepted_rollback_raises_no_second_alarm() {
+    let bucket = TestBucket::new(1);
+    let slow = bucket.client();
+    let (mut owner, earlier) = (Owner::attach(slow.store(), 1).await, bucket.version(INDEX));
+    owner.flush(1).await;
+    let marker = slow.hold(is_marker_put);
+    let accept = async {
+        marker.caught(1).await;
+        bucket.restore(INDEX, earlier);
+        let store = bucket.store();
+        store.floors().expect(&tenant(), Generation(2), None);
+        Owner::attach(store, 2).await;
+        marker.release();
+    };
+    _ = tokio::join!(owner.commit(Edit::default()), accept);
+    Owner::attach(bucket.store(), 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_floor_of_an_earlier_run_is_handed_on_only_until_it_has_been_reported() {
+    let (store, floor) = (TestBucket::new(1).store(), (Generation(3), 7).into());
+    let (floors, all) = (store.floors(), [(tenant(), floor)]);
+    floors.expect(&tenant(), Generation(0), Some(floor));
+    floors.report_again();
+    assert_eq!(floors.to_hand_on(), all);
+    floors.reported(&all);
+    assert_eq!(floors.to_hand_on(), []);
+    floors.expect(&tenant(), Generation(4), Some(floor));
+    assert_eq!(floors.to_hand_on(), all);
 }

@@ -267,9 +267,7 @@ fn a_whole_bucket_that_is_set_back_gives_a_replaced_owner_no_lease() {
     });
 }
 
-/// Still open: an owner whose lease lasts does not look for a successor after its commit.
 #[test]
-#[should_panic(expected = "the successor lacks durable log")]
 fn a_rollback_in_the_midst_of_a_commit_and_a_takeover_loses_no_durable_log() {
     simulate(async {
         let server = Server::new(Setup::manual());
