@@ -54,7 +54,7 @@ at once. The note closes both for a server that has run before (`after_lost_reco
 (`after_lost_records_an_empty_bucket_of_the_right_name…`).
 
 A later review found that a server which had failed to lock its directory still read and wrote the note there, although the directory may then be another process's. It now keeps no note
-(`a_server_that_could_not_lock_its_directory…`).
+(`a_server_that_could_not_lock_its_directory…`). A note that hangs holds nothing up (`a_note_that_hangs…`).
 
 ## What remains
 

@@ -1,6 +1,9 @@
 //! An index that has gone back, or has gone, is an error, and what it no longer names is kept.
 
+use std::fs;
+
 use bytes::Bytes;
+use rustix::fs::{CWD, Mode, mkfifoat};
 use tidewell_client::WriterOptions;
 use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
@@ -308,10 +311,27 @@ async fn a_server_that_could_not_lock_its_directory_leaves_no_note_there() {
     let rig = Rig::start(1).await;
     let dir = rig.cluster.dir_of(Node::Server(0));
     rig.cluster.wipe(Node::Server(0)).await.unwrap();
-    std::fs::create_dir_all(dir.join("lock")).unwrap();
+    fs::create_dir_all(dir.join("lock")).unwrap();
     rig.restart(Node::Server(0)).await;
     rig.create("shop", 0).await.save(20).await;
     assert!(!dir.join("note").exists());
+}
+
+/// Opening a pipe that has no other end takes for ever, as on a disk that hangs.
+#[tokio::test]
+async fn a_note_that_hangs_holds_up_no_start_no_commit_and_no_stop() {
+    let (rig, mut shop, _) = scene(1).await;
+    let node = Node::Server(0);
+    rig.cluster.wipe(node).await.unwrap();
+    fs::create_dir_all(rig.cluster.dir_of(node)).unwrap();
+    for name in ["note", "note.new"] {
+        mkfifoat(CWD, rig.cluster.dir_of(node).join(name), Mode::RUSR | Mode::WUSR).unwrap();
+    }
+    rig.restart(node).await;
+    shop.save(20).await;
+    await_floors(&rig, node).await;
+    let stopped = tokio::join!(biased; rig.cluster.ended(node), rig.cluster.stop(node)).0;
+    assert_eq!(stopped, "exit status 0");
 }
 
 /// Given up: all that is left is exactly what a crash just after the backup would have left.
