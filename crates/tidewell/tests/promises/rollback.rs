@@ -287,8 +287,8 @@ async fn the_owners_directory_shows_a_rollback_of_the_whole_bucket_although_the_
     client.tenant(name).state().await.unwrap();
 }
 
-#[tokio::test]
-async fn a_note_does_not_refuse_a_new_tenant_under_a_name_that_a_restore_has_removed() {
+/// The former owner comes back with its note, before or after the name has been created again.
+async fn create_a_name_that_a_restore_has_removed(comes_back_late: bool) {
     let (rig, _shop, _) = scene(2).await;
     let markers = rig.store().list("floors/").await.unwrap();
     await_note(&rig.cluster, Node::Server(0), &markers.last().unwrap().key).await;
@@ -298,12 +298,27 @@ async fn a_note_does_not_refuse_a_new_tenant_under_a_name_that_a_restore_has_rem
     for object in rig.store().list("").await.unwrap().iter().filter(|it| it.key.contains("/shop")) {
         rig.store().delete(&object.key).await.unwrap();
     }
-    rig.restart(Node::Server(0)).await;
     rig.restart(Node::Server(1)).await;
+    if comes_back_late {
+        rig.create("shop", 1).await;
+    }
+    rig.restart(Node::Server(0)).await;
     await_floors(&rig, Node::Server(0)).await;
     let new = rig.create("shop", 1).await;
     rig.migrate(&new, 0, true).await;
     rig.new_client().tenant(new.tenant.name()).state().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_note_does_not_refuse_a_new_tenant_under_a_name_that_a_restore_has_removed() {
+    create_a_name_that_a_restore_has_removed(false).await;
+}
+
+/// Still open: both tenants are incarnation 1, and a floor has nothing else to tell them apart.
+#[tokio::test]
+#[should_panic(expected = "has gone back")]
+async fn a_note_that_comes_back_late_does_not_refuse_a_new_tenant_either() {
+    create_a_name_that_a_restore_has_removed(true).await;
 }
 
 #[tokio::test]
