@@ -308,3 +308,47 @@ with 11,950,261 pages checked and 175,934 appends acknowledged, no page was wron
 All four clusters broke a promise, and the known and open bugs explain the three directed cases (a hung disk twice, and a start on a full disk), 7 reads that failed on frozen disks, and 54,130 packed pages whose base was in the middle of an entry.
 Two violations are not among the known issues: one tenant seemed to take no log for 48 s, which is an error of the check, since it ignored 414 appends that its own client with an old route had had acknowledged meanwhile;
 and one server could not be filled, because an unanswered removal, asked for while etcd was failing, ended 24 s after the restarted server had registered again (no fill had called it off, so [that is no bug](bugs.md#the-controller)).
+
+## Both forms, after the fixes for disks, uploads, compaction, clocks and floors
+
+Somebody who wrote none of these fixes repeated the unchanged check three times as they landed, and extended it again. The builds were release builds, and every seed was fresh.
+The machine had 32 cores and a load average of 94 to 364. **No page was wrong, no durable log was lost, and no server of 500 MB or more passed its memory.** The check found one new wrong answer, of `lsn-at`.
+
+| Check | Commit | Clusters | Seconds of faults | Faults | Pages checked | Appends acknowledged | Routes | Answers of `lsn-at` |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Unchanged | `0bbb80f` | 4 | 800 | 479 | 6,174,822 | 118,856 | 80,499 | 5,567 |
+| Unchanged | `f4cb674` | 4 | 817 | 482 | 6,338,809 | 120,187 | 85,787 | 6,232 |
+| Unchanged | `c7272a3` | 4 | 763 | 456 | 7,018,598 | 125,596 | 81,438 | 5,467 |
+| Extended | `0bbb80f` (8 clusters), `589ebd9` (8), `f4cb674` (4), `c7272a3` (3) | 23 | 3,556 | 1,127 | 9,260,918 | 358,797 | 92,419 | 58,872 |
+
+None of the three unchanged runs passed as a whole. Each time 18 of the 19 directed cases passed, among them those of a hung disk and a full one, and no packed page had a bad base.
+One more extended cluster passed, but is not counted, since a slip in its options left out its rollbacks.
+
+The extension adds these faults. Some clusters had one or two kinds and next to nothing else, so that other faults could not excuse a failure.
+
+- 147 hangs of a server's block device, wholly or for writes, of which 66 lasted long enough for a failover.
+- 30 outages of the store beside six bulk writers on servers of 500 MB, which took 48 appends of 66 MB. The highest peak of memory was 428 MB.
+- 36 spells in which the uploads of some tenants were stuck, and 32 in which the store refused some layers.
+- 21 spells in which the store was away for 1 s in every 4, while compactions were asked for.
+- 9 spells of wrong clocks, beside retention of 5 s and more. No history expired early.
+- 24 indexes that were rolled back, 16 of them with the records lost, and 6 of those with every server's directory lost too. None was adopted.
+
+| Violation | How often | Cause |
+|---|---|---|
+| **A wrong answer.** `lsn-at` became too new for times at which every clock had been right. | 8 answers, and a directed case twice of twice | **New.** The next owner started with both clocks behind. When they reached the former owner's time, the last stamp was still a second ahead, so it was dated anew by measured time and outdid the true stamps before it. [Fixed](bug-new-owner-dated-earlier-commits-anew.md) in `ce4639c`. |
+| A read of a tenant on a sound server was refused for up to 2 s. | 21 reads, 11 of them in the unchanged check | **New.** A move to a server whose disk had stalled was accepted, and a failover at once undid it. The tenant then waited for a lease. [Fixed](bug-move-to-a-stalled-disk-was-undone.md) in `ce4639c`. |
+| `lsn-at` was too new, by up to 31 s. | 99 answers | [Known, and given up](bug-lsn-at-cannot-know-the-time.md): the server that made each commit had started with both clocks behind. |
+| `lsn-at` was too old by more than a tenth of the time's age, by up to 30 s, and did not refuse. | 140 answers, and two directed cases | Known, and given up: an error of under a minute is taken for skew. For 25 answers every clock was right, and an index had been put back, which renewed its date. The other 115 missed commits that were made while a clock was wrong; we did not trace each further. |
+| The directed case of a lost only copy could not set itself up. | all three runs | It needs a server of 500 MB to take 164 MB of one tenant's log in an outage. Log [no longer spills to the disk](bug-uploads-were-read-from-the-disk.md), so the writer is held back after 41 MB. The case passes with 1,500 MB, and at 500 MB if the writer may be held back. |
+| Sweeps left objects that no index names, 90 s after the read-back. | 2 clusters, one of them in the unchanged check | The check does not wait for compaction. Each was a flooding tenant with layers of 64 KiB. In a run made to trace that, compaction went on for 290 s after the last append, the objects were its outputs and the inputs that it held, and the bucket was clean when it ended. The two clusters fit that, but were not watched to the end. |
+| A read was refused with no fault on record. | 1 read of the unchanged check | The check's own forced move of that tenant took 4.7 s, at a load average of 287, and the read waited only 1 s for the attach. |
+| The same. | 1 read, and 1 in the tracing run | Errors of the check: the store's fault began after the read was sent, and before it was answered. |
+| A move and a deletion got final refusals. | 1 each | Errors of the extension. Its own forced move had overtaken the first, and the second repeated a deletion that had happened. |
+
+The directed cases of the two new bugs pass at `2918d04`. No run with random faults was made after `c7272a3`.
+
+The check allows reads that are refused as `overloaded` while nothing but a local disk has failed. It counted 1,051 unchanged, and 9,440 extended.
+
+[The simulation](simulation.md) passed 8,951 fresh seeds from 4163568187000000 at `0bbb80f`, with debug assertions, and failed none. `scripts/check-sqlite 60` passed at `589ebd9`, with the seed 1943464186.
+At `0bbb80f` we also ran the cases that first showed 48 bugs of memory, abuse and stuck work, and 47 passed. The other is [the small server that recovers slowly](bug-a-small-server-stayed-collapsed.md),
+which is known and open: 20% of its reads still failed 35 to 50 s after the burst.
