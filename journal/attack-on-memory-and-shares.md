@@ -24,7 +24,7 @@ The last row is the narrowest margin, and a loan's room is where to look again. 
 |---|---|---|
 | None | [Connections that left within their grace](bug-a-flood-filled-the-accept-queue.md#attempts-to-break-it) let none of 21 newcomers into a server's ports within 2 s. | Fixed |
 | None | Their recorded handshakes then used the cores: 0.5 ms for each connection. | 0.06 to 0.08 ms. All of 64 newcomers got in within 1.8 s. In a run beside other attacks, 9 of 21 did within 2 s, since the server could not accept fast enough. |
-| 1 | [Unfinished requests](bug-one-unfinished-append-kept-out-large-ones.md) kept out appends of over 32 MiB. | Fixed for frames. JSON, and two tokens, are known issues. |
+| 1 | [Unfinished requests](bug-one-unfinished-append-kept-out-large-ones.md) kept out appends of over 32 MiB. | Fixed for frames. JSON bodies and the victims of two tokens now [get a turn, but may wait long](bug-large-appends-had-no-order.md). |
 | 1 | [A cut of the budgets](bug-a-cut-let-one-flood-shut-others-out.md) got a calm tenant's requests refused, and 35 of 234 with six tokens. | Fixed: none of 226 in the same run |
 | 1 | [A loan without room](bug-a-loan-without-room-held-up-all-others.md) held up all others. | Fixed. That a flood can hold back the largest loan at 500 MB is a known issue. |
 

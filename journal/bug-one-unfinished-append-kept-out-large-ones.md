@@ -22,8 +22,8 @@ A tenant that holds nothing may take one frame that reaches into the last third,
 Beside two large callers, modest ones have 20 MiB and not 52 before they begin to displace the larger. A JSON body of over 64 MiB that is still arriving can now be refused for such a frame, where the frame was refused before.
 The budget is as large as before.
 
-## What remains
+## What remained
 
 A JSON body is charged as it arrives, so beside such a flood it still stops at 32 MiB. To let it grow into the third was tried, and then ten floods left an ordinary append no room without displacing.
 Two tenants that keep 64 MiB each still keep out all appends of over 5 MiB. They do what honest writers on a slow link do, and to displace them could let no large append arrive at all.
-`one_flood_leaves_room_for_a_large_json_body` and `two_unfinished_large_appends_leave_room_for_a_third` are expected to fail.
+Since then, [such appends take turns](bug-large-appends-had-no-order.md), and that page says what is left of both.

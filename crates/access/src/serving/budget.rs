@@ -13,6 +13,10 @@
 //! the largest caller, whose connections are then closed. The last sixteenth is kept for such callers,
 //! so that they need not wait until that memory is free. Callers that each hold about one ordinary
 //! append do not displace each other, or on a slow link none of their appends might ever arrive.
+//!
+//! These rules alone could refuse one large request for ever. So a caller that is otherwise modest may
+//! have one that leaves only an eighth free if nobody waits before it, and otherwise gets a place in a
+//! [`Line`]. A body's size is not known, so it then pays in advance for half as much again as has come.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -22,6 +26,7 @@ use tidewell_types::Error;
 use tokio_util::sync::CancellationToken;
 
 use crate::scope::Scope;
+use crate::serving::line::{Line, Passed};
 
 /// The Rust client sends a backlog in appends of about 4 MiB.
 const MODEST_BYTES: u64 = 5 << 20;
@@ -45,6 +50,7 @@ struct Accounts {
     cut: u64,
     scopes: HashMap<Scope, Share>,
     serial: u64,
+    line: Line,
 }
 
 /// The leases of one scope that have grown, by their serial numbers.
@@ -55,6 +61,50 @@ struct Share {
 }
 
 impl Accounts {
+    /// How much a lease that has `leased` is granted when it needs `bytes` more. That may be more than
+    /// it needs. `own` is what its caller would hold with `bytes`.
+    fn grant(&mut self, scope: &Scope, leased: u64, bytes: u64, own: u64) -> Option<u64> {
+        let is_second = *scope != Scope::Admin && own == bytes && self.immodest <= self.limit / 2;
+        if own <= MODEST_BYTES {
+            return self.make_room(bytes, own, is_second).then_some(bytes);
+        }
+        self.line.expire();
+        let (size, beside) = (leased + bytes, own - leased - bytes);
+        if size <= MODEST_BYTES || beside > MODEST_BYTES || own > self.limit / 2 {
+            return (self.may_pass(bytes) && self.make_room(bytes, own, is_second))
+                .then_some(bytes);
+        }
+        let most = self.limit / 2 - beside;
+        let awaited = self.line.wanted_by(scope).min(most);
+        let wanted = if leased == 0 { size } else { (size + size / 2).clamp(awaited, most) };
+        // A smaller frame neither uses its caller's place nor renews it.
+        let is_awaited = wanted >= awaited;
+        let advance = wanted - leased;
+        let fits = self.used + advance + self.limit / 8 + self.cut <= self.limit;
+        let granted = if fits && is_awaited && self.line.is_first(scope) {
+            Some(advance)
+        } else if self.may_pass(bytes) && self.make_room(bytes, own, is_second) {
+            Some(bytes)
+        } else {
+            (fits && self.line.is_empty()).then_some(advance)
+        };
+        match granted {
+            Some(granted) if leased + granted >= awaited => self.line.leave(scope),
+            None if is_awaited => {
+                // Capped, or a caller whom modest ones keep out would keep out all the rest.
+                let modest = (self.used - self.immodest).saturating_sub(leased.min(MODEST_BYTES));
+                self.line.wait(scope, wanted, modest.min(self.limit / 4));
+            }
+            _ => {}
+        }
+        granted
+    }
+
+    /// Whether a large caller may take `bytes` before the first in line.
+    fn may_pass(&self, bytes: u64) -> bool {
+        self.line.may_pass(bytes, self.limit - self.limit / 8)
+    }
+
     /// Whether a caller may take `bytes` more, and then hold `own`. It displaces others if it may.
     /// `is_second` tells that this is a tenant's first piece, beside at most one flood.
     fn make_room(&mut self, bytes: u64, own: u64, is_second: bool) -> bool {
@@ -111,6 +161,9 @@ pub struct Lease {
     bytes: u64,
     filled_bytes: u64,
     immodest_bytes: u64,
+    /// The part of `bytes` that was paid in advance, and has not been asked for yet.
+    advance_bytes: u64,
+    passed: Passed,
 }
 
 impl Budget {
@@ -147,6 +200,8 @@ impl Budget {
             bytes: 0,
             filled_bytes: 0,
             immodest_bytes: 0,
+            advance_bytes: 0,
+            passed: Passed::default(),
         }
     }
 }
@@ -154,19 +209,27 @@ impl Budget {
 impl Lease {
     /// Takes more, or fails with `overloaded`.
     pub fn grow(&mut self, bytes: u64) -> Result<(), Error> {
+        let refusal = || Error::overloaded("too many large requests are in progress");
         let accounts = &mut *self.budget.0.lock();
-        let share = self.scope.as_ref().and_then(|scope| accounts.scopes.get(scope));
-        let own = share.map_or(self.bytes, |share| share.bytes) + bytes;
-        let is_first_piece = self.scope.is_some() && own == bytes;
-        let is_second = is_first_piece && accounts.immodest <= accounts.limit / 2;
-        if self.eviction.is_cancelled() || !accounts.make_room(bytes, own, is_second) {
-            return Err(Error::overloaded("too many large requests are in progress"));
+        if self.eviction.is_cancelled() {
+            return Err(refusal());
         }
+        if bytes <= self.advance_bytes {
+            self.advance_bytes -= bytes;
+            return Ok(());
+        }
+        let needed = bytes - self.advance_bytes;
+        let share = self.scope.as_ref().and_then(|scope| accounts.scopes.get(scope));
+        let own = share.map_or(self.bytes, |share| share.bytes) + needed;
+        let scope = self.scope.as_ref().unwrap_or(&Scope::Admin);
+        let bytes = accounts.grant(scope, self.bytes, needed, own).ok_or_else(refusal)?;
+        self.advance_bytes = bytes - needed;
         accounts.used += bytes;
         self.bytes += bytes;
         if own > MODEST_BYTES {
             accounts.immodest += bytes;
             self.immodest_bytes += bytes;
+            accounts.line.pass(&mut self.passed, bytes);
         }
         if let Some(scope) = &self.scope {
             if self.serial == 0 {
@@ -193,6 +256,7 @@ impl Drop for Lease {
         accounts.filled -= self.filled_bytes;
         accounts.used -= self.bytes;
         accounts.immodest -= self.immodest_bytes;
+        accounts.line.release(&self.passed);
         if self.scope.as_ref().is_some_and(|scope| accounts.remove(scope, self.serial).is_none()) {
             accounts.leaving -= self.bytes;
         }
@@ -327,7 +391,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "too many large requests")]
     fn one_flood_leaves_room_for_a_large_json_body() {
         let budget = Budget::new(192 << 20);
         let (_flood, mut body) = (hog(&budget, 1, &[96]), lease_of(&budget, "large"));
@@ -335,7 +398,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "too many large requests")]
     fn two_unfinished_large_appends_leave_room_for_a_third() {
         let budget = Budget::new(192 << 20);
         let _floods = hog(&budget, 2, &[64]);

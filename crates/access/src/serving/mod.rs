@@ -6,6 +6,7 @@ mod certificate;
 mod config;
 mod connection_limiter;
 mod flood_watch;
+mod line;
 mod pace;
 mod rules;
 mod server_keys;

@@ -1,0 +1,107 @@
+//! The order in which callers get room for large requests, once the [budget](super::budget) has refused them.
+//!
+//! The first in line waits only for the leases that are older than its turn. Later requests may *pass*
+//! it, as long as all that they hold would leave it room once those have ended. To stop them all would
+//! let one slow sender and one waiting caller keep everybody out. A caller keeps its place only by
+//! asking for all that it waits for, and loses the place when it gets that. So a place keeps no more
+//! from the others than its caller could hold.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::scope::Scope;
+
+/// A caller that has not asked for this long loses its place. It must send the rest of a refused frame first.
+const PLACE_KEPT_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Default)]
+pub struct Line {
+    places: VecDeque<Place>,
+    /// What has been granted during the present turn, and is still held.
+    passed: Passed,
+}
+
+#[derive(Debug)]
+struct Place {
+    scope: Scope,
+    wanted_bytes: u64,
+    /// The most that modest callers, who never wait, held at any of its attempts.
+    modest_bytes: u64,
+    asked_at: Instant,
+}
+
+/// Bytes that were granted during one turn.
+#[derive(Debug, Default)]
+pub struct Passed {
+    turn: u64,
+    bytes: u64,
+}
+
+impl Line {
+    /// Forgets the callers that have stopped asking.
+    pub fn expire(&mut self) {
+        self.remove(|place| place.asked_at.elapsed() >= PLACE_KEPT_FOR);
+    }
+
+    /// What `scope` waits for, or 0.
+    pub fn wanted_by(&self, scope: &Scope) -> u64 {
+        self.places.iter().find(|place| place.scope == *scope).map_or(0, |place| place.wanted_bytes)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.places.is_empty()
+    }
+
+    pub fn is_first(&self, scope: &Scope) -> bool {
+        self.places.front().is_some_and(|first| first.scope == *scope)
+    }
+
+    /// Gives `scope` the last place, or renews the one that it has.
+    pub fn wait(&mut self, scope: &Scope, wanted_bytes: u64, modest_bytes: u64) {
+        let asked_at = Instant::now();
+        let place = Place { scope: scope.clone(), wanted_bytes, modest_bytes, asked_at };
+        match self.places.iter_mut().find(|place| place.scope == *scope) {
+            Some(old) => *old = Place { modest_bytes: modest_bytes.max(old.modest_bytes), ..place },
+            None => self.places.push_back(place),
+        }
+    }
+
+    pub fn leave(&mut self, scope: &Scope) {
+        self.remove(|place| place.scope == *scope);
+    }
+
+    /// Whether `bytes` more may pass the first in line, if they must share `room_bytes` with it.
+    pub fn may_pass(&self, bytes: u64, room_bytes: u64) -> bool {
+        self.places.front().is_none_or(|first| {
+            self.passed.bytes + bytes + first.wanted_bytes + first.modest_bytes <= room_bytes
+        })
+    }
+
+    /// Notes that a lease, which has its own part in `passed`, was granted `bytes` more.
+    pub fn pass(&mut self, passed: &mut Passed, bytes: u64) {
+        if self.is_empty() {
+            return;
+        }
+        if passed.turn != self.passed.turn {
+            *passed = Passed { turn: self.passed.turn, bytes: 0 };
+        }
+        passed.bytes += bytes;
+        self.passed.bytes += bytes;
+    }
+
+    /// Notes that such a lease has ended.
+    pub fn release(&mut self, passed: &Passed) {
+        if passed.turn == self.passed.turn {
+            self.passed.bytes -= passed.bytes;
+        }
+    }
+
+    fn remove(&mut self, is_gone: impl Fn(&Place) -> bool) {
+        if self.places.front().is_some_and(&is_gone) {
+            self.passed = Passed { turn: self.passed.turn + 1, bytes: 0 };
+        }
+        self.places.retain(|place| !is_gone(place));
+    }
+}
