@@ -11,7 +11,7 @@ The heartbeat logs a line when the controller does not answer. A pipe that nobod
 
 ## The fix
 
-One thread writes the log (`tidewell/src/logging/queue.rs`). Whoever logs a line waits for it to be written, so a crash still loses none, but for 50 ms at the most. After that nobody waits until the log has caught up.
+One thread writes the log (`tidewell/src/logging/queue.rs`). Whoever logs a line waits for it to be written, but for 50 ms at the most, so a crash loses none while the log keeps up. After that nobody waits until the log has caught up.
 
 ## The test
 
@@ -20,3 +20,8 @@ One thread writes the log (`tidewell/src/logging/queue.rs`). Whoever logs a line
 ## What the fix cost
 
 One more thread in each process, and a switch of threads for each line. While the log hangs, up to 2 MiB of lines wait, and further ones are lost without a trace. An exit waits up to 1 s for them.
+
+## Attempts to break it
+
+An independent review found that a panic aborted a role without the lines that a slow log had yet to take, which are those that would explain it. A panic now waits up to 3 s for them
+(`a_panic_loses_no_line_of_a_log_that_is_behind`). A kill, a second signal or a failed allocation still loses them.

@@ -2,15 +2,17 @@
 //!
 //! Standard error can be a file on a disk that hangs, or a pipe that nobody reads. Whoever logs a line
 //! waits until it is written, so that a crash loses none, but only briefly. After that nobody waits
-//! until the log has caught up, and the lines that do not fit the queue are lost.
+//! until the log has caught up, and the lines that do not fit the queue are lost. An exit and a panic wait again.
 
 use std::io::{self, Write};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
-use std::{mem, thread};
+use std::{mem, panic, thread};
 
 const LINE_PATIENCE: Duration = Duration::from_millis(50);
 const EXIT_PATIENCE: Duration = Duration::from_secs(1);
+/// A role aborts 5 s after a panic at the latest, and its message must still fit in.
+const PANIC_PATIENCE: Duration = Duration::from_secs(3);
 const QUEUE_BYTES: usize = 1 << 20;
 const UNPOISONED: &str = "nothing panics under this lock";
 
@@ -38,6 +40,11 @@ impl LogQueue {
         let queue = Arc::new(LogQueue::default());
         let writer = queue.clone();
         thread::Builder::new().name("log".into()).spawn(move || writer.keep_writing(log))?;
+        let (unwritten, report) = (queue.clone(), panic::take_hook());
+        panic::set_hook(Box::new(move |panic| {
+            unwritten.wait_until_written(unwritten.state(), PANIC_PATIENCE);
+            report(panic);
+        }));
         Ok((queue.clone(), Drain(queue)))
     }
 
@@ -94,5 +101,49 @@ impl Write for &LogQueue {
 impl Drop for Drain {
     fn drop(&mut self) {
         self.0.wait_until_written(self.0.state(), EXIT_PATIENCE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{env, process};
+
+    use rustix::process::{Resource, Rlimit, setrlimit};
+
+    use super::*;
+    use crate::panics::abort_on_panic;
+
+    const IS_CHILD: &str = "TIDEWELL_TEST_SLOW_LOG";
+
+    struct SlowLog;
+
+    impl Write for SlowLog {
+        fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+            thread::sleep(3 * LINE_PATIENCE);
+            io::stderr().write(line)
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    /// The test runs itself again as a child process, which panics.
+    #[test]
+    fn a_panic_loses_no_line_of_a_log_that_is_behind() {
+        if env::var_os(IS_CHILD).is_some() {
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+            let (queue, _drain) = LogQueue::start(SlowLog).unwrap();
+            abort_on_panic();
+            (&*queue).write_all(b"the last line\n").unwrap();
+            panic!("a bug");
+        }
+        let output = process::Command::new(env::current_exe().unwrap())
+            .args(["a_panic_loses_no_line_of_a_log_that_is_behind", "--nocapture"])
+            .env(IS_CHILD, "yes")
+            .output()
+            .unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(said.contains("the last line") && said.contains("a bug"), "{said}");
     }
 }
