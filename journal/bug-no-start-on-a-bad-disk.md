@@ -16,8 +16,8 @@ nor knows what room is taken. A directory that is in use, is forbidden or is no 
 
 ## The test
 
-`a_server_starts_and_serves_although_its_directories_cannot_be_made_or_locked`, and the simulation, which no longer excuses a server that exits on a failing disk. Full, read-only and hung
-disks need root, and were tried by hand. The script that stood for this bug among the known issues could not pass: its last read named no position, which is `invalid`. With a position it got its page.
+`a_server_starts_and_serves_although_its_directories_cannot_be_made_or_locked`, and the simulation, which no longer excuses a server that exits on a failing disk. `a_cache_opens_and_serves_on_a_disk_that_has_no_space…` injects `ENOSPC` into the cache's
+file system. Real full, read-only and hung disks need root, and were tried by hand. The script that stood for this bug among the known issues could not pass: its last read named no position, which is `invalid`. With a position it got its page.
 
 ## What the fix cost
 

@@ -5,6 +5,7 @@
 
 mod bundles;
 mod damage;
+mod full_disk;
 mod hanging_disk;
 mod rig;
 mod ring;
