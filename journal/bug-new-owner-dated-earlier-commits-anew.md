@@ -24,3 +24,10 @@ No stamp is moved below the floor (`Timeline::correct`).
 
 Nothing. The predecessor's last commit can still be moved from when it landed to when it was sent. That belongs to
 [what no server can tell](bug-lsn-at-cannot-know-the-time.md).
+
+## Attempts to break it
+
+An independent review ran 9,000 random histories of slow commits and of owners whose clocks started up to 17 minutes off. While one clock of each owner was not behind, no answer was too new (`retention/skewed.rs` in `remote`).
+But the floor was the *earlier* of an owner's two clocks. With a store that was 25 s behind, and then a new owner that was too, ten commits that had been dated rightly were moved back.
+Clocks that are within a minute of each other now leave the later one as the floor. The cost is that after one clock was under a minute ahead, the next owner dates its commits only once that time has come.
+A larger difference cannot be told from [a clock that was ahead](bug-new-owner-dates-nothing.md), and `a_new_owner_whose_clocks_are_minutes_behind…` is expected to fail.

@@ -28,4 +28,4 @@ and `a_commit_that_an_inherited_stamp_keeps_undated_for_minutes_is_counted` (all
 
 ## What it cost
 
-A field in the root. If one of the former owner's clocks was behind, and both of the new owner's are, commits of up to 15 minutes before the change can be dated too early.
+A field in the root. If one of the former owner's clocks was over a minute behind, and both of the new owner's are, commits of up to 15 minutes before the change can be dated too early.

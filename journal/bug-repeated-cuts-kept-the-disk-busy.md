@@ -25,3 +25,9 @@ In the four seeds the disk is then 74 to 86% busy, and the p90 is under 20 ms.
 ## What the fix cost
 
 A chain whose cut falls into a burst stays long until a later cut or a merge. Reads of it apply more records, and are still exact.
+
+## Attempts to break it
+
+An independent review wrote 1,000 records to an evicted page during a burst. Before this fix the chain was cut, and now it stays whole after the burst, since a cut that is skipped is forgotten.
+Only further records or a merge cut it. `a_chain_that_grew_long_in_a_burst_of_reads_is_cut_afterwards` is expected to fail. The fix stays, since the relapse slowed every tenant's reads.
+The test that a flush does not wait for cuts on a busy disk still fails if the flush is made to wait.

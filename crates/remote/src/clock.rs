@@ -107,7 +107,7 @@ pub(crate) struct Reading {
 pub(crate) struct WallTime {
     /// A time that has certainly not been passed.
     pub(crate) seconds: u64,
-    /// The same, less the difference between the two clocks.
+    /// The same, less the difference between the two clocks if that is more than a little skew.
     pub(crate) reached_seconds: u64,
     /// How far the store's clock is behind `seconds`, unless whole seconds can explain that.
     pub(crate) store_lag_seconds: u64,
@@ -287,9 +287,11 @@ impl Store {
             let counted = seconds_at(steps.highest);
             let seconds = (counted + u64::from(counted > local)).max(latest);
             let lag_seconds = Some(seconds - remote).filter(|&lag| lag > JITTER_MS / 1000);
+            // A little skew must not let the next owner move stamps back, which could make answers too new.
+            let doubt_seconds = Some(latest - earliest).filter(|&apart| apart > TOLERANCE_SECONDS);
             WallTime {
                 seconds,
-                reached_seconds: seconds - (latest - earliest),
+                reached_seconds: seconds - doubt_seconds.unwrap_or(0),
                 store_lag_seconds: lag_seconds.unwrap_or(0),
             }
         });

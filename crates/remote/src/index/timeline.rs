@@ -55,7 +55,7 @@ impl Stamp {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Written {
     pub(crate) measured_ms: u64,
-    /// A time that both wall clocks had reached, at this commit or an earlier one.
+    /// A time that both wall clocks had reached, but for a little skew, at this commit or an earlier one.
     pub(crate) reached_seconds: u64,
     /// How far the store's clock was behind the pending stamp.
     pub(crate) store_lag_seconds: u64,

@@ -156,6 +156,24 @@ fn a_cut_that_needs_files_leaves_the_disk_to_a_burst_of_reads_but_not_for_ever()
     });
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the chain is still uncut")]
+fn a_chain_that_grew_long_in_a_burst_of_reads_is_cut_afterwards() {
+    simulate(async {
+        let server = Server::new(busy());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill([7]).await;
+        checked.flush().await;
+        checked.tenant.evict().await;
+        sleep(SECOND).await;
+        checked.touch([7; 1000]).await;
+        sleep(2 * MINUTE).await;
+        checked.check_at(checked.tip()).await;
+        assert!(server.metric("inline_images_total") > 0, "the chain is still uncut");
+    });
+}
+
 #[test]
 fn a_tenant_whose_reads_need_files_is_not_spared_until_they_have_stopped() {
     simulate(async {

@@ -10,7 +10,7 @@ const PERIOD: u64 = 2 * DAY;
 
 impl Clocked {
     /// Commits with a PUT or a reply that is held up, and tells in which second it landed.
-    async fn flush_held_up(&mut self, seconds: u64, holds_the_reply: bool) -> u64 {
+    pub(super) async fn flush_held_up(&mut self, seconds: u64, holds_the_reply: bool) -> u64 {
         let (clocks, edit) = (self.clocks.clone(), self.owner.plan_flush(1).await);
         let (sent, bucket) = (clocks.now(), &clocks.bucket);
         let hold = match holds_the_reply {
