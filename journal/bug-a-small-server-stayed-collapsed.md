@@ -17,11 +17,19 @@ compaction at a time, so reads get deeper, and deep reads take more memory.
 3. Held appends could keep 200 MB of frames, whatever the cut, while the cut kept them held.
 4. Each compaction that waited for its turn kept about 27 KB in no budget. A heap profile showed 46 MB for 1,700 of them, which
    by itself kept the budgets cut.
+5. A job kept the plan with which it had entered the queue. After waiting 20 s it merged 6 deltas of a tenant that had over 60.
+   The tenant's next job had to wait for such a merge, even when the job that it ran beside had ended.
+6. A merge beside a job that was making images counted the deltas under those images as part of each chain. It cut the chains by
+   reading pages through all of those deltas. A merge of 65 MB then did about a third of its pages in a turn of 9 s, and held up the images.
 
 ## The fix
 
 [Reads borrow their memory](bug-cold-reads-passed-the-memory-budget.md), [a merge keeps its tables](bug-depth-grew-without-bound.md), and the
 budget for arriving frames is cut with the others. A waiting compaction now keeps the futures of its steps only while it runs them.
+
+A job is planned again while it waits for its first turn, and a merge that has not begun is dropped when the job beside it ends.
+A merge beside a job that makes images counts only the records above them. These two belong together: with the first alone, the merges
+were larger, and recovery was worse than before (44% of the last reads of the light load failed, in one run).
 
 ## What is left
 
@@ -42,9 +50,12 @@ A large job also takes about 50 MB and counts as 15, which is the next thing to 
 
 ## The tests
 
-`the_jobs_of_4000_tenants_take_little_memory_while_they_wait`, in `tenant/src/compact/job.rs`. The pages that are linked above name the others.
+`the_jobs_of_4000_tenants_take_little_memory_while_they_wait`, in `tenant/src/compact/job.rs`;
+`one_job_covers_all_the_flushes_that_arrived_while_it_waited_for_its_turn`, in `tenant/tests/tenant/turns.rs`; and
+`a_merge_beside_a_job_that_makes_images_reads_nothing_that_those_will_cover`, in `depth.rs` there. The pages that are linked above name the others.
 `stays_collapsed.py` and `slow_recovery.py`, in `known-issues/load`, show what is left.
 
 ## What it cost
 
-A few allocations for each compaction.
+A few allocations for each compaction, and a plan twice a second for each that waits. If a job that makes images is given up,
+the merges beside it have left chains uncut, which stay so until the next images.
