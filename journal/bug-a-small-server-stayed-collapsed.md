@@ -29,7 +29,7 @@ budget for arriving frames is cut with the others. A waiting compaction now keep
 
 A job is planned again while it waits for its first turn, and a merge that has not begun is dropped when the job beside it ends.
 A merge beside a job that makes images counts only the records above them. These two belong together: with the first alone, the merges
-were larger, and recovery was worse than before (44% of the last reads of the light load failed, in one run).
+were larger, and 44% of the last reads of the light load failed, in one run.
 
 ## What is left
 
@@ -44,9 +44,23 @@ higher priority than those.
 | `known-issues/load/stays_collapsed.py` | 2 | None, and 14%. A third run, at the usual priority, had 13%. |
 | `memory-500.toml`, which allows none | 4 | 28%, 37%, 38% and 53%, with 446 to 452 MB. In the run that was watched, the backlog of log lasted into that phase. |
 
-We do not know how a quiet machine does. Giving small compactions memory of their own was tried once on `memory-500.toml`, and did not
+Giving small compactions memory of their own was tried once on `memory-500.toml`, and did not
 help: 57% failed. Few jobs were small enough for it, and the large tenants seem to cause most of the reads of layers.
 A large job also takes about 50 MB and counts as 15, which is the next thing to mend.
+
+Later runs of `stays_collapsed.py`'s workload had the usual priority and cores of their own, most of them two at a time on six cores each.
+The result follows the load on the machine's other cores more than the code. **They do not show that the fixes of causes 5 and 6 help,**
+and in the one pair that ran side by side, the server with them did worse (29% against 20%).
+
+| Load average | Last reads that failed, without those fixes | With them |
+|---|---|---|
+| About 20 to 50 | 3%, and none | None, in one run |
+| Up to 120 | 20% | 18%, 43% and 29% |
+
+Without them, `memory-500.toml` failed 33% of its last reads, with 445 MB. Its backlog of log alone takes until the last phase to ingest.
+`scripts/check-recovery memory-500@1.0` cannot tell a lack of capacity from a lasting state, since that load takes 2.4 of the 4 cores
+beforehand. It still failed 17% of its reads at the end. The light load, however, takes 0.5 cores, so its failures are a lasting state.
+While that lasts, readers take about 1.5 cores, and the eight large tenants' image jobs take turns, so that none commits early.
 
 ## The tests
 
