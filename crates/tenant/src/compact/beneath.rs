@@ -4,7 +4,6 @@
 //! is left alone. A job that is in a hurry spends at most half of its time on loads for cuts, which
 //! matters when thousands of layers lie beneath it and none is on this machine.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +27,7 @@ pub struct Beneath<'a> {
     turn: &'a Turn<'a>,
     view: &'a View,
     start: Lsn,
-    /// Newest first, down to the first image, which may not be committed yet.
+    /// Newest first, down to the first image.
     strata: Vec<&'a Stratum>,
     /// For each of those, the table that was used last. Pages come in order, so keeping it means that
     /// no table is loaded twice, however little room the cache has.
@@ -41,12 +40,8 @@ pub struct Beneath<'a> {
 }
 
 impl<'a> Beneath<'a> {
-    /// Only the records in `counted` lengthen a chain. It ends where the merge starts, and begins at
-    /// the images that another job is making, since those will cut every chain at far less cost.
-    pub fn new(turn: &'a Turn<'a>, view: &'a View, counted: Range<Lsn>) -> Beneath<'a> {
-        let Range { start: imaged_at, end: start } = counted;
+    pub fn new(turn: &'a Turn<'a>, view: &'a View, start: Lsn) -> Beneath<'a> {
         let downward = view.index.map().downward_from(start);
-        let downward = downward.take_while(|it| it.end() > imaged_at);
         let deltas = downward.clone().take_while(|it| it.kind() == StratumKind::Delta).count();
         let strata = Vec::from_iter(downward.take(deltas + 1));
         Beneath {

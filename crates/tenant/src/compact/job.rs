@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewell_cache::EXTENT_BYTES;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_remote::Edit;
-use tidewell_types::{Error, ErrorCode, Lsn, PageNo};
+use tidewell_types::{Error, ErrorCode, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::plan::Plan;
@@ -38,7 +38,6 @@ struct Job<'a> {
     requester: Requester,
     plan: &'a Plan,
     view: &'a View,
-    imaged_at: Lsn,
     output: RunWriter<'a>,
     /// The first page that its uploaded layers do not cover.
     next_page: PageNo,
@@ -51,50 +50,9 @@ struct Job<'a> {
     patience: Duration,
     /// How many turns in a row have stalled.
     stalls: u32,
-    /// For the first turn, if it was admitted as it was planned.
-    permit: Option<JobPermit<'a>>,
 }
 
-/// Waits for the first turn of the job that `next_plan` gives, unless it gives none. It plans again
-/// as it waits, so that one job covers the flushes that arrive meanwhile. Otherwise a long queue would
-/// fill with small jobs that each leave their tenant nearly as deep as they found it.
-pub async fn plan_first_turn(
-    attachment: &Attachment,
-    next_plan: impl Fn() -> Option<Plan>,
-) -> Option<(Plan, Option<JobPermit<'_>>)> {
-    let due_at = Instant::now();
-    loop {
-        let plan = next_plan()?;
-        if plan.inputs().next().is_none() {
-            return Some((plan, None));
-        }
-        if let Some(permit) = try_admit(attachment, &plan, Requester::Server, due_at).await {
-            return Some((plan, Some(permit)));
-        }
-    }
-}
-
-/// Gives up after a short time. Asking again with the same `due_at` keeps the job's place in the
-/// queue, or moves it up if its tenant's debt has grown.
-async fn try_admit<'a>(
-    attachment: &'a Attachment,
-    plan: &Plan,
-    requester: Requester,
-    due_at: Instant,
-) -> Option<JobPermit<'a>> {
-    let bytes = JOB_MEMORY_BYTES.min(3 * plan.input_bytes());
-    let turn = attachment.context.compactions.admit(bytes, due_at, requester.urgency(attachment));
-    timeout(REVIEW_PERIOD, turn).await.ok()
-}
-
-/// `permit` is for its first turn. Another job is making images at `imaged_at`, unless that is 0.
-pub async fn run<'a>(
-    attachment: &'a Attachment,
-    plan: &Plan,
-    requester: Requester,
-    permit: Option<JobPermit<'a>>,
-    imaged_at: Lsn,
-) -> Result<(), Error> {
+pub async fn run(attachment: &Attachment, plan: &Plan, requester: Requester) -> Result<(), Error> {
     // Not the whole view, which would keep memtables in memory for as long as the job runs.
     let view = &View::of_saved(attachment.view.load().index.clone());
     let (Some(first), Some(last)) = (plan.inputs().next(), plan.inputs().last()) else {
@@ -111,7 +69,6 @@ pub async fn run<'a>(
         requester,
         plan,
         view,
-        imaged_at,
         output: RunWriter::new(attachment, destination, expected_bytes),
         next_page: PageNo(0),
         began: Instant::now(),
@@ -119,7 +76,6 @@ pub async fn run<'a>(
         refused: Vec::new(),
         patience: STALL,
         stalls: 0,
-        permit,
     };
     let Err(Unreadable { object, error }) = job.write().await else {
         let written = Box::pin(job.output.finish(start, last.end())).await;
@@ -186,8 +142,7 @@ impl<'a> Job<'a> {
                 }
                 plan => {
                     let deltas = Vec::from_iter(plan.inputs());
-                    merge::write_merged(turn, output, self.view, self.imaged_at, &deltas, from)
-                        .await?
+                    merge::write_merged(turn, output, self.view, &deltas, from).await?
                 }
             };
             output.upload_all().await;
@@ -203,15 +158,17 @@ impl<'a> Job<'a> {
         }
     }
 
-    /// Waits for its turn. Each stall in a row doubles how far back it queues, so a job that stays
-    /// stuck yields to all that can work.
-    async fn admit(&mut self) -> JobPermit<'a> {
+    /// Waits for its turn, and moves up in the queue as its tenant's debt grows. Each stall in a
+    /// row doubles how far back it queues, so a job that stays stuck yields to all that can work.
+    async fn admit(&self) -> JobPermit<'a> {
+        let bytes = JOB_MEMORY_BYTES.min(3 * self.plan.input_bytes());
         let due_at = Instant::now() + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
         loop {
-            if let Some(permit) = self.permit.take() {
+            let debt = self.requester.urgency(self.attachment);
+            let turn = self.attachment.context.compactions.admit(bytes, due_at, debt);
+            if let Ok(permit) = timeout(REVIEW_PERIOD, turn).await {
                 return permit;
             }
-            self.permit = try_admit(self.attachment, self.plan, self.requester, due_at).await;
         }
     }
 
@@ -281,9 +238,7 @@ fn covered_layers(plan: &Plan, images: &Stratum) -> Vec<Arc<Layer>> {
 mod tests {
     use super::*;
 
-    fn future_bytes<'a, F>(
-        _: fn(&'a Attachment, &'a Plan, Requester, Option<JobPermit<'a>>, Lsn) -> F,
-    ) -> usize {
+    fn future_bytes<'a, F>(_: fn(&'a Attachment, &'a Plan, Requester) -> F) -> usize {
         size_of::<F>()
     }
 

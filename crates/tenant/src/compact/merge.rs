@@ -5,7 +5,7 @@
 //! [cannot be had](super::beneath): the merge needs only its own inputs.
 
 use tidewell_layer::{Stratum, Version};
-use tidewell_types::{Lsn, PAGE_BYTES, PageNo, Record};
+use tidewell_types::{PAGE_BYTES, PageNo, Record};
 
 use super::beneath::Beneath;
 use super::plan::MAX_PAGE_HISTORY_BYTES;
@@ -23,13 +23,12 @@ pub async fn write_merged(
     turn: &Turn<'_>,
     output: &mut RunWriter<'_>,
     view: &View,
-    imaged_at: Lsn,
     deltas: &[&Stratum],
     from: PageNo,
 ) -> Result<Option<PageNo>, Unreadable> {
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
     let mut scan = Scan::open(turn, layers, from).await?;
-    let mut beneath = Beneath::new(turn, view, imaged_at..deltas[0].start());
+    let mut beneath = Beneath::new(turn, view, deltas[0].start());
     output.reach(from).await;
     while let Some(page) = scan.next_page() {
         if page > from && turn.ends_before(output, page) {

@@ -30,7 +30,6 @@ use tokio_util::sync::CancellationToken;
 
 use self::plan::{MAX_DEPTH, Plan, plan, plan_above, plan_around, plan_thorough};
 use self::policy::{Debt, may_defer};
-use self::scheduler::JobPermit;
 use self::turn::SHORTEST_TURN;
 use crate::state::attachment::Attachment;
 use crate::state::damage::Place;
@@ -62,8 +61,6 @@ struct Beside {
     /// They take only deltas above this position.
     floor: Lsn,
     most_bytes: u64,
-    /// Where that job, or one that it runs beside, is making images. Otherwise 0.
-    imaged_at: Lsn,
     /// Beside a job that should be short, they wait until it has proved slow and the tenant is deep.
     is_job_long: bool,
 }
@@ -104,8 +101,7 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
         let _alone = attachment.compacting.lock().await;
         // The horizon may have passed `tip` by now, and the steps make images there too.
         let horizon = attachment.progress().horizon;
-        let floor = tip.max(horizon);
-        let beside = Beside { floor, most_bytes: u64::MAX, imaged_at: Lsn(0), is_job_long: true };
+        let beside = Beside { floor: tip.max(horizon), most_bytes: u64::MAX, is_job_long: true };
         let steps = take_thorough_steps(&attachment, horizon, tip);
         merge_beside(&attachment, beside, steps.map(|result| drop(answer.send(result)))).await;
         Ok(())
@@ -119,7 +115,7 @@ async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) ->
         plan_thorough(index.map().iter(), horizon, tip, attachment.layer_bytes())
     };
     while let Some(plan) = next_step() {
-        job::run(attachment, &plan, Requester::Operator, None, Lsn(0)).await?;
+        job::run(attachment, &plan, Requester::Operator).await?;
     }
     Ok(())
 }
@@ -161,26 +157,22 @@ fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
 
 async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
     let _alone = attachment.compacting.lock().await;
-    let plan = || next_plan(attachment, attachment.damage.to_avoid().map(|(place, _)| place));
-    let Some((plan, permit)) = job::plan_first_turn(attachment, plan).await else { return Ok(()) };
-    run_with_merges(attachment, plan, permit, u64::MAX, Lsn(0)).await
+    let damaged = attachment.damage.to_avoid().map(|(place, _)| place);
+    let Some(plan) = next_plan(attachment, damaged) else { return Ok(()) };
+    run_with_merges(attachment, plan, u64::MAX).await
 }
 
 /// Runs a job, and beside it merges of up to `most_bytes`.
-fn run_with_merges<'a>(
-    attachment: &'a Attachment,
+fn run_with_merges(
+    attachment: &Attachment,
     plan: Plan,
-    permit: Option<JobPermit<'a>>,
     most_bytes: u64,
-    imaged_at: Lsn,
-) -> BoxFuture<'a, Result<(), Error>> {
+) -> BoxFuture<'_, Result<(), Error>> {
     Box::pin(async move {
-        let job = Box::pin(job::run(attachment, &plan, Requester::Server, permit, imaged_at));
+        let job = Box::pin(job::run(attachment, &plan, Requester::Server));
         let Some(last) = plan.inputs().last() else { return job.await };
         let is_job_long = plan.is_long(attachment.layer_bytes());
-        let floor = last.end();
-        let imaged_at = if matches!(plan, Plan::Image { .. }) { floor } else { imaged_at };
-        merge_beside(attachment, Beside { floor, most_bytes, imaged_at, is_job_long }, job).await
+        merge_beside(attachment, Beside { floor: last.end(), most_bytes, is_job_long }, job).await
     })
 }
 
@@ -200,12 +192,9 @@ async fn merge_beside<T>(
         if !beside.is_job_long {
             done.run_until_cancelled(sleep(SHORTEST_TURN)).await;
         }
-        while let Some((plan, permit)) =
-            done.run_until_cancelled(next_merge(attachment, beside)).await
-        {
+        while let Some(plan) = done.run_until_cancelled(next_merge(attachment, beside)).await {
             let most_bytes = plan.input_bytes() / 2;
-            let merge = run_with_merges(attachment, plan, permit, most_bytes, beside.imaged_at);
-            if let Err(error) = merge.await {
+            if let Err(error) = run_with_merges(attachment, plan, most_bytes).await {
                 done.run_until_cancelled(sleep(pause_after(attachment, &error))).await;
             }
         }
@@ -213,8 +202,8 @@ async fn merge_beside<T>(
     tokio::join!(biased; job, merges).0
 }
 
-/// Waits until a merge is due beside a job, and for its first turn.
-async fn next_merge(attachment: &Attachment, beside: Beside) -> (Plan, Option<JobPermit<'_>>) {
+/// Waits until a merge is due beside a job.
+async fn next_merge(attachment: &Attachment, beside: Beside) -> Plan {
     let (context, mut commits) = (&attachment.context, attachment.commits());
     sleep_until(context.started + context.config.compaction_delay).await;
     let plan = || {
@@ -226,8 +215,8 @@ async fn next_merge(attachment: &Attachment, beside: Beside) -> (Plan, Option<Jo
     };
     loop {
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
-        if let Some(admitted) = Box::pin(job::plan_first_turn(attachment, plan)).await {
-            return admitted;
+        if let Some(plan) = plan() {
+            return plan;
         }
         drop(commits.changed().await);
     }

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use crate::checked::Checked;
 use crate::compaction::depth;
-use crate::long_jobs::{cold, keys, pile_up, reads_of};
+use crate::long_jobs::{cold, keys, pile_up};
 use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_read, settle, simulate};
 
 async fn trickle(checked: &mut Checked, flushes: usize) {
@@ -132,35 +132,5 @@ fn a_disk_that_is_always_busy_puts_compaction_off_only_for_its_first_minute() {
             sleep(SECOND).await;
             assert!(depth(&checked) < 6);
         }
-    });
-}
-
-/// Each cut would be a read through all the deltas that those images are about to cover.
-#[test]
-fn a_merge_beside_a_job_that_makes_images_reads_nothing_that_those_will_cover() {
-    simulate(async {
-        let server = Server::new(cold());
-        let mut checked = Checked::create(&server, "a").await;
-        pile_up(&mut checked, 2, 40).await;
-        for _ in 0..4 {
-            checked.touch([0; 25]).await;
-            checked.flush().await;
-        }
-        let covered = keys(&checked);
-        let upload = server.hold_next_upload();
-        server.host.pause_compaction(false);
-        upload.caught(1).await;
-        sleep(SECOND).await;
-        let reads = server.bucket.hold(reads_of(covered));
-        for _ in 0..6 {
-            checked.touch([0; 5]).await;
-            checked.flush().await;
-        }
-        sleep(SECOND).await;
-        assert_eq!(depth(&checked), 7, "the merge waits for a layer beneath it");
-        drop((reads, upload));
-        sleep(MINUTE).await;
-        assert_eq!(depth(&checked), 1);
-        checked.check_history().await;
     });
 }

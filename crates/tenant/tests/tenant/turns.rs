@@ -14,9 +14,7 @@ use crate::long_jobs::{
     ask_to_compact, assert_all_is_exact, cold, delay_requests, flush_at_random, keys, pile_up,
     reads_of,
 };
-use crate::server::{
-    HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, is_layer_write, simulate, simulate_for,
-};
+use crate::server::{HOUR, MINUTE, SECOND, Server, Setup, is_layer_read, simulate, simulate_for};
 
 async fn create_all(server: &Server, names: &[&str]) -> Vec<Checked> {
     let mut tenants = Vec::new();
@@ -204,38 +202,5 @@ fn the_jobs_of_a_small_server_stay_within_the_memory_for_compaction() {
         sleep(SECOND).await;
         let bytes: u64 = server.bucket.take_log().iter().map(|request| request.bytes).sum();
         assert!(bytes <= MEMORY_BYTES, "the jobs hold more than their memory: {bytes} bytes");
-    });
-}
-
-/// After a burst the queue is long. A job for only the first few deltas would leave the tenant deep,
-/// and the merges beside it would lengthen the queue.
-#[test]
-fn one_job_covers_all_the_flushes_that_arrived_while_it_waited_for_its_turn() {
-    simulate(async {
-        let server = Server::new(cold());
-        let mut tenants = create_all(&server, &["a", "b", "late"]).await;
-        for checked in &mut tenants[..2] {
-            pile_up(checked, 6, 1).await;
-        }
-        let others = server.bucket.hold(reads_of(&keys(&tenants[0]) | &keys(&tenants[1])));
-        server.host.pause_compaction(false);
-        others.caught(2).await;
-        sleep(SECOND).await;
-        let late = &mut tenants[2];
-        pile_up(late, 6, 1).await;
-        sleep(SECOND).await;
-        pile_up(late, 24, 1).await;
-        sleep(4 * SECOND).await;
-        assert_eq!(depth(late), 30, "it did not wait");
-
-        let upload = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("/late/"));
-        drop(others);
-        upload.caught(1).await;
-        // The job that has begun is the only one that may run.
-        server.host.pause_compaction(true);
-        drop(upload);
-        sleep(MINUTE).await;
-        assert_eq!(depth(late), 0);
-        assert_all_is_exact(&server, &tenants).await;
     });
 }
