@@ -29,4 +29,11 @@ and `a_commit_on_a_root_that_is_put_back…`, `of_two_attaches_that_replace…` 
 
 - A commit takes no more requests. A marker whose PUT had to be repeated takes a GET.
 - An attach of an existing tenant takes one more PUT, and five round trips in place of four. After an attach that died half way, the next takes three more.
-- Format: a seal is an object under `floors/` that is longer than one byte. It stays until the tenant's next sweep.
+- Format: a seal is an object under `floors/` that is longer than one byte. It stays until a sweep after the next write of the index.
+
+## Attempts to break it
+
+An independent review found three gaps, which are closed and have tests in `remote/tests/remote/seals.rs`. An attach whose first PUT landed late, on a root that had been put back, sealed after the root of its *last*
+proposal, and so a confirmed commit could still be lost (`an_attach_whose_earlier_proposal…`). And a sweep of an idle tenant removed the seal, so that a paused owner's marker could land after all and make the tenant
+`corrupt`, although nothing confirmed was missing (`a_marker_that_lands_after_a_sweep…`). Random races of attaches, crashes, late writes, sweeps, deletions and a rollback (`no_race_of_attaches…`) found a third:
+an attach went on although it had met a later attach's seal, so that both succeeded on one root and only the lease kept them apart. It is now superseded (`an_attach_that_lands_on_a_root…`).

@@ -89,7 +89,7 @@ pub async fn attach(
     let key = IndexKey { store, tenant };
     let attach = Attach { key, generation, nonce: store.nonce(), expect };
     let (version, root, replaced) = attach.fence().await?;
-    attach.check_inheritance(&root.head, replaced).await?;
+    attach.check_inheritance(&root.head, &replaced).await?;
     let marked = mark(store, tenant, root.head.floor()).await;
     marked.map_err(|stored| AttachError::Superseded { stored })?;
     store.floors().raise(tenant, root.head.floor());
@@ -122,10 +122,11 @@ enum Step {
 }
 
 impl Attach<'_> {
-    /// Returns the stored root, and where the index was before it.
-    async fn fence(&self) -> Result<(Version, Root, Option<Floor>), AttachError> {
+    /// Returns the stored root, and where the index was before it. If that root is of a PUT which
+    /// landed late, there may be several candidates.
+    async fn fence(&self) -> Result<(Version, Root, Vec<Floor>), AttachError> {
         let (mut refused, IndexKey { store, tenant }) = (None, self.key);
-        let (mut sealed, mut proposed_over) = (None, None);
+        let (mut sealed, mut proposals) = (None, Vec::new());
         let (mut markers, mut first) = tokio::join!(biased; Markers::list(store, tenant), async {
             Some(self.read().await)
         });
@@ -155,7 +156,12 @@ impl Attach<'_> {
                 _ => None,
             };
             let root = match self.decide(found, floor, &markers)? {
-                Step::Won(version, root) => return Ok((version, root, proposed_over)),
+                Step::Won(version, root) => {
+                    proposals.retain(|&(proposed, _)| proposed == root.head.floor());
+                    proposals.dedup();
+                    let replaced = proposals.into_iter().filter_map(|(_, over)| over);
+                    return Ok((version, root, replaced.collect()));
+                }
                 Step::Propose(root) => root,
             };
             if root.head.namespace.incarnation.0 == self.generation.0
@@ -174,14 +180,14 @@ impl Attach<'_> {
             }
             // Our root would explain that owner's next marker, whether or not it has its commit.
             if let Some((last, _)) = left_open.filter(|_| left_open != sealed) {
-                seal_after(store, tenant, last, self.generation).await;
+                self.seal_after(last).await?;
                 (markers, sealed) = (Markers::list(store, tenant).await, left_open);
                 continue;
             }
             let body = encode_root(&root.head, root.chunks.iter(), &root.top);
-            proposed_over = replaced;
+            proposals.push((root.head.floor(), replaced));
             match self.key.replace(&body, &condition).await {
-                Some(version) => return Ok((version, root, replaced)),
+                Some(version) => return Ok((version, root, Vec::from_iter(replaced))),
                 None => refused = Some(condition),
             }
         }
@@ -194,23 +200,30 @@ impl Attach<'_> {
         (floor, self.key.read().await)
     }
 
+    /// Fails if a later attach has sealed first. It may have replaced the same root, and would then
+    /// not seal our marker.
+    async fn seal_after(&self, last: Floor) -> Result<(), AttachError> {
+        let later = seal_after(self.key.store, self.key.tenant, last, self.generation).await;
+        later.map_or(Ok(()), |stored| Err(AttachError::Superseded { stored }))
+    }
+
     /// Fails if an earlier owner has marked a commit that `head` lacks. No commit follows `head` then,
     /// so its sequence number shows the same to every later attach.
-    async fn check_inheritance(
-        &self,
-        head: &Head,
-        replaced: Option<Floor>,
-    ) -> Result<(), AttachError> {
-        let Some(replaced) = replaced.filter(|_| head.namespace.incarnation.0 < self.generation.0)
-        else {
+    async fn check_inheritance(&self, head: &Head, replaced: &[Floor]) -> Result<(), AttachError> {
+        if head.namespace.incarnation.0 == self.generation.0 {
             return Ok(());
-        };
-        seal_after(self.key.store, self.key.tenant, replaced, self.generation).await;
+        }
+        for &last in replaced {
+            self.seal_after(last).await?;
+        }
         let markers = Markers::list(self.key.store, self.key.tenant).await;
         match markers.unexplained(head).filter(|it| it.generation < self.generation).max() {
             Some(floor) => {
                 let key = keys::index(self.key.tenant);
                 Err(AttachError::RolledBack { key, stored: head.floor(), floor })
+            }
+            None if markers.generation() > self.generation => {
+                Err(AttachError::Superseded { stored: markers.generation() })
             }
             None => Ok(()),
         }

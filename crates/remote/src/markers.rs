@@ -84,12 +84,13 @@ impl Markers {
         (is_open && newest.generation.0 >= stored.namespace.incarnation.0).then_some(newest)
     }
 
-    /// The keys of those that the marker of `head` makes needless, and of the seals. The attachment
-    /// must have opened, so that every earlier owner has to look for a successor after a commit.
+    /// The keys of those that the marker of `head` makes needless, and of the seals in whose place a late
+    /// marker would raise no alarm. The attachment must have opened, so that every earlier owner has to
+    /// look for a successor after a commit.
     pub(crate) fn keys_before(&self, head: &Head) -> Vec<String> {
-        let marked = self.marked.iter().filter(|&&marker| precedes(marker, head));
         let sealed = self.sealed.iter().filter(|seal| seal.generation < head.generation);
-        marked.chain(sealed).map(|&floor| keys::floor(&head.namespace.tenant, floor)).collect()
+        let earlier = self.marked.iter().chain(sealed).filter(|&&floor| precedes(floor, head));
+        earlier.map(|&floor| keys::floor(&head.namespace.tenant, floor)).collect()
     }
 }
 
@@ -115,15 +116,22 @@ pub(crate) async fn mark(
 }
 
 /// Keeps the write that follows `last` from being marked, unless it has been. A listing that is made
-/// afterwards shows that marker or a later one.
-pub(crate) async fn seal_after(store: &Store, tenant: &TenantName, last: Floor, by: Generation) {
+/// afterwards shows that marker or a later one. Returns the generation of a later attach's seal, if it
+/// meets one.
+pub(crate) async fn seal_after(
+    store: &Store,
+    tenant: &TenantName,
+    last: Floor,
+    by: Generation,
+) -> Option<Generation> {
     let mut next = Floor { sequence: last.sequence.wrapping_add(1), ..last };
     // An earlier attach may have replaced the same root, and its own marker is then the next.
-    while let Some(earlier) = claim(store, tenant, next, format!("{by}\n").into()).await
-        && next.generation < earlier
-        && earlier < by
-    {
-        next.generation = earlier;
+    loop {
+        let sealer = claim(store, tenant, next, format!("{by}\n").into()).await?;
+        if sealer <= next.generation || sealer >= by {
+            return Some(sealer).filter(|&sealer| sealer > by);
+        }
+        next.generation = sealer;
     }
 }
 

@@ -16,5 +16,6 @@ mod retention;
 mod rollback;
 mod s3;
 mod scrub;
+mod seals;
 mod sweep;
 mod transfer;
