@@ -352,3 +352,25 @@ The check allows reads that are refused as `overloaded` while nothing but a loca
 [The simulation](simulation.md) passed 8,951 fresh seeds from 4163568187000000 at `0bbb80f`, with debug assertions, and failed none. `scripts/check-sqlite 60` passed at `589ebd9`, with the seed 1943464186.
 At `0bbb80f` we also ran the cases that first showed 48 bugs of memory, abuse and stuck work, and 47 passed. The other is [the small server that recovers slowly](bug-a-small-server-stayed-collapsed.md),
 which is known and open: 20% of its reads still failed 35 to 50 s after the burst.
+
+## Both forms, after the seals and the line for large appends
+
+Somebody who had written no fix ran these on debug builds. No page was wrong, no durable log was lost, and none of 30 rollbacks was adopted.
+`6c154cf` has a change to compaction that has since been undone. No run has the last fix of the seals, `f28fbdf`.
+
+| Check | Commit | Clusters | Without a violation | Faults | Pages checked |
+|---|---|--:|--:|--:|--:|
+| Unchanged | `840b51b` | 4 | 3 | 471 | 7,816,939 |
+| Extended | `840b51b` | 6 | 3 | 301 | 1,861,131 |
+| Extended | `6c154cf` | 9 | 5 | 444 | 3,537,496 |
+
+| Violation | Count | Cause |
+|---|--:|---|
+| `lsn-at` was up to 25 s too old around faults of the clocks. | 721 | They were traced in groups. They fit the known doubt of under a minute, but **that outlasts its fault by an hour,** which is a new known issue. |
+| It was too old after an index had been copied back. | 43 | A known issue. |
+| It was too new. | 1 | A known issue: the server had started with both clocks behind. |
+| A server could not be filled, in the unchanged check. | 1 | An error of the check. A restored backup revived a removal that had been called off. Which backup it was is inferred from sizes. |
+| A move and a read were refused. | 1 each | Errors of the check, whose own forced move and cut overlapped them. |
+
+Of the directed cases, 18 of 19 held. That of a lost only copy still cannot set itself up. Its two replacements pass, and the checker, who had not written them,
+accepts them together: the one with more memory is as strict, and the other alone is weaker. The simulation passed 2,000 fresh seeds from 5009458893000000, half on each commit.

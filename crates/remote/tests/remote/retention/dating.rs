@@ -166,3 +166,17 @@ async fn a_new_owner_whose_clocks_are_behind_dates_no_earlier_commit_anew() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "lsn-at is too early")]
+async fn a_small_step_ahead_that_was_undone_dates_no_later_commit_too_late() {
+    let mut tenant = Clocked::written_for(1).await;
+    tenant.skew_by_seconds(30, 30);
+    tenant.owner.flush(1).await;
+    pass(5).await;
+    tenant.skew_by_days(0, 0);
+    pass(120).await;
+    tenant.owner.flush(1).await;
+    pass(20).await;
+    assert_ne!(tenant.ask(tenant.clocks.now() - 10), Ok(Some(20)), "lsn-at is too early");
+}
