@@ -55,6 +55,7 @@ pub struct Upload {
     unsent: Vec<Bytes>,
     unsent_bytes: usize,
     multipart: Option<Arc<UnfinishedUpload>>,
+    most_in_flight: usize,
     /// Each gives its part's number, and its receipt unless the store has lost the upload.
     in_flight: JoinSet<(usize, Option<Receipt>)>,
     receipts: Vec<Option<Receipt>>,
@@ -71,6 +72,7 @@ impl Store {
             unsent: Vec::new(),
             unsent_bytes: 0,
             multipart: None,
+            most_in_flight: self.options().parts_in_flight,
             in_flight: JoinSet::new(),
             receipts: Vec::new(),
         }
@@ -83,6 +85,19 @@ fn request<'a>(tenant: &'a TenantName, key: &'a str, bytes: u64) -> Request<'a> 
 }
 
 impl Upload {
+    /// Has no more parts in flight than fit in `bytes`, but at least one.
+    #[must_use]
+    pub fn sending_at_most(mut self, bytes: u64) -> Upload {
+        let parts = bytes / self.store.options().part_bytes.max(1) as u64;
+        self.most_in_flight = parts.min(self.most_in_flight as u64) as usize;
+        self
+    }
+
+    /// The most that it keeps of what has been pushed.
+    pub fn held_bytes(&self) -> u64 {
+        (self.unsent_bytes + self.in_flight.len() * self.store.options().part_bytes) as u64
+    }
+
     /// Adds the next bytes of the layer. It waits while too many parts are in flight.
     pub async fn push(&mut self, piece: Bytes) {
         self.pushed_bytes += piece.len() as u64;
@@ -131,7 +146,7 @@ impl Upload {
                 self.multipart.insert(Arc::new(upload)).clone()
             }
         };
-        self.wait_for_parts(store.options().parts_in_flight.saturating_sub(1)).await;
+        self.wait_for_parts(self.most_in_flight.saturating_sub(1)).await;
         let part = self.receipts.len();
         self.receipts.push(None);
         self.in_flight.spawn(async move {

@@ -18,8 +18,6 @@ use crate::read::read_from_layers;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::view::{Source, View};
 
-/// The most that the kept tables take, unless the job's share of the memory is smaller.
-const TABLES_BYTES: u64 = 8 << 20;
 /// A load that takes longer has failed.
 const LONGEST_LOAD: Duration = Duration::from_secs(5);
 
@@ -111,7 +109,7 @@ impl<'a> Beneath<'a> {
         }
         let cache = &self.turn.attachment.context.cache;
         let mut table = cache.table_cached(layer);
-        if self.tables_bytes >= TABLES_BYTES.min(self.turn.memory_bytes()) {
+        if self.tables_bytes >= self.turn.buffers.beneath_bytes.min(self.turn.memory_bytes()) {
             return table;
         }
         if table.is_none() && !self.unreadable.contains(&layer.id) && self.has_time() {

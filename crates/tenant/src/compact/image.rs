@@ -23,7 +23,7 @@ pub async fn write_images(
     let redo = &*turn.attachment.context.redo;
     let lsn = deltas.last().expect("an image is planned above deltas").end();
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
-    let mut changes = Scan::open(turn, layers, from).await?;
+    let mut changes = Scan::open(turn, layers, from, turn.buffers.windows_bytes).await?;
     let mut contents = Box::new([0; PAGE_BYTES]);
     // No layer has been begun at `page` yet, so the next turn can begin one there.
     let stops_at = |output: &RunWriter, page, after| page > after && turn.ends_before(output, page);
@@ -40,8 +40,8 @@ pub async fn write_images(
             return Ok(Some(first));
         }
         output.reach(first).await;
-        let mut old =
-            Scan::open(turn, vec![old_layer.into_iter().cloned().collect()], from).await?;
+        let layers = vec![old_layer.into_iter().cloned().collect()];
+        let mut old = Scan::open(turn, layers, from, turn.buffers.beneath_bytes).await?;
         while let Some(page) = old.next_page().into_iter().chain(changes.next_page()).min()
             && pages.contains(&page)
         {

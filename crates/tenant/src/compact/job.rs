@@ -9,14 +9,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewell_cache::EXTENT_BYTES;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_remote::Edit;
 use tidewell_types::{Error, ErrorCode, PageNo};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::buffers::Buffers;
 use super::plan::Plan;
-use super::scan::WINDOWS_BYTES;
 use super::scheduler::JobPermit;
 use super::turn::{Turn, Unreadable};
 use super::{RETRY_AFTER, REVIEW_PERIOD, Requester, image, merge};
@@ -24,8 +23,6 @@ use crate::state::attachment::Attachment;
 use crate::state::view::View;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 
-/// What a large job holds: its windows, and extents on their way to the disk and the store.
-const JOB_MEMORY_BYTES: u64 = WINDOWS_BYTES + 8 * EXTENT_BYTES;
 /// A turn that makes no progress for this long has stalled. It is twice the store's deadline for a part.
 const STALL: Duration = Duration::from_secs(12);
 /// After this many stalls in a row, a job queues behind even those with no debt.
@@ -133,7 +130,8 @@ impl<'a> Job<'a> {
         // A slow link looks like a stall, so the patience must grow for the job to end at all.
         let is_patient = self.patience > STALL && permit.take_place_for_slow_job();
         let patience = if is_patient { self.patience } else { STALL };
-        let turn = &Turn::begin(self.attachment, self.requester, permit);
+        let turn = &Turn::begin(self.attachment, self.requester, permit, self.plan.input_bytes());
+        self.output.hold_at_most(turn.buffers.output_bytes);
         let (output, from) = (&mut self.output, self.next_page);
         let work = Box::pin(async {
             let next = match self.plan {
@@ -161,7 +159,7 @@ impl<'a> Job<'a> {
     /// Waits for its turn, and moves up in the queue as its tenant's debt grows. Each stall in a
     /// row doubles how far back it queues, so a job that stays stuck yields to all that can work.
     async fn admit(&self) -> JobPermit<'a> {
-        let bytes = JOB_MEMORY_BYTES.min(3 * self.plan.input_bytes());
+        let bytes = Buffers::wanted_bytes(self.plan.input_bytes());
         let due_at = Instant::now() + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
         loop {
             let debt = self.requester.urgency(self.attachment);

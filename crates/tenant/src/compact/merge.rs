@@ -27,7 +27,7 @@ pub async fn write_merged(
     from: PageNo,
 ) -> Result<Option<PageNo>, Unreadable> {
     let layers = deltas.iter().map(|it| layers_from(it, from)).collect();
-    let mut scan = Scan::open(turn, layers, from).await?;
+    let mut scan = Scan::open(turn, layers, from, turn.buffers.windows_bytes).await?;
     let mut beneath = Beneath::new(turn, view, deltas[0].start());
     output.reach(from).await;
     while let Some(page) = scan.next_page() {

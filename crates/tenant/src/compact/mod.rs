@@ -8,6 +8,7 @@
 //! deltas are merged beside its own long job. Such a merge takes only strata above that job's inputs.
 
 mod beneath;
+pub mod buffers;
 mod duty_cycle;
 mod image;
 mod job;

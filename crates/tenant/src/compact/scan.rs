@@ -19,8 +19,6 @@ use tokio_util::task::AbortOnDropHandle;
 use super::turn::{Turn, Unreadable};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 
-/// What the windows of one job take together.
-pub const WINDOWS_BYTES: u64 = 24 << 20;
 const LARGEST_WINDOW_BYTES: u64 = 4 << 20;
 const BLOCKS_PER_TURN: usize = 16;
 /// How many inputs load their first window at once.
@@ -34,13 +32,14 @@ pub struct Scan<'a> {
 }
 
 impl<'a> Scan<'a> {
-    /// Leaves out the pages below `from`.
+    /// Leaves out the pages below `from`. The windows of all inputs take `memory_bytes` together.
     pub async fn open(
         turn: &'a Turn<'a>,
         inputs: Vec<Vec<Arc<Layer>>>,
         from: PageNo,
+        memory_bytes: u64,
     ) -> Result<Self, Unreadable> {
-        let window_bytes = LARGEST_WINDOW_BYTES.min(WINDOWS_BYTES / 2 / inputs.len().max(1) as u64);
+        let window_bytes = LARGEST_WINDOW_BYTES.min(memory_bytes / 2 / inputs.len().max(1) as u64);
         let open = |layers| Input::open(turn, layers, from, window_bytes);
         // Newest first, so that a failure tells how high the next job must begin.
         let opens: Vec<_> = inputs.into_iter().rev().map(open).collect();

@@ -66,7 +66,7 @@ impl CompactionScheduler {
     /// Waits for the turn of a job that needs `bytes` and has been due since `due_at`. No job counts
     /// for more than half of the memory, so any job fits, and one that is stuck stops no other.
     pub async fn admit(&self, bytes: u64, due_at: Instant, debt: Debt) -> JobPermit<'_> {
-        let bytes = bytes.clamp(self.memory_bytes.div_ceil(MOST_JOBS), self.memory_bytes / 2);
+        let bytes = bytes.clamp(self.memory_bytes.div_ceil(MOST_JOBS), self.share_bytes());
         let wake = Arc::new(Notify::new());
         let queued = {
             let mut state = self.state.lock();
@@ -79,6 +79,11 @@ impl CompactionScheduler {
             wake.notified().await;
         }
         JobPermit { scheduler: self, bytes, is_slow: false }
+    }
+
+    /// The most that one job is counted for, to which it must fit its buffers.
+    pub fn share_bytes(&self) -> u64 {
+        self.memory_bytes / 2
     }
 
     /// Whether a waiting job would start before one with this debt that came now.

@@ -12,6 +12,7 @@ use tidewell_layer::{Layer, ObjectName};
 use tidewell_types::{Malformed, PageNo};
 use tokio::time::{Instant, sleep};
 
+use super::buffers::Buffers;
 use super::duty_cycle::DutyCycle;
 use super::policy::Debt;
 use super::scheduler::JobPermit;
@@ -44,6 +45,7 @@ impl Unreadable {
 
 pub struct Turn<'a> {
     pub attachment: &'a Attachment,
+    pub buffers: Buffers,
     requester: Requester,
     permit: JobPermit<'a>,
     duty_cycle: DutyCycle<'a>,
@@ -57,10 +59,16 @@ pub struct Turn<'a> {
 }
 
 impl<'a> Turn<'a> {
-    pub fn begin(attachment: &'a Attachment, requester: Requester, permit: JobPermit<'a>) -> Self {
+    pub fn begin(
+        attachment: &'a Attachment,
+        requester: Requester,
+        permit: JobPermit<'a>,
+        input_bytes: u64,
+    ) -> Self {
         let (duty_cycle, began) = (DutyCycle::begin(attachment), Instant::now());
         Turn {
             attachment,
+            buffers: Buffers::within(attachment.context.compactions.share_bytes(), input_bytes),
             requester,
             permit,
             duty_cycle,

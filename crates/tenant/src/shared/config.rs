@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tidewell_cache::EXTENT_BYTES;
 
+use crate::compact::buffers::{FULL_JOB_BYTES, LEAST_JOB_BYTES};
+
 /// Code, threads, connections to the store and the allocator's slack, as measured under load.
 const FIXED_MEMORY_BYTES: u64 = 300_000_000;
 /// Enough for 2,000 cuts, however small the budget for log.
@@ -52,6 +54,10 @@ impl Config {
         let percent = |share: u64| memory_bytes / 100 * share;
         let divided = percent(88) - FIXED_MEMORY_BYTES.min(percent(58));
         let log_memory_bytes = divided / 5 * 3;
+        // Two compactions always run, so that a stuck one stops no other. Below about 400 MB they do
+        // not fit, and the process cannot keep to its memory anyway.
+        let two_jobs_bytes =
+            (percent(20) >= 2 * LEAST_JOB_BYTES).then_some(percent(20).min(2 * FULL_JOB_BYTES));
         Config {
             shared_memory_bytes: divided,
             cache_memory_bytes: divided,
@@ -63,7 +69,7 @@ impl Config {
             // Each fills one extent at a time. More than the threads would only all finish later.
             concurrent_flushes: threads.min((percent(4) / EXTENT_BYTES) as usize).max(1),
             load_memory_bytes: memory_bytes / 16,
-            compaction_memory_bytes: percent(6),
+            compaction_memory_bytes: percent(6).max(two_jobs_bytes.unwrap_or(0)),
             compaction_delay: Duration::from_secs(5),
             busy_disk_queue: 2.0,
             least_skipped_bytes: EXTENT_BYTES,

@@ -66,6 +66,8 @@ pub struct RunWriter<'a> {
     skips_the_disk: bool,
     layer_bytes: u64,
     expected_bytes: u64,
+    /// For the extents that it is filling and uploading.
+    memory_bytes: u64,
     current: Option<Current>,
     bytes_this_turn: usize,
     tiles: Vec<Tile>,
@@ -73,6 +75,8 @@ pub struct RunWriter<'a> {
     begun: Vec<PageNo>,
     /// The end of the last layer's upload, which goes on while the next is made.
     finishing: Option<AbortOnDropHandle<Result<Uploaded, UploadError>>>,
+    /// What that upload held when it was left to itself.
+    finishing_bytes: u64,
     uploaded: Vec<Result<Uploaded, UploadError>>,
     waiting: Vec<(Staged, Upload)>,
     copies: Vec<Provisional>,
@@ -86,15 +90,22 @@ impl<'a> RunWriter<'a> {
             skips_the_disk: false,
             layer_bytes: attachment.layer_bytes(),
             expected_bytes,
+            memory_bytes: u64::MAX,
             current: None,
             bytes_this_turn: 0,
             tiles: Vec::new(),
             begun: Vec::new(),
             finishing: None,
+            finishing_bytes: 0,
             uploaded: Vec::new(),
             waiting: Vec::new(),
             copies: Vec::new(),
         }
+    }
+
+    /// Bounds the output that it keeps in memory, from its next layer on.
+    pub fn hold_at_most(&mut self, bytes: u64) {
+        self.memory_bytes = bytes;
     }
 
     /// Leaves the new layers off the disk, if it is busy and reads of `pages` will not need them.
@@ -134,11 +145,12 @@ impl<'a> RunWriter<'a> {
             if self.expected_bytes.min(self.layer_bytes) >= EXTENT_BYTES / 2 {
                 writer.reserve(EXTENT_BYTES as usize);
             }
+            let sent_bytes = self.memory_bytes.saturating_sub(EXTENT_BYTES);
             Current {
                 first_page: page,
                 writer,
                 staging: (self.destination != Destination::Store).then(stage),
-                upload: context.store.upload(object),
+                upload: context.store.upload(object).sending_at_most(sent_bytes),
             }
         });
     }
@@ -161,6 +173,9 @@ impl<'a> RunWriter<'a> {
             return;
         }
         PROCESS_MEMORY.charge(std::mem::take(&mut self.bytes_this_turn));
+        if self.finishing_bytes + self.bytes_in_layer() > self.memory_bytes {
+            self.finish_upload().await;
+        }
         let Current { writer, staging, upload, .. } = self.current.as_mut().expect("it has bytes");
         while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
             if self.destination != Destination::Pinned {
@@ -244,6 +259,7 @@ impl<'a> RunWriter<'a> {
         };
         self.tiles.push(Tile { first_page, layer: layer.clone() });
         self.finish_upload().await;
+        self.finishing_bytes = upload.held_bytes() + rest.len() as u64;
         self.finishing = Some(AbortOnDropHandle::new(tokio::spawn(async move {
             upload.push(rest).await;
             upload.finish(layer).await

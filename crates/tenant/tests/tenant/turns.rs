@@ -186,7 +186,6 @@ fn jobs_on_one_pages_long_history_give_way_to_others() {
 
 /// The parts that are on their way to the store are only some of what the jobs hold.
 #[test]
-#[should_panic(expected = "the jobs hold more than their memory")]
 fn the_jobs_of_a_small_server_stay_within_the_memory_for_compaction() {
     const MEMORY_BYTES: u64 = 30_000_000;
     simulate(async {
@@ -202,5 +201,26 @@ fn the_jobs_of_a_small_server_stay_within_the_memory_for_compaction() {
         sleep(SECOND).await;
         let bytes: u64 = server.bucket.take_log().iter().map(|request| request.bytes).sum();
         assert!(bytes <= MEMORY_BYTES, "the jobs hold more than their memory: {bytes} bytes");
+    });
+}
+
+#[test]
+fn a_job_goes_no_further_beside_the_upload_of_its_last_layer_than_its_memory_allows() {
+    const MEMORY_BYTES: u64 = 100_000_000;
+    simulate(async {
+        let setup = cold().layers_of(25 << 20);
+        let server = Server::new(setup.with(|it| it.compaction_memory_bytes = MEMORY_BYTES));
+        let mut checked = Checked::create(&server, "a").await;
+        pile_up(&mut checked, 1, 7000).await;
+        let parts = server.bucket.hold(|request| request.kind == Kind::PutPart);
+        server.bucket.take_log();
+        let asked = ask_to_compact(&checked);
+        sleep(SECOND).await;
+        let log = server.bucket.take_log();
+        let bytes: u64 = log.iter().filter(|it| it.kind == Kind::PutPart).map(|it| it.bytes).sum();
+        assert!((16 << 20..=32 << 20).contains(&bytes), "{bytes} bytes are being uploaded");
+        drop(parts);
+        asked.await.unwrap();
+        assert_all_is_exact(&server, &[checked]).await;
     });
 }
