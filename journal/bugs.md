@@ -48,6 +48,10 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One lost heartbeat had a healthy server failed over](bug-one-lost-heartbeat-caused-a-failover.md)
 - [A name's generation fell after a forced deletion](bug-generation-fell-after-a-forced-deletion.md)
 - [A removed server joined again without being restarted](bug-removed-server-joined-again.md)
+- [Any process at a server's URL was taken for that server](bug-another-process-answered-for-a-server.md)
+- [A fill just after a restart moved tenants to the run that had ended](bug-fill-moved-tenants-to-an-ended-run.md)
+- [A forced deletion put an index that had gone back into service](bug-forced-deletion-accepted-a-rollback.md)
+- [A stray key let a creation past its fence](bug-stray-key-let-a-creation-past-its-fence.md)
 - No bug: a removal that had never been answered ended 24 s after its server had registered again, and the server could then not be filled. An unanswered removal goes on, through a restart too, until a fill
   calls it off, and a removed server must be started again. The fill came only after the removal had ended. A removal that nobody waits for is ended between two rounds of moves, and a round for
   another server's fill was under way. `a_removal_that_is_under_way_outlasts…` in `placement::tests::balance` has the rules.

@@ -5,7 +5,7 @@
 //! fences the old owner, which is told next and sends its clients on, and the writer sends again the
 //! little log that came after the flush.
 //! The steps before the record changes only make the pause short, so any of them may fail. But a target
-//! that refuses this controller's token will refuse the attach too, and the move then ends there.
+//! that does not take this controller's calls will not take the attach either, and the move then ends there.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +17,7 @@ use tidewell_types::{Error, ErrorCode, TenantName};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::config::Timing;
+use crate::health::Probed;
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 use crate::placement::{Balancer, Move, Placement};
@@ -46,6 +47,11 @@ impl Mover {
         };
         let Some((owner, target)) = look().await?? else { return Ok(()) };
         let (owner, target) = (&owner, &target);
+        // A run that has just ended still counts as alive, as when a fill follows a restart at once.
+        let probed = self.servers.probe(target, self.timing.silence).await;
+        if !matches!(probed, Probed::Answered | Probed::Late) {
+            return Err(Error::unavailable(format!("server {} takes no calls", to.server)));
+        }
         let warm = |limit| async move {
             match timeout(limit, self.servers.warm(target, owner)).await {
                 // It is not the user's token that is refused, so the user may try again.

@@ -1,4 +1,6 @@
 //! The requests that the controller makes of servers. Each is made once; callers retry.
+//!
+//! A request to a run names it, since its URL may be mistyped, or another process's by now.
 
 use std::time::Duration;
 
@@ -7,9 +9,9 @@ use serde::de::DeserializeOwned;
 use tidewell_access::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
 use tidewell_protocol::control::{
-    ATTACH_PATH, Attach, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete, Detach, ENDED_PATH,
-    Ended, FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH, Inspect, Outcome, PROBE_PATH,
-    PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Subject, WARM_PATH, Warm,
+    ATTACH_PATH, Attach, BOOT_HEADER, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete,
+    Detach, ENDED_PATH, Ended, FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH, Inspect, Outcome,
+    PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Subject, WARM_PATH, Warm,
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
@@ -49,15 +51,16 @@ impl Servers {
         })
     }
 
-    /// Makes a call. A purge has no outcome, and a detach may have none. Only an attach needs `floor`.
+    /// Makes a call. A purge has no outcome, and a detach may have none. `floor` is `None` if a
+    /// rollback has been accepted.
     pub(crate) async fn call(
         &self,
         call: &Call,
         floor: Option<Floor>,
     ) -> Result<Option<Outcome>, Error> {
-        let Call { tenant, generation, action, run: Run { server, boot, url }, attempt } =
+        let Call { tenant, generation, action, run: Run { server, boot, .. }, attempt } =
             call.clone();
-        let post = |path| self.post(format!("{url}{path}"));
+        let post = |path| self.post_to(&call.run, path);
         let request = match action {
             Action::Attach(intent) => {
                 post(ATTACH_PATH).json(&Attach { tenant, generation, boot, attempt, intent, floor })
@@ -66,9 +69,12 @@ impl Servers {
             Action::Delete(incarnation) => {
                 post(DELETE_PATH).json(&Delete { tenant, incarnation, generation, boot, attempt })
             }
-            Action::ForceDelete(incarnation) => post(FORCE_DELETE_PATH)
-                .json(&ForceDelete { tenant, incarnation, generation, boot, attempt })
-                .timeout(LISTING_LIMIT),
+            Action::ForceDelete(incarnation) => {
+                let floor = floor.unwrap_or_default();
+                post(FORCE_DELETE_PATH)
+                    .json(&ForceDelete { tenant, incarnation, generation, floor, boot, attempt })
+                    .timeout(LISTING_LIMIT)
+            }
             Action::Purge { .. } => {
                 post(PURGE_PATH).json(&Subject { tenant }).timeout(LISTING_LIMIT)
             }
@@ -93,19 +99,18 @@ impl Servers {
     }
 
     pub(crate) async fn tell_ended(&self, owner: &Run, ended: &Ended) -> Result<(), Error> {
-        let request = self.post(format!("{}{ENDED_PATH}", owner.url)).timeout(ENDED_LIMIT);
+        let request = self.post_to(owner, ENDED_PATH).timeout(ENDED_LIMIT);
         self.send(owner.server, request.json(ended)).await
     }
 
     pub(crate) async fn census(&self, run: &Run) -> Result<Census, Error> {
-        self.send(run.server, self.post(format!("{}{CENSUS_PATH}", run.url)).timeout(LISTING_LIMIT))
-            .await
+        self.send(run.server, self.post_to(run, CENSUS_PATH).timeout(LISTING_LIMIT)).await
     }
 
     /// A probe takes the token, as every call does, so a server that refuses it is given no tenant.
     pub(crate) async fn probe(&self, run: &Run, patience: Duration) -> Probed {
         let request = self.prober.get(format!("{}{PROBE_PATH}", run.url)).timeout(patience);
-        let request = self.credentials.authorize(request, None);
+        let request = self.credentials.authorize(request.header(BOOT_HEADER, run.boot), None);
         let answer = async {
             let response = self.prober.send(request).await?;
             // A server that is not upgraded yet lacks the path, and says so only to a good token.
@@ -154,12 +159,16 @@ impl Servers {
 
     pub(crate) async fn warm(&self, target: &Run, route: &Route) -> Result<(), Error> {
         let warm = Warm { tenant: route.tenant.clone(), incarnation: route.incarnation };
-        self.send(target.server, self.post(format!("{}{WARM_PATH}", target.url)).json(&warm)).await
+        self.send(target.server, self.post_to(target, WARM_PATH).json(&warm)).await
     }
 
     pub(crate) async fn flush(&self, route: &Route) -> Result<TenantState, Error> {
         let url = format!("{}/v1/tenants/{}/flush", route.url, route.tenant);
         self.send(route.server, self.post(url).query(&target(route))).await
+    }
+
+    fn post_to(&self, run: &Run, path: &str) -> RequestBuilder {
+        self.post(format!("{}{path}", run.url)).header(BOOT_HEADER, run.boot)
     }
 
     fn post(&self, url: String) -> RequestBuilder {

@@ -41,6 +41,9 @@ pub const PUBLISH_HEAT_PATH: &str = "/v1/internal/publish-heat";
 /// On any server: takes [`Warm`], answers `null` within [`WARM_LIMIT`], or an error.
 pub const WARM_PATH: &str = "/v1/internal/warm";
 
+/// Has the boot of the run that a call to a server is for. Any other process at that URL refuses it.
+pub const BOOT_HEADER: &str = "tidewell-boot";
+
 /// A server answers a [`Warm`] by this time, with as much as it has got by then.
 pub const WARM_LIMIT: Duration = Duration::from_secs(20);
 
@@ -301,7 +304,8 @@ pub struct Delete {
     pub attempt: Option<u64>,
 }
 
-/// Tells any server to replace an index with a tombstone, provided that the index cannot be read.
+/// Tells any server to replace an index with a tombstone, provided that the index cannot be read or has
+/// gone back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForceDelete {
     /// The tenant.
@@ -310,6 +314,9 @@ pub struct ForceDelete {
     pub incarnation: Option<Incarnation>,
     /// The least generation that the tombstone may have.
     pub generation: Generation,
+    /// An index that is below this has gone back.
+    #[serde(default)]
+    pub floor: Floor,
     /// As in [`Attach`].
     pub boot: u64,
     /// As in [`Attach`].

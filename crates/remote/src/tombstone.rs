@@ -13,7 +13,7 @@ use tidewell_types::{Generation, Incarnation, Malformed, TenantName};
 
 use crate::index::{Decoded, encode_tombstone};
 use crate::keys;
-use crate::markers::mark;
+use crate::markers::{Markers, mark};
 use crate::store::{Condition, Failure, Store, Tries};
 use crate::stored::{Corruption, Found, IndexError, IndexKey};
 
@@ -105,8 +105,8 @@ pub async fn delete_tenant(
     }
 }
 
-/// Replaces an index that is missing or unreadable with a tombstone of at least `generation`. It
-/// refuses an index that can be read or is of a later format, and one that belonged to a later
+/// Replaces an index that is missing, unreadable or has gone back with a tombstone of at least
+/// `generation`. It refuses an index that is sound or of a later format, and one that belonged to a later
 /// incarnation than `meant`. An old tombstone over a later tenant's objects counts as a missing index.
 ///
 /// `permission` is awaited after the index has been read. The tombstone is then proposed over the
@@ -119,21 +119,35 @@ pub async fn delete_unreadable<E>(
     permission: impl Future<Output = Result<(), E>>,
 ) -> Result<Result<Tombstone, DeleteError>, E> {
     let key = IndexKey { store, tenant };
+    // Both come first, so that an owner which is committing makes no sound index look old.
+    let floor = store.floors().of(tenant, generation).unwrap_or_default();
+    let markers = Markers::list(store, tenant).await;
     let found = key.read().await;
     let condition = found.condition();
-    // Only the root knows the generations that wrote no object, and the caller may have forgotten
+    let has_gone_back = match &found {
+        Found::Whole(_, decoded) if decoded.floor() < floor => true,
+        Found::Whole(_, Decoded::Live(root)) => markers.unexplained(&root.head).next().is_some(),
+        _ => false,
+    };
+    // Only the newest root knows the generations that wrote no object, and the caller may have forgotten
     // them. No name goes through one in each millisecond, so the time is above them all.
     let above_all = match found {
-        Found::Whole(_, Decoded::Live(_)) => generation,
+        Found::Whole(_, Decoded::Live(_)) if !has_gone_back => generation,
         _ => generation.max(Generation(store.latest_wall_seconds().saturating_mul(1000))),
     };
     let living = match found {
         Found::Whole(_, Decoded::Tombstone { generation, .. }) => {
             let later = newest_object(key).await.filter(|(newest, _)| newest.0 > generation.0);
-            if later.is_none() {
+            if later.is_none() && !has_gone_back {
                 return Ok(Ok(Tombstone { tenant: tenant.clone(), generation }));
             }
             later
+        }
+        Found::Whole(_, Decoded::Live(root)) if has_gone_back => {
+            let indexed = (root.head.namespace.incarnation, root.head.generation);
+            // An accepted rollback to an earlier tenant leaves a later one's objects, of lower generations.
+            let newer = newest_object(key).await.filter(|&(_, newest)| newest > indexed.1);
+            newer.max(Some(indexed))
         }
         Found::Whole(_, Decoded::Live(root)) => {
             let (incarnation, stored) = (root.head.namespace.incarnation, root.head.generation);
@@ -157,6 +171,9 @@ pub async fn delete_unreadable<E>(
         if stored >= generation {
             return Ok(Err(DeleteError::Superseded { stored }));
         }
+    }
+    if markers.generation() >= above_all {
+        return Ok(Err(DeleteError::Superseded { stored: markers.generation() }));
     }
     permission.await?;
     Ok(match key.replace(&encode_tombstone(tenant, above_all), &condition).await {
@@ -183,10 +200,7 @@ pub async fn fence_creations(store: &Store, tenant: &TenantName, generation: Gen
                     && newest_object(key).await.is_none_or(|(newest, _)| newest.0 < stored.0)
             }
             // Objects without an index are a damaged tenant's, and a tombstone would have them purged.
-            Found::Missing => {
-                let prefix = keys::objects_of(tenant);
-                insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver)).await.is_empty()
-            }
+            Found::Missing => newest_object(key).await.is_none(),
             Found::Whole(_, Decoded::Live(_)) | Found::Unreadable(..) => false,
         };
         if !is_open {

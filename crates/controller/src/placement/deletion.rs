@@ -152,11 +152,9 @@ impl Placement {
                 }
                 request.ordered_in.get_or_insert(record.generation);
                 tracing::warn!(tenant = %name, "deleting an unreadable index by force");
-                // One that has only gone back can be read, and is attached and then deleted.
-                self.waive_floor(name);
                 let mut record = record;
                 release(&mut record);
-                // The records may be old, and a waived floor no longer keeps the attach above it.
+                // The record's generation may be older than its floor.
                 let generation = after(record.generation.max(record.floor.generation));
                 let life = Life::ForceDeleting(meant);
                 self.put(name, TenantRecord { life, generation, pin: None, ..record });

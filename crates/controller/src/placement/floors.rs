@@ -97,18 +97,10 @@ impl Placement {
     pub(crate) fn accept_rollback(&mut self, name: &TenantName) -> Result<(), Error> {
         let mut record = self.wanted(name)?.clone();
         tracing::warn!(tenant = %name, floor = %record.floor, "accepting a rollback on request");
-        self.waive_floor(name);
         let floor = record.floor.generation;
         reissue(&mut record, floor);
+        self.floors.accepted.insert(name.clone(), record.generation);
         self.put(name, record);
         Ok(())
-    }
-
-    /// Lets the name's next generations attach an index that has gone back, until one has.
-    pub(super) fn waive_floor(&mut self, name: &TenantName) {
-        if let Some(record) = self.tenants.get(name) {
-            let last = record.generation.max(record.floor.generation);
-            self.floors.accepted.insert(name.clone(), super::after(last));
-        }
     }
 }

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
-use tidewell_protocol::control::{ATTACH_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, WARM_PATH};
+use tidewell_protocol::control::{
+    ATTACH_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, REGISTER_PATH, WARM_PATH,
+};
 use tokio::time::timeout;
 
 use super::rig::{BRIEF, Rig, TIMELESS, state};
@@ -17,6 +19,23 @@ async fn a_tenant_is_not_moved_to_a_server_that_refuses_the_controllers_token() 
     let moving = rig.start("POST", "/v1/tenants/a/migrate", json!({"server": 1}));
     old.expect(PUBLISH_HEAT_PATH, None).await.refuse_token();
     new.expect(WARM_PATH, None).await.refuse_token();
+    tokio::select! {
+        moved = moving => assert_eq!(moved.unwrap().body["code"], "unavailable"),
+        next = old.requests.recv() => panic!("the move went on with {}", next.unwrap().path),
+    }
+    let route = rig.get("/v1/tenants/a/route").await.body;
+    assert_eq!((&route["server"], &route["generation"]), (&json!(0), &json!(1)));
+}
+
+/// As when a server is filled just after it was restarted, and its last run still counts as alive.
+#[tokio::test]
+async fn a_tenant_is_not_moved_to_a_run_that_has_ended() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut old = rig.add_server(0).await;
+    rig.create(&mut old).await;
+    let ended = json!({"server": 1, "boot": 1, "address": "wire:1", "url": "http://127.0.0.1:1"});
+    assert_eq!(rig.ask("POST", REGISTER_PATH, ended).await.status, 200);
+    let moving = rig.start("POST", "/v1/tenants/a/migrate", json!({"server": 1}));
     tokio::select! {
         moved = moving => assert_eq!(moved.unwrap().body["code"], "unavailable"),
         next = old.requests.recv() => panic!("the move went on with {}", next.unwrap().path),

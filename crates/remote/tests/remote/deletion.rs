@@ -202,6 +202,38 @@ async fn a_fence_against_creations_spares_a_tenant_even_if_its_index_is_unreadab
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stray_key_does_not_let_a_creation_past_its_fence() {
+    let bucket = TestBucket::new(1);
+    let (store, name) = (bucket.store(), tenant());
+    bucket.plant("objects/t/.DS_Store", "stray");
+    fence_creations(&store, &name, Generation(1)).await;
+    let late = attach(&store, &name, Generation(1), Expect::first(Default::default())).await;
+    assert_eq!(late.map(drop), Err(AttachError::Deleted { stored: Generation(1) }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn force_replaces_an_index_that_has_gone_back_unless_a_later_tenant_has_the_name() {
+    let bucket = TestBucket::new(1);
+    let (store, name) = (bucket.store(), tenant());
+    let mut owner = Owner::attach(store.clone(), 1).await;
+    let earlier = bucket.object("indexes/t").unwrap();
+    owner.flush(1).await;
+    // Only the markers show it to a server that has never had the tenant.
+    bucket.plant("indexes/t", earlier.clone());
+    let tombstone = force(&bucket.store(), 1, 2).await.unwrap().generation();
+
+    let (next, settings) = (Generation(tombstone.0 + 1), Default::default());
+    attach(&store, &name, next, Expect::Create { settings, seen: tombstone }).await.unwrap();
+    Owner::attach(store.clone(), next.0 + 1).await.flush(1).await;
+    bucket.plant("indexes/t", earlier.clone());
+    let spared = force(&bucket.store(), 1, next.0 + 2).await;
+    assert!(
+        matches!(spared, Err(DeleteError::Spared { incarnation, .. }) if incarnation.0 == next.0)
+    );
+    assert_eq!(bucket.object("indexes/t"), Some(earlier));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_tenant_whose_index_is_unreadable_or_gone_can_be_deleted_above_its_objects() {
     for lost in [false, true] {
         let bucket = TestBucket::new(1);

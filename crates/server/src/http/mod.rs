@@ -20,7 +20,7 @@ use axum::response::Response;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use tidewell_protocol::control::{
-    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, ENDED_PATH, FORCE_DELETE_PATH,
+    ATTACH_PATH, BOOT_HEADER, CENSUS_PATH, DELETE_PATH, DETACH_PATH, ENDED_PATH, FORCE_DELETE_PATH,
     INSPECT_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
@@ -72,6 +72,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready))
         .route("/metrics", get(metrics))
+        .route_layer(from_fn_with_state(server.boot, refuse_calls_for_others))
         .route_layer(from_fn_with_state(server.threads.background.clone(), run_in_background))
         .merge(reads)
         .fallback(unknown)
@@ -86,6 +87,19 @@ async fn run_in_background(
     next: Next,
 ) -> Result<Response, Refusal> {
     Ok(joined(AbortOnDropHandle::new(background.spawn(next.run(request))).await)?)
+}
+
+/// The controller may mean a server that had this address before, or one that advertises it by mistake.
+/// That one may even have another bucket.
+async fn refuse_calls_for_others(
+    State(boot): State<u64>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Refusal> {
+    if request.headers().get(BOOT_HEADER).is_some_and(|named| *named != HeaderValue::from(boot)) {
+        return Err(Error::unavailable("that call is for another server, or another run").into());
+    }
+    Ok(next.run(request).await)
 }
 
 async fn redirect_moved(State(server): Shared, request: Request, next: Next) -> Response {

@@ -115,6 +115,23 @@ async fn a_tenant_whose_index_has_gone_back_is_deleted_only_by_force() {
     next.assert_exact().await;
 }
 
+/// No route has been confirmed, so the request names no incarnation. It is made once, as with `curl -L`.
+#[tokio::test]
+async fn a_forced_deletion_does_not_put_an_index_that_has_gone_back_into_service() {
+    let (rig, shop, earlier) = scene(1).await;
+    lose_all_and_restore(&rig, Some(earlier)).await;
+    let state = async || rig.new_client().tenant(shop.tenant.name()).state().await;
+    assert_refused(state().await, "has gone back");
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let url = format!("{}/v1/tenants/shop?force=true", rig.cluster.url());
+    let answer = http.delete(url).send().await.unwrap().text().await.unwrap();
+    let state = state().await;
+    assert!(state.is_err(), "it is served without its durable log, after {answer}");
+    assert_eq!(refusal(state), ErrorCode::NoSuchTenant);
+    eventually("the layers were purged", async || layers(&rig).await.is_empty()).await;
+    rig.create("shop", 0).await.save(10).await;
+}
+
 #[tokio::test]
 async fn a_name_whose_index_and_records_are_lost_is_not_created_over_its_layers() {
     let (rig, shop, _) = scene(1).await;

@@ -1,0 +1,67 @@
+//! The process at a server's URL need not be that server: a URL can be mistyped, and an address reused.
+
+use std::time::Duration;
+
+use tidewell_local::Node;
+use tidewell_protocol::http::{CreateTenant, Health};
+use tidewell_types::{ErrorCode, ServerId};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use crate::rig::{Rig, eventually, refusal};
+
+/// Longer than a new leader takes to list the bucket and look up what it finds.
+const REBUILD: Duration = Duration::from_secs(6);
+
+/// A cluster whose server 0 advertises a relay, and the URL to which that leads. It begins with none.
+async fn start_behind_a_relay(servers: u32) -> (Rig, watch::Sender<String>) {
+    let (door, behind) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), watch::Sender::default());
+    let advertised = format!("--advertise-url=http://{}", door.local_addr().unwrap());
+    let relay = async |mut outer: TcpStream, mut behind: watch::Receiver<String>| {
+        let address = behind.borrow_and_update().replace("http://", "");
+        let mut inner = TcpStream::connect(address).await?;
+        tokio::select! {
+            _ = behind.changed() => Ok(()),
+            passed = copy_bidirectional(&mut outer, &mut inner) => passed.map(drop),
+        }
+    };
+    let watching = behind.subscribe();
+    tokio::spawn(async move {
+        while let Ok((outer, _)) = door.accept().await {
+            tokio::spawn(relay(outer, watching.clone()));
+        }
+    });
+    (Rig::start_with(servers, |options| options.servers[0].args.push(advertised)).await, behind)
+}
+
+#[tokio::test]
+async fn a_server_that_advertises_the_url_of_another_is_unreachable_and_gets_no_tenant() {
+    let (rig, behind) = start_behind_a_relay(2).await;
+    behind.send_replace(rig.cluster.url_of(Node::Server(1)));
+    let mut shop = rig.create("shop", 1).await;
+    shop.save(10).await;
+    let health = async || rig.client.servers().await.unwrap()[0].health;
+    eventually("it is unreachable", async || health().await == Health::Unreachable).await;
+
+    let (name, anywhere) = ("next".parse().unwrap(), CreateTenant::default());
+    let next = rig.client.create_tenant(&name, &anywhere).await.unwrap();
+    assert_eq!(next.state().await.unwrap().server, ServerId(1));
+}
+
+#[tokio::test]
+async fn the_tenants_of_another_cluster_that_has_taken_a_servers_address_are_not_adopted() {
+    let (other, (rig, behind)) = (Rig::start(1).await, start_behind_a_relay(1).await);
+    let theirs = other.create("theirs", 0).await;
+    let name = theirs.tenant.name();
+    rig.cluster.kill(Node::Controller).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    behind.send_replace(other.cluster.url_of(Node::Server(0)));
+    rig.restart(Node::Controller).await;
+    _ = rig.new_client().with_deadline(REBUILD).route(name).await;
+
+    rig.cluster.start(Node::Server(0)).await.unwrap();
+    behind.send_replace(rig.cluster.url_of(Node::Server(0)));
+    assert_eq!(refusal(rig.new_client().tenant(name).state().await), ErrorCode::NoSuchTenant);
+}
