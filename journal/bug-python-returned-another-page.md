@@ -28,3 +28,6 @@ Nothing.
 An independent review found two faults in `in_doubt`. It outlasted a flush, so a new append of equal changes was confirmed and never applied. And an invalid
 entry whose refusal was lost stayed at the head of the log, so every later append was refused. The next call now settles the doubt first
 (`an_append_that_follows_a_flush…`, `an_invalid_append_whose_refusal…`).
+
+A second review found that if an append's answer was lost, and its repeat was garbled into `invalid`, the writer dropped an entry that the server had taken. It reported
+that entry as not applied, and then took it for a second writer's. It now reads the marks first (`an_append_that_arrived_is_not_dropped…`).

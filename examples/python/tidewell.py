@@ -248,6 +248,10 @@ class Writer:
             try:
                 self._send()
             except Refused as error:
+                if error.code == "invalid" and may_have_arrived:  # Only this copy may be garbled.
+                    self._ask(WATCH, bytes(8), wait_ms=0)
+                    if self.sent == self._last():
+                        return
                 if error.code == "invalid" or error.code == "unauthorized" and not may_have_arrived:
                     self.unsaved.pop()  # It was not applied, and must not go with the next.
                     self.in_doubt = None
@@ -294,10 +298,10 @@ class Writer:
             end, entry = next(it for it in self.unsaved if it[0].lsn > self.sent.lsn)
             self._ask(CHECKED_APPEND, struct.pack("<QQQ", *self.sent, end.digest) + entry)
 
-    def _ask(self, kind, rest):
+    def _ask(self, kind, rest, wait_ms=WAIT_MS):
         """Makes a request, and believes the marks that come back only if they are ours (rule 5)."""
         try:
-            marks = _marks(self.tenant.call(kind, rest))
+            marks = _marks(self.tenant.call(kind, rest, wait_ms))
         except Refused as error:
             if not error.marks:
                 raise

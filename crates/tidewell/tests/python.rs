@@ -261,6 +261,25 @@ assert reader.read(writer.append(patch(7, 0, b"hello")), 7)[0].startswith(b"hell
 }
 
 #[tokio::test]
+async fn an_append_that_arrived_is_not_dropped_because_its_repeat_was_malformed() {
+    let script = r#"
+def lose_the_answer(kind, body):
+    Tenant._exchange(writer.tenant, kind, body)
+    writer.tenant._exchange = cut_short
+    raise ConnectionError()
+
+def cut_short(kind, body):
+    del writer.tenant._exchange
+    return writer.tenant._exchange(kind, body[:-1])
+
+writer.tenant._exchange = lose_the_answer
+assert [writer.append(add(0, 0, 1)), writer.append(add(0, 0, 2))] == [1, 2]
+assert reader.read(2, 0)[0][0] == 3
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn it_takes_up_an_authority_that_is_added_to_its_file() {
     let script = r#"
 import shutil, sys
