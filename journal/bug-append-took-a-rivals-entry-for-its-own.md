@@ -33,3 +33,6 @@ Such an entry has two more records, of 42 bytes in all. A command that loses a r
 An independent review made 130 random appends to one page, and read every position after a compaction, an eviction and a restart. The two additions
 never showed. It found that `unauthorized` and `corrupt` were reported as plain failures although the entry could be saved. The command now says that it may
 be (`an_append_that_is_refused_after…`).
+
+A second review found that a `--file` of over 4 MiB, which takes several appends, failed with a plain `conflict` and the advice to try again, although a rival had built on
+its first entries and those were saved. The command now says that entries may be saved whenever the log has passed the first of them (`a_file_whose_start_a_rival…`).

@@ -65,7 +65,10 @@ pub async fn run(args: Args) -> Result<()> {
     let end = writer.progress().appended;
     match saved {
         Ok(_) => {}
-        Err(rival) if rival.code == ErrorCode::Conflict => settle(&tenant, end, rival).await?,
+        Err(rival) if rival.code == ErrorCode::Conflict => {
+            let first = entries.first().map_or(end.lsn, |entry| entry.lsn);
+            settle(&tenant, first, end, rival).await?;
+        }
         // The writer would have gone on, and the server saves what it has taken unasked.
         Err(error) if matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt) => {
             return Err(anyhow!(error).context("the entries may or may not be saved"));
@@ -87,15 +90,16 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// Succeeds if the rival that has stopped the writer built on the log through `end`.
-async fn settle(tenant: &Tenant, end: Mark, rival: Error) -> Result<()> {
+async fn settle(tenant: &Tenant, first: Lsn, end: Mark, rival: Error) -> Result<()> {
     match tenant.save(end).await {
         Ok(_) => return Ok(()),
         Err(error) if error.code != ErrorCode::Conflict => return Err(in_doubt(error)),
         Err(_) => {}
     }
     // A server remembers only its recent marks, so a log that is longer may yet hold these entries.
+    // They may take several appends, so one that passes the `first` of them may hold some.
     match tenant.marks().await {
-        Ok(marks) if marks.ingested.lsn <= end.lsn && marks.ingested != end => Err(rival.into()),
+        Ok(marks) if marks.ingested.lsn <= first && marks.ingested != end => Err(rival.into()),
         _ => Err(in_doubt(rival)),
     }
 }

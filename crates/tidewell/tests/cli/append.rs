@@ -11,12 +11,12 @@ use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::{Control, Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::Route;
-use tokio::io::copy_bidirectional;
+use tokio::io::{AsyncReadExt, copy_bidirectional, join};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::shell::{FOR_EVER, Shell, Site};
+use crate::shell::{FOR_EVER, Shell, Site, eventually};
 
 #[tokio::test]
 async fn an_append_does_not_take_a_rivals_equal_entry_for_its_own() {
@@ -73,10 +73,21 @@ async fn an_append_that_is_durable_succeeds_though_its_server_answers_nothing_mo
 
 /// Passes connections on to `server` until `work` ends, and then cuts them.
 async fn relaying<T>(door: &TcpListener, server: &str, work: impl Future<Output = T>) -> T {
+    relaying_up_to(u64::MAX, door, server, work).await
+}
+
+/// The same, but the server gets only the first `bytes` of each connection.
+async fn relaying_up_to<T>(
+    bytes: u64,
+    door: &TcpListener,
+    server: &str,
+    work: impl Future<Output = T>,
+) -> T {
     let mut connections = JoinSet::new();
     let relay = async {
         loop {
-            let (mut near, _) = door.accept().await.unwrap();
+            let (requests, answers) = door.accept().await.unwrap().0.into_split();
+            let mut near = join(requests.take(bytes), answers);
             let mut far = TcpStream::connect(server).await.unwrap();
             connections.spawn(async move { copy_bidirectional(&mut near, &mut far).await });
         }
@@ -104,6 +115,35 @@ async fn an_append_succeeds_if_another_writer_built_on_it_while_its_answer_was_l
     let first = relaying(&door, &server, first.wait_with_output()).await.unwrap();
     assert!(first.status.success(), "{}", String::from_utf8_lossy(&first.stderr));
     assert_eq!(site.shell.bytes("get a 7").await[0], 2);
+}
+
+#[tokio::test]
+async fn a_file_whose_start_a_rival_built_on_is_not_said_to_have_simply_failed() {
+    let site @ Site { cluster, dir, .. } = &Site::new(1).await;
+    site.shell.text("tenant create a").await;
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = door.local_addr().unwrap().to_string();
+    let shell = misled(site, |route| Route { address, ..route }).await;
+    let server = cluster.address_of(Node::Server(0)).unwrap();
+    // The second entry needs an append of its own, which does not get through.
+    let patch = json!({"page": 8, "kind": "patch", "offset": 0, "data": "AAAA".repeat(2000)});
+    let first =
+        json!({"lsn": 10, "changes": [{"page": 7, "kind": "add", "offset": 0, "value": 1}]});
+    let second = json!({"lsn": 20, "changes": vec![patch; 800]});
+    let file = dir.path().join("entries");
+    std::fs::write(&file, format!("{first}{second}")).unwrap();
+
+    let append = shell.spawn(&format!("append a --file {} --timeout 2m", file.display()));
+    let overtake = async {
+        let has_begun = async || site.shell.json("tenant show a").await["ingested_lsn"] == 10;
+        eventually("the first entry is taken", has_begun).await;
+        site.shell.text("append a --page 7 --add 1").await;
+    };
+    relaying_up_to(1 << 20, &door, &server, overtake).await;
+    let told = relaying(&door, &server, append.wait_with_output()).await.unwrap().stderr;
+    let told = String::from_utf8_lossy(&told);
+    assert_eq!(site.shell.bytes("get a 7").await[0], 2);
+    assert!(told.contains("may or may not be saved"), "{told}");
 }
 
 #[tokio::test]
