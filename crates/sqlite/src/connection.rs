@@ -144,7 +144,7 @@ impl Connection {
 
     pub fn file_bytes(&mut self) -> Result<u64, Failure> {
         self.check()?;
-        self.runtime.block_on(self.draft.file_bytes(&mut self.database.snapshot))
+        self.fetch(|this| this.runtime.block_on(this.draft.file_bytes(&mut this.database.snapshot)))
     }
 
     /// Fills `buffer` as far as the file goes, and returns how far that is.
@@ -163,7 +163,9 @@ impl Connection {
             buffer.fill(NO_VERSION);
             return Ok(VERSION_BYTES);
         }
-        self.runtime.block_on(self.draft.read(&mut self.database.snapshot, offset, buffer))
+        self.fetch(|this| {
+            this.runtime.block_on(this.draft.read(&mut this.database.snapshot, offset, buffer))
+        })
     }
 
     pub fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Failure> {
@@ -171,7 +173,9 @@ impl Connection {
             if this.stage == Stage::Committed {
                 return Err(Failure::Committed);
             }
-            this.runtime.block_on(this.draft.write(&mut this.database.snapshot, offset, data))
+            this.fetch(|this| {
+                this.runtime.block_on(this.draft.write(&mut this.database.snapshot, offset, data))
+            })
         })
     }
 
@@ -247,6 +251,20 @@ impl Connection {
             return Ok(());
         }
         self.runtime.block_on(self.database.commit(self.draft.take(), self.confirm))
+    }
+
+    /// Runs a step that may fetch pages, and once more if the position that it read has expired.
+    fn fetch<T>(
+        &mut self,
+        mut step: impl FnMut(&mut Self) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        match step(self) {
+            Err(failure) if failure.is_expiry() => {
+                self.runtime.block_on(self.database.catch_up())?;
+                step(self)
+            }
+            outcome => outcome,
+        }
     }
 
     /// Runs a step whose failure dooms the transaction.

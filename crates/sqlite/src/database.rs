@@ -9,9 +9,9 @@
 use std::mem;
 use std::time::Duration;
 
-use tidewell_client::{Position, Tenant};
+use tidewell_client::{Position, Progress, Tenant};
 use tidewell_protocol::wire::Marks;
-use tidewell_types::{Change, Error, ErrorCode, Lsn, PageNo};
+use tidewell_types::{Change, Error, ErrorCode, Generation, Lsn, Mark, PageNo};
 use tokio::time::Instant;
 
 use crate::address::{Address, Past};
@@ -41,6 +41,8 @@ pub struct Database {
     timeout: Duration,
     is_past: bool,
     pub snapshot: Snapshot,
+    /// The end of the snapshot's saved history, and who reported it, while there is no pen.
+    seen: (Generation, Mark),
     pen: Option<Pen>,
     /// The pen's last commit that was confirmed, and its last that SQLite was told had failed.
     confirmed: Option<Lsn>,
@@ -60,6 +62,7 @@ impl Database {
             link,
             timeout: address.timeout,
             is_past: address.past.is_some(),
+            seen: (marks.generation, marks.durable),
             pen: None,
             confirmed: None,
             in_doubt: None,
@@ -83,10 +86,34 @@ impl Database {
         }
         let newest = match self.save_commits(marks).await {
             // One who may only read sees a commit when its writer or the server has saved it.
-            Err(error) if error.code == ErrorCode::Unauthorized => durable(marks),
+            Err(error) if error.code == ErrorCode::Unauthorized => marks,
             newest => newest?,
         };
-        Ok(self.snapshot.move_to(newest))
+        let has_changed = !self.is_unchanged_at(newest.generation, newest.durable);
+        self.snapshot.move_to(durable(newest), has_changed);
+        self.seen = (newest.generation, newest.durable);
+        Ok(has_changed)
+    }
+
+    /// Has the snapshot read at the newest durable position, if the database is the same there.
+    /// The horizon may have passed only locks, or commits of this connection's own.
+    pub async fn catch_up(&mut self) -> Result<(), Failure> {
+        match &self.pen {
+            Some(_) if self.in_doubt.is_some() => {}
+            // A rival's commit may have the position of ours, so only the pen can tell what is saved.
+            Some(pen) => {
+                _ = pen.save().await;
+                self.snapshot.note_saved(pen.durable());
+            }
+            None if self.is_past => {}
+            None => {
+                let marks = self.link.tenant.marks().await?;
+                if self.is_unchanged_at(marks.generation, marks.durable) {
+                    self.snapshot.note_saved(durable(marks));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Takes the write lock, provided that the snapshot is still the newest.
@@ -171,6 +198,13 @@ impl Database {
         Ok(())
     }
 
+    /// Whether a log that ends at `mark` has the snapshot's pages. After an accepted rollback, a later
+    /// generation may have another commit at the same position, which only the digest shows.
+    fn is_unchanged_at(&self, generation: Generation, mark: Mark) -> bool {
+        last_commit(mark.lsn) == last_commit(self.snapshot.lsn())
+            && (generation == self.seen.0 || mark == self.seen.1)
+    }
+
     /// With a `grace`, even a lock that is held already is renewed.
     async fn locked_pen(&mut self, grace: Option<Duration>) -> Result<&mut Pen, Failure> {
         if self.is_past {
@@ -192,7 +226,7 @@ impl Database {
 
     async fn pick_up_pen(&mut self) -> Result<Pen, Failure> {
         let Marks { generation, ingested, .. } = self.link.tenant.marks().await?;
-        if last_commit(ingested.lsn) != last_commit(self.snapshot.lsn()) {
+        if !self.is_unchanged_at(generation, ingested) {
             return Err(Failure::Overtaken);
         }
         if ingested.lsn > Lsn(0) {
@@ -246,6 +280,8 @@ impl Database {
             Some(lsn) => Some(self.fate(pen, lsn).await?),
             None => None,
         };
+        let Progress { generation, durable, .. } = pen.progress();
+        self.seen = (generation, durable);
         (self.pen, self.confirmed, self.in_doubt) = (None, None, None);
         Ok(fate)
     }
@@ -255,24 +291,24 @@ impl Database {
             return Ok(Fate::Saved);
         }
         let saved = self.save_all(self.link.tenant.marks().await?).await?;
-        pen.fate(lsn, &self.link.tenant, saved).await
+        pen.fate(lsn, &self.link.tenant, durable(saved)).await
     }
 
-    /// A durable position that has every commit in `marks`. Locks alone are not worth a flush.
-    async fn save_commits(&self, marks: Marks) -> Result<Position, Error> {
+    /// Marks in which every commit of `marks` is durable. Locks alone are not worth a flush.
+    async fn save_commits(&self, marks: Marks) -> Result<Marks, Error> {
         if last_commit(marks.ingested.lsn) <= marks.durable.lsn {
-            return Ok(durable(marks));
+            return Ok(marks);
         }
         self.save_all(marks).await
     }
 
-    /// A durable position that has all the log in `marks`, or in later ones if that was lost.
-    async fn save_all(&self, mut marks: Marks) -> Result<Position, Error> {
+    /// Marks in which all the log of `marks` is durable, or that of later ones if it was lost.
+    async fn save_all(&self, mut marks: Marks) -> Result<Marks, Error> {
         let deadline = Instant::now() + self.timeout;
         while marks.durable != marks.ingested {
             match self.link.tenant.save(marks.ingested).await {
                 Err(error) if error.code == ErrorCode::Conflict && Instant::now() < deadline => {}
-                saved => return saved.map(durable),
+                saved => return saved,
             }
             let asked = mem::replace(&mut marks, self.link.tenant.marks().await?);
             // A server forgets a mark soon after it has saved it.
@@ -280,7 +316,7 @@ impl Database {
                 break;
             }
         }
-        Ok(durable(marks))
+        Ok(marks)
     }
 }
 

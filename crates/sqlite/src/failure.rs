@@ -1,6 +1,6 @@
 //! Why a call failed, sorted by what SQLite is told.
 
-use tidewell_types::{Error, Lsn};
+use tidewell_types::{Error, ErrorCode, Lsn};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
@@ -46,6 +46,11 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// Whether the horizon has passed the position that was read.
+    pub fn is_expiry(&self) -> bool {
+        matches!(self, Failure::Cluster(error) if error.code == ErrorCode::BelowHorizon)
+    }
+
     /// The same failure in a `COMMIT` that other databases may have carried out already. SQLite
     /// must then be told nothing that means "did not happen".
     pub fn after_others(self) -> Failure {

@@ -12,7 +12,7 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
 use tidewell_client::{Position, Tenant};
 use tidewell_types::{Error, Lsn, Page, PageNo};
 
-use crate::layout::{HEADER_PAGE, file_bytes, last_commit, last_page};
+use crate::layout::{HEADER_PAGE, file_bytes, last_page};
 use crate::read_ahead::ReadAhead;
 
 pub struct Snapshot {
@@ -57,17 +57,15 @@ impl Snapshot {
         self.unsaved.len()
     }
 
-    /// Moves to a durable position in a history that includes this connection's commits, and says
-    /// whether the database may differ there.
-    pub fn move_to(&mut self, durable: Position) -> bool {
-        let has_changed = last_commit(durable.lsn) != last_commit(self.lsn);
+    /// Moves to a durable position in a history that includes this connection's commits, and
+    /// drops the cache if the database `has_changed` there.
+    pub fn move_to(&mut self, durable: Position, has_changed: bool) {
         if has_changed {
             self.cache.clear();
             self.file_bytes = None;
         }
         self.unsaved.clear();
         (self.durable, self.lsn) = (durable, durable.lsn);
-        has_changed
     }
 
     /// Notes how far the log is saved, when nobody else has written since this snapshot.

@@ -74,6 +74,26 @@ unsafe fn with(
     shield(otherwise, || file.guarded.call(otherwise, call).unwrap_or_else(|code| code))
 }
 
+/// As [`with`], for a call that reads. After a failed read an exclusive connection keeps its lock and
+/// its cache. So one whose snapshot has expired must leave that mode, or it would never move on.
+unsafe fn reading(
+    file: *mut sqlite3_file,
+    otherwise: c_int,
+    call: impl FnOnce(&mut Connection) -> Result<c_int, Failure>,
+) -> c_int {
+    let mut has_expired = false;
+    // SAFETY: see the top. The pragma touches no database, and runs once the file is not borrowed.
+    unsafe {
+        let code = with(file, otherwise, |connection| {
+            call(connection).inspect_err(|failure| has_expired = failure.is_expiry())
+        });
+        if has_expired && let Some(schema) = schema(file) {
+            _ = schema.run_pragma("locking_mode=normal");
+        }
+        code
+    }
+}
+
 /// `None` until SQLite has told the file of its connection, which is before any statement.
 unsafe fn schema(file: *mut sqlite3_file) -> Option<Schema> {
     // SAFETY: see the top. The connection outlives its files.
@@ -147,7 +167,7 @@ unsafe extern "C" fn read(
     unsafe {
         buffer.cast::<u8>().write_bytes(0, length as usize);
         let buffer = slice::from_raw_parts_mut(buffer.cast(), length as usize);
-        with(file, SQLITE_IOERR_READ, |connection| {
+        reading(file, SQLITE_IOERR_READ, |connection| {
             let is_whole = connection.read(offset as u64, buffer)? == buffer.len();
             Ok(if is_whole { SQLITE_OK } else { SQLITE_IOERR_SHORT_READ })
         })
@@ -204,7 +224,7 @@ unsafe extern "C" fn file_size(file: *mut sqlite3_file, bytes: *mut sqlite3_int6
         } else {
             Connection::file_bytes
         };
-        with(file, SQLITE_IOERR_FSTAT, |connection| {
+        reading(file, SQLITE_IOERR_FSTAT, |connection| {
             *bytes = size(connection)? as sqlite3_int64;
             Ok(SQLITE_OK)
         })

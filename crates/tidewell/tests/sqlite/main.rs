@@ -4,6 +4,7 @@ mod attached;
 mod bank;
 mod databases;
 mod endings;
+mod expiry;
 mod past;
 mod pragmas;
 #[expect(dead_code, reason = "the tests of the promises use the rest")]

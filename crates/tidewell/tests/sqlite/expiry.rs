@@ -1,0 +1,126 @@
+//! Connections whose snapshot the horizon passes, or whose history is replaced.
+
+use rustix::process::Signal;
+use tidewell_local::Node;
+
+use crate::rig::Rig;
+use crate::shell::{BUSY, Shell, extension};
+
+/// Most of its pages are read only by [`SUM`].
+const STOCK: &str = "CREATE TABLE t AS SELECT 1 AS x; \
+    CREATE TABLE stock AS SELECT value, zeroblob(4000) FROM generate_series(1, 99);";
+const SUM: &str = "SELECT sum(value) FROM stock;";
+const ROWS: &str = "SELECT group_concat(x, ' ') FROM t;";
+
+/// A shell that has read nothing of the stock.
+async fn start() -> (Rig, Shell) {
+    let rig = Rig::for_sqlite(1).await;
+    rig.open("shop").await.ok(STOCK).await;
+    let shell = rig.open("shop").await;
+    (rig, shell)
+}
+
+async fn expire_all_but_the_present(rig: &Rig) {
+    let saved = rig.tenant("shop").flush().await.unwrap().durable_lsn;
+    rig.tenant("shop").raise_horizon(saved).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_exclusive_connection_reads_on_when_only_its_newest_commit_is_kept() {
+    for last in ["", "PRAGMA synchronous=FULL; UPDATE t SET x = x;"] {
+        let (rig, mut shell) = start().await;
+        shell.ok("PRAGMA locking_mode=EXCLUSIVE; PRAGMA synchronous=NORMAL;").await;
+        shell.ok(&format!("INSERT INTO t VALUES (2); {last}")).await;
+        expire_all_but_the_present(&rig).await;
+        assert_eq!(shell.ok(&format!("{SUM} {ROWS}")).await, "4950\n1 2");
+    }
+}
+
+#[tokio::test]
+async fn a_lock_does_not_expire_the_snapshot_of_its_holder_or_of_a_reader() {
+    let (rig, mut writer) = start().await;
+    let mut reader = rig.open("shop").await;
+    reader.ok(&format!("BEGIN; {ROWS}")).await;
+    writer.ok("BEGIN IMMEDIATE;").await;
+    expire_all_but_the_present(&rig).await;
+    assert_eq!(reader.ok(SUM).await, "4950");
+    assert_eq!(writer.ok(&format!("{SUM} INSERT INTO t VALUES (2); COMMIT;")).await, "4950");
+}
+
+#[tokio::test]
+async fn an_expired_snapshot_is_not_filled_from_the_commit_that_displaced_its_own() {
+    let (rig, mut first) = start().await;
+    first.ok(&format!("PRAGMA synchronous=NORMAL; INSERT INTO t VALUES (2); BEGIN; {ROWS}")).await;
+    first.process().pause();
+    rig.restart(Node::Server(0)).await;
+    rig.open("shop").await.ok("UPDATE stock SET value = value + 1;").await;
+    expire_all_but_the_present(&rig).await;
+    first.process().signal(Signal::CONT);
+    first.fails(SUM, "disk I/O error").await;
+}
+
+/// An exclusive connection that has read, and has then been overtaken by a commit and the horizon.
+async fn left_behind(first: &str) -> (Rig, Shell) {
+    let (rig, mut shell) = start().await;
+    shell.ok(&format!("PRAGMA locking_mode=EXCLUSIVE; {first}")).await;
+    rig.open("shop").await.ok("INSERT INTO t VALUES (2);").await;
+    expire_all_but_the_present(&rig).await;
+    (rig, shell)
+}
+
+#[tokio::test]
+async fn an_exclusive_connection_whose_snapshot_has_expired_goes_on_from_the_newest_commit() {
+    for first in [ROWS, "UPDATE t SET x = 0; UPDATE t SET x = 1;"] {
+        let (_rig, mut shell) = left_behind(first).await;
+        shell.fails(SUM, "disk I/O error").await;
+        assert_eq!(shell.ok(&format!("{SUM} {ROWS}")).await, "4950\n1 2");
+    }
+}
+
+/// Given up: while SQLite reads a schema, it runs no pragma that names a database.
+#[tokio::test]
+#[should_panic(expected = "is below the horizon")]
+async fn an_exclusive_connection_that_must_read_its_expired_schema_goes_on() {
+    let (rig, mut shell) = start().await;
+    let tables = String::from_iter((0..200).map(|n| format!("CREATE TABLE t{n}(x);")));
+    shell.ok(&format!("BEGIN; {tables} COMMIT;")).await;
+    let mut sleeper = Shell::start(&rig.cluster.url());
+    sleeper.ok(&format!(".load {}\n.open file:shop?vfs=tidewell", extension().display())).await;
+    // This takes the snapshot, and reads nothing but its header.
+    sleeper.ok("PRAGMA locking_mode=EXCLUSIVE; PRAGMA user_version;").await;
+    shell.ok("INSERT INTO t VALUES (2);").await;
+    expire_all_but_the_present(&rig).await;
+    _ = sleeper.run(ROWS).await;
+    sleeper.ok(ROWS).await;
+}
+
+#[tokio::test]
+async fn a_connection_that_outlives_an_accepted_rollback_builds_on_nothing_that_was_given_up() {
+    let (rig, mut survivor) = start().await;
+    let earlier = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    survivor.ok("INSERT INTO t VALUES ('given up');").await;
+    let (mut idle, mut amid) = (rig.open("shop").await, rig.open("shop").await);
+    idle.ok(ROWS).await;
+    amid.ok(&format!("BEGIN; {ROWS}")).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().put("indexes/shop", earlier).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    rig.client.accept_rollback(rig.tenant("shop").name()).await.unwrap();
+    // This gets the position of the commit that was given up.
+    rig.open("shop").await.ok("INSERT INTO t VALUES (2), (3), (4);").await;
+
+    amid.fails("INSERT INTO t VALUES (0);", BUSY).await;
+    assert_eq!(idle.ok(ROWS).await, "1 2 3 4");
+    survivor.ok("INSERT INTO t VALUES (5);").await;
+    let mut fresh = rig.open("shop").await;
+    fresh.checked_contents().await;
+    assert_eq!(fresh.ok(ROWS).await, "1 2 3 4 5");
+}
+
+#[tokio::test]
+async fn a_transaction_that_has_read_may_still_write_after_a_restart_of_the_server() {
+    let (rig, mut shell) = start().await;
+    shell.ok(&format!("BEGIN; {ROWS}")).await;
+    rig.restart(Node::Server(0)).await;
+    assert_eq!(shell.ok(&format!("INSERT INTO t VALUES (2); COMMIT; {ROWS}")).await, "1 2");
+}
