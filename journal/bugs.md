@@ -71,6 +71,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [One failed commit ended a connection in exclusive mode](bug-failed-commit-ended-an-exclusive-connection.md)
 - [A SQLite writer that slept past the horizon failed every read of the present](bug-sqlite-writer-stuck-below-the-horizon.md)
 - [`tidewell_lsn` just after BEGIN was not the position that the transaction read](bug-position-after-begin-was-not-the-one-read.md)
+- [A program that went on after a busy COMMIT corrupted another of its databases](bug-going-on-after-a-busy-commit-corrupted-another-database.md)
+- [A SQLite connection that was overtaken waited past its `busy_timeout`, or for ever](bug-busy-timeout-never-ended.md)
 - [A SQLite connection that outlived an accepted rollback corrupted the database](bug-sqlite-built-on-a-commit-that-was-given-up.md)
 - [An exclusive SQLite connection failed every read once the horizon had passed its snapshot](bug-sqlite-snapshot-expired-for-good.md) (partly given up)
 - [SQLite refuses two things in a tenant that it allows in a file](bug-sqlite-refuses-two-things-that-a-file-allows.md) (given up)

@@ -17,6 +17,9 @@ use crate::connection::{Connection, Lock, Turn};
 use crate::failure::Failure;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode};
 
+/// At a commit, SQLite calls no busy handler for this kind of "busy", and rolls everything back.
+const BUSY_FOR_GOOD: c_int = SQLITE_BUSY_SNAPSHOT;
+
 #[repr(C)]
 pub struct File {
     base: sqlite3_file,
@@ -25,6 +28,16 @@ pub struct File {
     handle: *const *mut sqlite3,
     /// The last sync failed with a code, such as "busy", after which SQLite still trusts its cache.
     is_failure_unheeded: bool,
+    last_try: Try,
+}
+
+/// What came of SQLite's last request for the write lock.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Try {
+    NotBusy,
+    Busy,
+    /// It has unlocked since, as it does before it calls a busy handler, and never in exclusive mode.
+    BusyAndUnlocked,
 }
 
 /// Version 1 has no shared memory, and so no write-ahead log.
@@ -56,8 +69,13 @@ impl File {
     /// `at` has room for a `File`, and SQLite will close it once.
     pub unsafe fn place(at: *mut sqlite3_file, guarded: Guarded<Connection>) {
         let base = sqlite3_file { pMethods: &METHODS };
-        let file =
-            File { base, guarded: guarded.into(), handle: null(), is_failure_unheeded: false };
+        let file = File {
+            base,
+            guarded: guarded.into(),
+            handle: null(),
+            is_failure_unheeded: false,
+            last_try: Try::NotBusy,
+        };
         // SAFETY: as above; SQLite aligns it to eight bytes.
         unsafe { at.cast::<File>().write(file) }
     }
@@ -246,20 +264,33 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
             is_overtaken = outcome == Err(Failure::Overtaken);
             outcome.map(ok)
         });
-        // Only a commit that fails makes an exclusive connection drop its cache and move on.
-        if is_overtaken && schema(file).is_some_and(|schema| schema.is_exclusive()) {
+        if lock_of(level) < Lock::Write {
+            return code;
+        }
+        let this_try = if code == SQLITE_BUSY { Try::Busy } else { Try::NotBusy };
+        let last_try = mem::replace(&mut (*file.cast::<File>()).last_try, this_try);
+        // Only a commit that fails makes an exclusive connection drop its cache and move on. Asking
+        // for the mode at each try would keep a busy handler from ever giving up.
+        if is_overtaken
+            && last_try != Try::BusyAndUnlocked
+            && schema(file).is_some_and(|schema| schema.is_exclusive())
+        {
             return with(file, SQLITE_IOERR_LOCK, |connection| {
                 connection.put_off_lock();
                 Ok(SQLITE_OK)
             });
         }
-        code
+        if is_overtaken && is_last_chance { BUSY_FOR_GOOD } else { code }
     }
 }
 
 unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the top.
     unsafe {
+        let last_try = &mut (*file.cast::<File>()).last_try;
+        if level == SQLITE_LOCK_NONE && *last_try == Try::Busy {
+            *last_try = Try::BusyAndUnlocked;
+        }
         with(file, SQLITE_IOERR_UNLOCK, |connection| {
             connection.unlock(lock_of(level));
             Ok(SQLITE_OK)
@@ -315,7 +346,9 @@ unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_in
         });
         (*file.cast::<File>()).is_failure_unheeded =
             !matches!(code, SQLITE_OK | SQLITE_IOERR_FSYNC | SQLITE_FULL);
-        code
+        // After plain "busy" SQLite leaves the transaction open, although a database that it has
+        // synced can no longer undo a further change.
+        if code == SQLITE_BUSY && schema.follows_another() { BUSY_FOR_GOOD } else { code }
     }
 }
 

@@ -89,6 +89,15 @@ impl Schema {
         }
     }
 
+    /// Whether the transaction has written a database that SQLite syncs before this one. Without a
+    /// name, that is assumed unless this is the main database.
+    pub fn follows_another(&self) -> bool {
+        let Some(own) = self.name() else {
+            return self.file_of(c"main".as_ptr(), SQLITE_FCNTL_FILE_POINTER) != self.file;
+        };
+        self.names().take_while(|&name| name != own).any(|name| self.is_written(name))
+    }
+
     /// Whether a commit is under way that has written a file in WAL mode before this database. Such
     /// a file commits at its sync, for good. Without a name, none is assumed.
     pub fn is_committing_after_wal(&self) -> bool {
@@ -135,6 +144,7 @@ impl Schema {
 
     /// Whether the locking mode is `EXCLUSIVE`, which is not assumed without a name. This pragma
     /// touches no database. As for [`Schema::run_pragma`], nothing of the file may be borrowed.
+    /// Like any statement, it restarts the connection's `busy_timeout`.
     pub fn is_exclusive(&self) -> bool {
         self.run_pragma("locking_mode").is_ok_and(|mode| mode.as_deref() == Some("exclusive"))
     }

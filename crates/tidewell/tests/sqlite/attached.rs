@@ -67,10 +67,50 @@ async fn a_busy_commit_has_happened_in_no_tenant_whichever_lost_its_lock() {
         let counts =
             async || (sound_orders(&rig, "shop").await, sound_orders(&rig, "archive").await);
         assert_eq!(counts().await, (2000, 0), "{overtaken}");
-        mover.ok("ROLLBACK;").await;
+        // SQLite itself rolls back a transaction of which it has synced a part.
+        match overtaken {
+            "archive" => mover.fails("ROLLBACK;", "no transaction is active").await,
+            _ => _ = mover.ok("ROLLBACK;").await,
+        }
         assert_eq!(counts().await, (2000, 0), "{overtaken}");
         mover.ok(&format!("BEGIN IMMEDIATE; {MOVE} COMMIT;")).await;
         assert_eq!(counts().await, (1000, 1000), "{overtaken}");
+    }
+}
+
+#[tokio::test]
+async fn a_program_that_goes_on_after_a_busy_commit_corrupts_no_earlier_database() {
+    let rig = Rig::for_sqlite(1).await;
+    for kind in ["file", "tenant"] {
+        let (name, archive) = (kind.to_owned(), format!("archive_of_{kind}"));
+        let path = rig.dir.path().join(&name);
+        let open = async || match kind {
+            "file" => Shell::local_with_extension(&rig.cluster.url(), &path).await,
+            _ => rig.open(&name).await,
+        };
+        rig.open(&archive).await.ok(ORDERS).await;
+        let mut mover = open().await;
+        let rows = "SELECT value, printf('%0200d', value) FROM generate_series(1, 2000)";
+        mover.ok(&format!("PRAGMA auto_vacuum=FULL; {ORDERS} INSERT INTO orders {rows};")).await;
+        mover.ok("CREATE TABLE notes AS SELECT item FROM orders;").await;
+        mover.ok(&format!("ATTACH 'file:{archive}?vfs=tidewell' AS archive;")).await;
+        mover.ok(&format!("PRAGMA main.locking_mode=EXCLUSIVE; BEGIN; {MOVE}")).await;
+        overtake(&rig, &mover, &archive).await;
+        mover.fails("COMMIT;", BUSY).await;
+
+        // This begins a transaction unless SQLite has left the first one open.
+        let is_open = mover.run("BEGIN;").await.is_err();
+        mover.ok("INSERT INTO notes SELECT upper(hex(item)) FROM notes;").await;
+        assert_eq!(mover.run("COMMIT;").await.is_err(), is_open);
+        _ = mover.run("ROLLBACK;").await;
+        mover.ok("DELETE FROM orders WHERE id = 1;").await;
+        mover.quit().await;
+        let mut fresh = open().await;
+        fresh.checked_contents().await;
+        assert_eq!(fresh.number(COUNT).await, 1999);
+        let notes = fresh.number("SELECT count(*) FROM notes;").await;
+        assert_eq!(notes, if is_open { 2000 } else { 4000 });
+        assert_eq!(sound_orders(&rig, &archive).await, 0);
     }
 }
 
@@ -299,6 +339,19 @@ async fn a_commit_that_has_happened_in_a_file_in_wal_mode_is_called_neither_busy
         assert_eq!(file.number("SELECT count(*) FROM paid;").await, payments);
         assert_eq!(payer.number("DROP TABLE IF EXISTS rival; SELECT count(*) FROM t;").await, 0);
     }
+}
+
+#[tokio::test]
+async fn a_commit_beside_a_file_in_wal_mode_does_not_wait_for_a_tenant_that_was_overtaken() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut payer = rig.attach_to_file("shop").await;
+    payer.ok("PRAGMA main.journal_mode=WAL; CREATE TABLE paid(x); CREATE TABLE shop.t(x);").await;
+    let pay = "BEGIN; INSERT INTO paid VALUES (1); INSERT INTO t VALUES (1);";
+    payer.ok(&format!(".timeout 1000\n{pay}")).await;
+    overtake(&rig, &payer, "shop").await;
+    payer.fails("COMMIT;", BUSY).await;
+    _ = payer.run("ROLLBACK;").await;
+    assert_eq!(payer.number(&format!("{pay} COMMIT; SELECT count(*) FROM paid, t;")).await, 1);
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use crate::rig::{Rig, eventually};
-use crate::shell::{Shell, extension};
+use crate::shell::{BUSY, Shell, extension};
 
 const AN_HOUR: Duration = Duration::from_secs(3600);
 const REFUSED: &str = "authorization denied";
@@ -45,6 +45,18 @@ async fn a_read_token_sees_what_is_saved_and_neither_writes_nor_locks() {
     assert_eq!(reader.ok("SELECT n FROM t;").await, "1");
     writer.quit().await;
     assert_eq!(reader.ok("SELECT n FROM t;").await, "2");
+}
+
+#[tokio::test]
+async fn a_writer_that_is_overtaken_at_every_try_gives_up_after_its_busy_timeout() {
+    let (rig, shop) = start().await;
+    let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
+    writer
+        .ok("CREATE TABLE t AS SELECT 1 AS n; PRAGMA synchronous=NORMAL; UPDATE t SET n = 2;")
+        .await;
+    // It may not have that commit saved, so each of its snapshots is behind.
+    let mut behind = rig.open(&issue(&rig, "read", Scope::Read(shop), AN_HOUR)).await;
+    behind.fails(".timeout 1000\nUPDATE t SET n = 0;", BUSY).await;
 }
 
 #[tokio::test]
