@@ -28,6 +28,6 @@ A chain whose cut falls into a burst stays long until a later cut or a merge. Re
 
 ## Attempts to break it
 
-An independent review wrote 1,000 records to an evicted page during a burst. Before this fix the chain was cut, and now it stays whole after the burst, since a cut that is skipped is forgotten.
-Only further records or a merge cut it. `a_chain_that_grew_long_in_a_burst_of_reads_is_cut_afterwards` is expected to fail. The fix stays, since the relapse slowed every tenant's reads.
+An independent review wrote 1,000 records to an evicted page during a burst. Before this fix the chain was cut, and with it the chain stayed whole after the burst, since a cut that was skipped was forgotten.
+[Such cuts are now made later](bug-a-burst-left-chains-uncut.md).
 The test that a flush does not wait for cuts on a busy disk still fails if the flush is made to wait.

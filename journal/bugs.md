@@ -181,6 +181,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A deleted tenant's files stayed on the disk](bug-deleted-tenants-files-stayed.md)
 - [A log that hung stopped a server's heartbeats](bug-a-hung-log-stopped-heartbeats.md)
 - [Cuts that were begun again and again kept a disk busy](bug-repeated-cuts-kept-the-disk-busy.md)
+- [A chain that grew long during a burst of reads was never cut](bug-a-burst-left-chains-uncut.md)
 - A drain took 31 s while a detach waited for a hung disk's unlinks. The server already answers before them, and now no eviction waits for a disk that has stalled
   (`an_eviction_does_not_wait_for_a_disk_that_hangs_and_is_carried_out_later`).
 - After `SIGTERM`, a server with a thread inside a call to a hung disk does not exit until the disk answers. No fix is possible in the process, since the kernel does not end such a thread.

@@ -18,6 +18,7 @@ pub mod policy;
 mod scan;
 pub mod scheduler;
 mod turn;
+pub mod uncut;
 
 use std::sync::Arc;
 use std::time::Duration;

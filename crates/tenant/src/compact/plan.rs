@@ -67,7 +67,7 @@ impl Plan {
 
     /// `None` if one page might have too much history for a layer. In each stratum that history lies
     /// in one layer, whose mask has the page's bit.
-    fn merge(strata: &[&Stratum]) -> Option<Plan> {
+    pub fn merge(strata: &[&Stratum]) -> Option<Plan> {
         let plan = Plan::Merge(owned(strata));
         let fits = |bit: u32| {
             let largest = |stratum: &Stratum| {

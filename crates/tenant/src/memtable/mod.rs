@@ -16,7 +16,7 @@ mod sorted_pages;
 mod tests;
 mod versions;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 
@@ -94,6 +94,10 @@ struct Writer {
     inherited: HashMap<PageNo, u8>,
     /// The versions at which long chains have yet to be cut, oldest first.
     cuts: VecDeque<(PageNo, Lsn)>,
+    /// Those that wait for the end of a burst of reads.
+    postponed: Vec<(PageNo, Lsn)>,
+    /// Those that have ever waited for that, and have not been made.
+    owed: BTreeSet<(PageNo, Lsn)>,
     /// The part of `memory` that the bases of cuts take.
     cut_bytes: u64,
     memory: Charge,
@@ -149,6 +153,8 @@ impl Memtable {
                 pages: 0,
                 inherited,
                 cuts,
+                postponed: Vec::new(),
+                owed: BTreeSet::new(),
                 cut_bytes: 0,
                 memory,
             })),
@@ -375,6 +381,27 @@ impl Memtable {
         self.writer.lock().cuts.push_back((page, lsn));
     }
 
+    /// As [`Memtable::defer_cut`], but not before [`Memtable::resume_cuts`].
+    pub fn postpone_cut(&self, page: PageNo, lsn: Lsn) {
+        let Writer { postponed, owed, .. } = &mut *self.writer.lock();
+        postponed.push((page, lsn));
+        owed.insert((page, lsn));
+    }
+
+    pub fn has_postponed_cuts(&self) -> bool {
+        !self.writer.lock().postponed.is_empty()
+    }
+
+    pub fn resume_cuts(&self) {
+        let Writer { cuts, postponed, .. } = &mut *self.writer.lock();
+        cuts.extend(std::mem::take(postponed));
+    }
+
+    /// Whether a cut that was postponed has not been made since.
+    pub fn owes_cuts(&self) -> bool {
+        !self.writer.lock().owed.is_empty()
+    }
+
     /// The oldest version that is waiting to be replaced by a base.
     pub fn next_cut(&self) -> Option<(PageNo, Lsn)> {
         self.writer.lock().cuts.pop_front()
@@ -384,7 +411,8 @@ impl Memtable {
     pub fn cut(&self, page: PageNo, lsn: Lsn, base: &[u8]) {
         let mut batch = ParsedBatch::default();
         batch.push(page, lsn, base, true);
-        let Writer { fill, cut_bytes, memory, .. } = &mut *self.writer.lock();
+        let Writer { fill, owed, cut_bytes, memory, .. } = &mut *self.writer.lock();
+        owed.remove(&(page, lsn));
         let filled_bytes = fill.memory_bytes;
         let place = Place::store(&self.arena, fill, batch.iter().next().expect("one was pushed"));
         let added_bytes = (fill.memory_bytes - filled_bytes) as u64;

@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::compact;
+use crate::compact::uncut::Uncut;
 use crate::heat::Heat;
 use crate::shared::context::Context;
 use crate::state::cancel_flag::CancelFlag;
@@ -71,6 +72,7 @@ pub struct Attachment {
     /// Held by the one compaction that may touch the bottom of the history.
     pub compacting: tokio::sync::Mutex<()>,
     pub damage: Damage,
+    pub uncut: Uncut,
     /// The end of the deltas that compaction had no chance to merge as they came.
     pub backlog_end: Mutex<Lsn>,
     /// Held while chains are being cut.
@@ -131,6 +133,7 @@ impl Attachment {
             committer: tokio::sync::Mutex::new(committer),
             compacting: tokio::sync::Mutex::default(),
             damage: Damage::default(),
+            uncut: Uncut::default(),
             backlog_end: Mutex::new(durable.lsn),
             imaging: tokio::sync::Mutex::default(),
             storage_reads: TaskTracker::new(),

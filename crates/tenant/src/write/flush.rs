@@ -17,6 +17,7 @@ use tidewell_remote::{Edit, Upload, UploadError, Uploaded};
 use tidewell_types::{Error, Lsn, PageNo};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::compact::uncut;
 use crate::memtable::Memtable;
 use crate::state::attachment::Attachment;
 use crate::state::log::{ActiveMemtable, FLUSH_BYTES, LAYER_BYTES, Log, Ready};
@@ -159,6 +160,8 @@ async fn flush(
             Box::pin(timeout(DEFERRED_IMAGES_LIMIT, write_deferred_images(&attachment, &layer)))
                 .await;
     }
+    // A cut that is made from here on may come too late for the stratum.
+    let is_uncut = layer.owes_cuts();
     let is_huge = layer.is_lent && layer.memory_bytes() > context.config.log_memory_bytes;
     let Written { stratum, uploaded: streamed, waiting, copies } = if is_huge {
         Box::pin(write_to_store(&attachment, &layer, end)).await?
@@ -169,6 +172,9 @@ async fn flush(
     let further_layers = (streamed.len() + waiting.len()).saturating_sub(1) as u64;
     bookkeeping.iter_mut().for_each(|charge| charge.add(further_layers * LAYER_BYTES));
     attachment.view.rcu(|view| view.with_flushed(&stratum));
+    if is_uncut {
+        uncut::cut_later(&attachment, &stratum);
+    }
     layer.charge_to(&context.retained_memory);
     drop(layer);
     context.metrics.flushes.inc();

@@ -10,6 +10,10 @@
 //! The append itself makes every cut that needs only memory. A job that fell behind would make
 //! reads dearer, and they would leave it still less time. Only an append that must not yield leaves
 //! such cuts to the job, when it has more of them than fit one time slice.
+//!
+//! A cut that needs files is postponed during a burst of reads. On a busy disk its flush would come
+//! first, and the next memtable would begin the same cut again. Those wasted reads can keep the disk
+//! busy by themselves. If the flush comes before the burst ends, [a merge](crate::compact::uncut) makes the cut.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +21,7 @@ use std::time::Duration;
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::memtable::{LONG_CHAIN, Memtable};
 use crate::read::read_from_layers;
@@ -30,7 +34,8 @@ use crate::write::verify::check_cached_page;
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
-/// How often cuts that are waiting look whether their memtable has been flushed without them.
+/// How often cuts that are waiting look whether their memtable has been flushed without them, and
+/// those that are postponed whether the burst is over.
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Makes those of `cuts` that need no waiting, until one time slice is spent, and leaves the others
@@ -64,7 +69,11 @@ fn cut_or_defer(
         && cut(attachment, layer, page, lsn, &own_slice).now_or_never().is_some();
     slice.charge(own_slice.records().max(LONG_CHAIN.into()));
     if !is_made {
-        layer.defer_cut(page, lsn);
+        // The flush may come before the job has looked at it.
+        match attachment.context.disk_pressure.is_burst() && !is_in_memory(attachment, page, lsn) {
+            true => layer.postpone_cut(page, lsn),
+            false => layer.defer_cut(page, lsn),
+        }
         attachment.wake.inline_images.notify_one();
     }
 }
@@ -78,7 +87,12 @@ fn is_in_memory(attachment: &Attachment, page: PageNo, lsn: Lsn) -> bool {
 /// A standing job.
 pub async fn write_images_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
     loop {
-        attachment.wake.inline_images.notified().await;
+        let woken = attachment.wake.inline_images.notified();
+        if attachment.view.load().open_layers().any(|layer| layer.has_postponed_cuts()) {
+            drop(Box::pin(timeout(FLUSH_CHECK_INTERVAL, woken)).await);
+        } else {
+            woken.await;
+        }
         Box::pin(condense(&attachment)).await;
     }
 }
@@ -105,8 +119,11 @@ fn is_open(view: &View, layer: &Memtable) -> bool {
     view.open_layers().any(|open| std::ptr::eq(&**open, layer))
 }
 
-/// Returns when every cut that was waiting in `layer` has been made.
+/// Returns when every cut that was waiting in `layer` has been made or postponed.
 pub async fn write_deferred_images(attachment: &Attachment, layer: &Memtable) {
+    if !attachment.context.disk_pressure.is_burst() {
+        layer.resume_cuts();
+    }
     // Taking turns by the batch lets a flush in, however fast new cuts arrive.
     loop {
         let _turn = attachment.imaging.lock().await;
@@ -128,10 +145,8 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
         return;
     }
     let is_cold = !is_in_memory(attachment, page, lsn);
-    // On a busy disk its flush would come first, and the next memtable would begin the same cut again.
-    // Those wasted reads can keep the disk busy by themselves.
     if is_cold && context.disk_pressure.is_burst() {
-        return;
+        return layer.postpone_cut(page, lsn);
     }
     let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };
     let view = attachment.view.load_full();

@@ -156,9 +156,7 @@ fn a_cut_that_needs_files_leaves_the_disk_to_a_burst_of_reads_but_not_for_ever()
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the chain is still uncut")]
 fn a_chain_that_grew_long_in_a_burst_of_reads_is_cut_afterwards() {
     simulate(async {
         let server = Server::new(busy());
@@ -167,10 +165,84 @@ fn a_chain_that_grew_long_in_a_burst_of_reads_is_cut_afterwards() {
         checked.flush().await;
         checked.tenant.evict().await;
         sleep(SECOND).await;
+        server.host.pause_compaction(false);
         checked.touch([7; 1000]).await;
         sleep(2 * MINUTE).await;
+        let calls = server.redo.calls();
         checked.check_at(checked.tip()).await;
-        assert!(server.metric("inline_images_total") > 0, "the chain is still uncut");
+        assert!(server.redo.calls() - calls < 300, "the chain is still uncut");
+    });
+}
+
+#[test]
+fn a_chain_that_was_flushed_uncut_in_a_burst_of_reads_is_cut_once_the_burst_is_over() {
+    for is_covered in [false, true] {
+        simulate(async {
+            let server = Server::new(busy().without_cache());
+            let mut checked = Checked::create(&server, "a").await;
+            checked.fill([7]).await;
+            checked.flush().await;
+            sleep(SECOND).await;
+            checked.touch([7; 1000]).await;
+            let end_of_chain = checked.tip();
+            checked.flush().await;
+            if is_covered {
+                checked.fill([7]).await;
+                checked.compact().await;
+            }
+            server.host.pause_compaction(false);
+            let compactions = server.metric("compactions_total");
+            sleep(30 * SECOND).await;
+            assert_eq!(server.metric("compactions_total"), compactions, "the burst is not over");
+
+            sleep(10 * MINUTE).await;
+            assert!(server.metric("compactions_total") <= compactions + 1);
+            let calls = server.redo.calls();
+            checked.try_check(PageNo(7), end_of_chain).await.unwrap();
+            assert!(server.redo.calls() - calls < 300, "the chain is still uncut");
+            checked.check_history().await;
+            server.assert_bucket_is_tidy().await;
+        });
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the chain is still uncut")]
+fn a_chain_that_was_flushed_uncut_is_cut_although_its_owner_ends_first() {
+    simulate(async {
+        let server = Server::new(busy().without_cache());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill([7]).await;
+        checked.flush().await;
+        server.host.pause_compaction(false);
+        sleep(SECOND).await;
+        checked.touch([7; 1000]).await;
+        checked.flush().await;
+        checked.reattach(&server).await;
+        sleep(10 * MINUTE).await;
+        let calls = server.redo.calls();
+        checked.try_check(PageNo(7), checked.tip()).await.unwrap();
+        assert!(server.redo.calls() - calls < 300, "the chain is still uncut");
+    });
+}
+
+#[test]
+fn a_flush_whose_postponed_cuts_were_all_made_is_not_written_again() {
+    simulate(async {
+        let server = Server::new(busy().with(|config| config.max_undurable_age = 1000 * MINUTE));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill([7]).await;
+        checked.flush().await;
+        server.host.pause_compaction(false);
+        sleep(SECOND).await;
+        checked.touch([7; 1000]).await;
+        sleep(2 * MINUTE).await;
+        checked.flush().await;
+        sleep(10 * MINUTE).await;
+        let counts = ["inline_images_total", "compactions_total"].map(|it| server.metric(it));
+        assert_eq!(counts, [8, 0]);
+        checked.check_history().await;
     });
 }
 

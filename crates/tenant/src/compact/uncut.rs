@@ -1,0 +1,85 @@
+//! Cuts the chains of flushes that a burst of reads made leave their memtables uncut.
+//!
+//! A merge cuts the long chains of its inputs, so each such stratum is merged with nothing else. This
+//! is the least urgent work there is: it waits until the burst is over and no other job waits, and is
+//! not done if another merge has taken the stratum by then.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tidewell_layer::{LayerId, Stratum};
+use tidewell_types::{Error, Lsn};
+use tokio::time::sleep;
+
+use super::plan::Plan;
+use super::{next_plan, pause_after, run_with_merges};
+use crate::state::attachment::Attachment;
+
+/// Beyond this many strata, the oldest are left as they are.
+const MOST_STRATA: usize = 1024;
+const POLL_PERIOD: Duration = Duration::from_secs(5);
+
+/// The end and the first layer of each such stratum. A task works through them while there are any.
+#[derive(Default)]
+pub struct Uncut(Mutex<VecDeque<(Lsn, LayerId)>>);
+
+/// `stratum` has been flushed, and need not be committed yet.
+pub fn cut_later(attachment: &Arc<Attachment>, stratum: &Stratum) {
+    let mut strata = attachment.uncut.0.lock();
+    if strata.is_empty() {
+        drop(attachment.spawn(cut_all));
+    } else if strata.len() == MOST_STRATA {
+        strata.pop_front();
+    }
+    strata.push_back(identity(stratum));
+}
+
+fn identity(stratum: &Stratum) -> (Lsn, LayerId) {
+    (stratum.end(), stratum.tiles()[0].layer.id)
+}
+
+async fn cut_all(attachment: Arc<Attachment>) -> Result<(), Error> {
+    loop {
+        sleep(POLL_PERIOD.mul_f64(1.0 + attachment.context.jitter())).await;
+        while let Some(done) = Box::pin(cut_oldest(&attachment)).await {
+            let mut strata = attachment.uncut.0.lock();
+            strata.retain(|&stratum| stratum != done);
+            if strata.is_empty() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Gives the stratum that needs no more work, unless this is not the time.
+async fn cut_oldest(attachment: &Attachment) -> Option<(Lsn, LayerId)> {
+    let oldest @ (end, _) = *attachment.uncut.0.lock().front()?;
+    let alone = attachment.compacting.try_lock().ok()?;
+    if attachment.progress().durable.lsn < end || !is_calm(attachment) {
+        return None;
+    }
+    let plan = {
+        let index = &attachment.view.load().index;
+        // Images at its end come before it.
+        let stratum = index.map().downward_from(end).take(2).find(|it| identity(it) == oldest);
+        let is_wanted = |it: &&Stratum| end > index.horizon() && attachment.damage.is_below(it);
+        stratum.filter(is_wanted).and_then(|stratum| Plan::merge(&[stratum]))
+    };
+    let Some(plan) = plan else { return Some(oldest) };
+    let Err(error) = run_with_merges(attachment, plan, u64::MAX).await else { return Some(oldest) };
+    drop(alone);
+    sleep(pause_after(attachment, &error)).await;
+    None
+}
+
+fn is_calm(attachment: &Attachment) -> bool {
+    let (context, damaged) = (&attachment.context, attachment.damage.to_avoid());
+    !context.disk_pressure.is_burst()
+        && !context.flushes_are_behind()
+        && !*context.compaction_paused.borrow()
+        && context.started.elapsed() >= context.config.compaction_delay
+        && context.compactions.waiting_jobs() == 0
+        && next_plan(attachment, damaged.map(|(place, _)| place)).is_none()
+}
