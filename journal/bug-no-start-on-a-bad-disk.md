@@ -11,8 +11,8 @@ Every error in making, locking or listing the directories was fatal, although th
 ## The fix
 
 A directory that cannot be made is empty, and a later write tries again. On a read-only disk the lock is taken through a descriptor for reading, so the files still serve.
-If the directory cannot be locked or listed, or either takes over 60 s, the server warns and runs with no files at all (`server/cache_directory.rs`). It does not go back to the disk later, since it neither holds the lock
-nor knows what room is taken. A directory that is in use, is forbidden or is no directory is a mistake in the settings, and is still refused.
+If the directory cannot be locked or listed, or either takes over 60 s, the server warns and runs with no files at all (`server/cache_directory.rs`).
+A directory that is in use, is forbidden or is no directory is a mistake in the settings, and is still refused.
 
 ## The test
 
@@ -21,9 +21,8 @@ file system. Real full, read-only and hung disks need root, and were tried by ha
 
 ## What the fix cost
 
-A disk that is too slow to be listed in 60 s is not used.
+A disk that is too slow to be listed in 60 s loses its cached files.
 
 ## Attempts to break it
 
-An independent review repeated the start on a full disk, which served. One gap is open: a server that has started without its disk does not go back to it, and its heartbeats do not say that it has none.
-To go back it would have to take the lock, list the files and reconcile them with tenants that are already attached. `a_server_that_started_without_its_disk_uses_it_once_it_is_mended` shows it.
+An independent review repeated the start on a full disk, which served. It found one gap, which is closed: [a server that had started without its disk did not go back to it](bug-a-mended-disk-stayed-unused.md).

@@ -1,4 +1,4 @@
-//! Takes the server's directory and opens the cache in it, or does without.
+//! Takes the server's directory and opens the cache in it, or does without until it is mended.
 //!
 //! The disk is only a cache, so one that is full, read-only, failing or hung does not keep a server
 //! from starting. A directory that the operator has got wrong does.
@@ -11,11 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use tidewell_cache::{FileSystem, LayerCache, LocalFiles, NoFiles};
+use tidewell_cache::{FileSystem, LateFiles, LayerCache, LocalFiles};
 use tidewell_net::acquire_when_released;
 use tidewell_remote::Store;
 use tokio::runtime::Handle;
+use tokio::sync::SetOnce;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::config::Config;
 use crate::run::StartError;
@@ -23,12 +25,15 @@ use crate::run::StartError;
 /// For each of the two steps. Listing a large cache on a slow disk can take tens of seconds.
 const START_LIMIT: Duration = Duration::from_secs(60);
 
-/// Locks the directory, and returns the lock and the file system to use. Without the lock another
-/// process may come to use the directory, so this one leaves it alone until it is started again.
+/// The lock on the directory, once this process has it. Until then the directory may be another's.
+pub type Lock = Arc<SetOnce<File>>;
+
+/// Locks the directory, now or when it has been mended, and returns the file system to use.
 pub async fn take(
     config: &Config,
+    held: &Lock,
     pool: &Handle,
-) -> Result<(Option<File>, Arc<dyn FileSystem>), StartError> {
+) -> Result<Arc<dyn FileSystem>, StartError> {
     let attempt = || {
         let (directory, layers, own) =
             (config.dir.clone(), config.layers_directory(), pool.clone());
@@ -37,7 +42,10 @@ pub async fn take(
     };
     let is_in_use = |why: &io::Error| why.kind() == io::ErrorKind::WouldBlock;
     match acquire_when_released(attempt, is_in_use).await {
-        Ok((lock, files)) => Ok((Some(lock), files)),
+        Ok((lock, files)) => {
+            let _ = held.set(lock);
+            Ok(files)
+        }
         Err(why) if is_in_use(&why) => Err(StartError::DirectoryInUse(config.dir.clone())),
         Err(why)
             if matches!(
@@ -47,11 +55,25 @@ pub async fn take(
         {
             Err(StartError::Directory(config.dir.clone(), why))
         }
-        Err(why) => Ok((None, do_without(&config.dir, &why))),
+        Err(why) => {
+            warn_of(&config.dir, &why);
+            Ok(take_later(config, held.clone(), pool.clone()))
+        }
     }
 }
 
-/// Opens the cache with what is on the disk, or else with no disk.
+fn take_later(config: &Config, held: Lock, pool: Handle) -> Arc<LateFiles> {
+    let (directory, layers, own) = (config.dir.clone(), config.layers_directory(), pool.clone());
+    let open = move || {
+        if !held.initialized() {
+            let _ = held.set(lock(&directory)?);
+        }
+        Ok(LocalFiles::with_pool(&layers, Some(own.clone())) as _)
+    };
+    LateFiles::new(config.layers_directory(), move |work| drop(pool.spawn_blocking(work)), open)
+}
+
+/// Opens the cache with what is on the disk, or else with no disk for now.
 pub async fn open_cache(
     config: tidewell_cache::Config,
     store: &Store,
@@ -61,16 +83,27 @@ pub async fn open_cache(
         let (store, background) = (store.clone(), background.clone());
         move || LayerCache::open(&config, store, background)
     };
-    let opened = in_time(|work| config.files.run(background, work), open(config.clone())).await;
+    let (first, has_ended) = (open(config.clone()), CancellationToken::new());
+    let running = has_ended.clone().drop_guard();
+    let first = move || (first(), running).0;
+    let opened = in_time(|work| config.files.run(background, work), first).await;
     opened.unwrap_or_else(|why| {
-        let files = do_without(&config.directory, &why);
+        warn_of(&config.directory, &why);
+        let (files, runner, runtime) =
+            (config.files.clone(), config.files.clone(), background.clone());
+        // An opening that was given up goes on, and removes files that it does not expect.
+        let reopen = move || match has_ended.is_cancelled() {
+            true => Ok(files.clone()),
+            false => Err(io::Error::other("the directory is still being listed")),
+        };
+        let run = move |work| runner.run(&runtime, work);
+        let files = LateFiles::new(config.directory.clone(), run, reopen);
         open(tidewell_cache::Config { files, ..config })().expect("there is nothing to list")
     })
 }
 
-fn do_without(directory: &Path, error: &io::Error) -> Arc<dyn FileSystem> {
-    tracing::warn!(?directory, %error, "cannot use the disk; serving without it until a restart");
-    Arc::new(NoFiles)
+fn warn_of(directory: &Path, error: &io::Error) {
+    tracing::warn!(?directory, %error, "cannot use the disk; serving without it until it is mended");
 }
 
 /// Has `run` do `work`, which blocks, and gives up on it after [`START_LIMIT`].

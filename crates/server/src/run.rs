@@ -25,7 +25,7 @@ use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
 use crate::admission::caller::Admission;
-use crate::cache_directory;
+use crate::cache_directory::{self, Lock};
 use crate::cluster::health_report::Visits;
 use crate::cluster::membership::{Membership, WrongBucket};
 use crate::config::Config;
@@ -89,8 +89,8 @@ pub struct Environment {
     pub keys: ServerKeys,
     /// What its directory is on.
     pub files: Arc<dyn FileSystem>,
-    /// Where it leaves a note for its next run, if anywhere. That file is not among `files`.
-    pub note_path: Option<PathBuf>,
+    /// Where it leaves a note for its next run, if anywhere, once it has that lock. That file is not among `files`.
+    pub note_path: Option<(PathBuf, Lock)>,
     /// The bucket, and with it the wall clock.
     pub store: Store,
     /// The limits for its tenants, which depend on the threads.
@@ -121,13 +121,10 @@ pub fn run(
     make_room_for_descriptors(open_files);
     let (threads, running) =
         Threads::start(open_files, config.shared_cores).map_err(StartError::Threads)?;
-    let mut lock = None;
+    let lock = Lock::default();
     let served = own.block_on(async {
-        let files;
-        (lock, files) = cache_directory::take(&config, &threads.disk).await?;
-        let mut environment = this_machine(&config, threads, files, open_files, trim_heap)?;
-        // Without the lock, the directory may be another process's.
-        environment.note_path.take_if(|_| lock.is_none());
+        let files = cache_directory::take(&config, &lock, &threads.disk).await?;
+        let environment = this_machine(&config, threads, files, &lock, open_files, trim_heap)?;
         serve(config, environment, on_ready, shutdown).await
     });
     own.shutdown_background();
@@ -140,6 +137,7 @@ fn this_machine(
     config: &Config,
     threads: Threads,
     files: Arc<dyn FileSystem>,
+    lock: &Lock,
     open_files: u64,
     trim_heap: fn(),
 ) -> Result<Environment, StartError> {
@@ -171,7 +169,7 @@ fn this_machine(
         network,
         keys,
         files,
-        note_path: Some(config.dir.join("note")),
+        note_path: Some((config.dir.join("note"), lock.clone())),
         store: Store::open(&config.store, options)?,
         tenants,
         waiting_bytes: config.waiting_bytes(),

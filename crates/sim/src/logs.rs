@@ -27,6 +27,7 @@ const BRANCHES: &[(&str, &str)] = &[
     ("the disk has stalled", "reached: a server went round a disk that had stalled"),
     ("diskless=[ServerId", "reached: a server was failed over for its disk"),
     ("cannot use the disk", "reached: a server started without its disk"),
+    ("the disk has been taken up", "reached: a server took up its disk after its start"),
     ("could not remove a local copy", "reached: a local copy could not be removed"),
     ("the store seems to be down", "reached: a server took the store for down"),
     ("a compaction failed", "reached: a compaction failed"),

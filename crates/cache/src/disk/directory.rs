@@ -274,6 +274,17 @@ impl Opener for Disk {
     }
 }
 
+/// Removes every file under `root`.
+pub fn remove_all(files: &dyn FileSystem, root: &Path) -> io::Result<()> {
+    let directories: Vec<_> = (0..DIRECTORIES).map(|number| directory(root, number)).collect();
+    let is_no_file = |error: &io::Error| {
+        matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::IsADirectory)
+    };
+    let remove =
+        |path: &PathBuf| files.remove(path).or_else(|it| is_no_file(&it).then_some(()).ok_or(it));
+    files.list(&directories)?.iter().try_for_each(remove)
+}
+
 /// Whether an error is about this process, and says nothing against the file.
 pub fn is_transient(error: &io::Error) -> bool {
     matches!(

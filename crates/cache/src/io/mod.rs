@@ -3,6 +3,6 @@
 pub mod aligned;
 pub mod fair_queue;
 pub mod file_system;
-pub mod no_files;
+pub mod late_files;
 pub mod throttle;
 pub mod uring;

@@ -17,6 +17,7 @@ use tidewell_types::Generation;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::cache_directory::Lock;
 use crate::cluster::directory_note::DirectoryNote;
 use crate::config::Config;
 use crate::server::Server;
@@ -42,7 +43,9 @@ pub struct Membership {
     refusals: u32,
     signing: Option<AbortOnDropHandle<Label>>,
     is_signed: bool,
-    note_path: Option<PathBuf>,
+    note_path: Option<(PathBuf, Lock)>,
+    /// Whether the directory was not locked yet when its note would have been read.
+    is_note_unread: bool,
     /// What the run before left there, until this run is admitted.
     last_note: Option<DirectoryNote>,
     noting: Option<AbortOnDropHandle<()>>,
@@ -53,12 +56,13 @@ impl Membership {
     pub async fn new(
         server: Arc<Server>,
         network: Network,
-        note_path: Option<PathBuf>,
+        note_path: Option<(PathBuf, Lock)>,
     ) -> Membership {
         let url = normal_url(&server.config.store);
         let report = BucketReport { url, id: None, evidence: Evidence::Empty, former_url: None };
-        let last_note =
-            OptionFuture::from(note_path.clone().map(DirectoryNote::read)).await.flatten();
+        let locked = note_path.clone().filter(|(_, lock)| lock.initialized()).map(|it| it.0);
+        let is_note_unread = locked.is_none();
+        let last_note = OptionFuture::from(locked.map(DirectoryNote::read)).await.flatten();
         let (refusals, signing, is_signed, noting) = Default::default();
         let mut membership = Membership {
             server,
@@ -68,6 +72,7 @@ impl Membership {
             signing,
             is_signed,
             note_path,
+            is_note_unread,
             last_note,
             noting,
         };
@@ -99,12 +104,17 @@ impl Membership {
     /// Takes in the floors of the run before, if they are of this bucket, and notes this run's.
     fn keep_note(&mut self) {
         let (store, BucketReport { url, id, .. }) = (&self.server.store, &self.report);
-        let last = self.last_note.take().filter(|it| it.url == *url && Some(&it.id) == id.as_ref());
-        for (tenant, floor) in last.into_iter().flat_map(|note| note.floors) {
-            store.floors().expect(&tenant, Generation(0), Some(floor));
-        }
-        if let (None, Some(path), Some(id)) = (&self.noting, self.note_path.clone(), id.clone()) {
-            let noting = DirectoryNote::keep_writing(path, url.clone(), id, store.clone());
+        let (last, Some(id)) = (self.last_note.take(), id.clone()) else { return };
+        take_in_floors(last, url, &id, store);
+        if let (None, Some((path, lock))) = (&self.noting, self.note_path.clone()) {
+            let (url, store, is_unread) = (url.clone(), store.clone(), self.is_note_unread);
+            let noting = async move {
+                lock.wait().await;
+                if is_unread {
+                    take_in_floors(DirectoryNote::read(path.clone()).await, &url, &id, &store);
+                }
+                DirectoryNote::keep_writing(path, url, id, store).await;
+            };
             self.noting = Some(AbortOnDropHandle::new(tokio::spawn(noting)));
         }
     }
@@ -193,6 +203,13 @@ impl Membership {
         let connect = timeout(CONNECT_LIMIT, self.network.connect(authority.as_str()));
         (host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback()))
             && matches!(connect.await, Ok(Err(_)))
+    }
+}
+
+fn take_in_floors(note: Option<DirectoryNote>, url: &str, id: &str, store: &Store) {
+    let note = note.filter(|it| it.url == url && it.id == id);
+    for (tenant, floor) in note.into_iter().flat_map(|note| note.floors) {
+        store.floors().expect(&tenant, Generation(0), Some(floor));
     }
 }
 

@@ -2,9 +2,9 @@
 
 use std::fs;
 
-use rustix::fs::{CWD, Mode, mkfifoat};
+use rustix::fs::{CWD, Mode, RenameFlags, mkfifoat, renameat_with};
 use serde_json::json;
-use tidewell_client::WriterOptions;
+use tidewell_client::{Tenant, WriterOptions};
 use tidewell_protocol::wire::Response;
 use tidewell_types::{Change, Entry, Lsn, PageNo};
 
@@ -91,9 +91,7 @@ async fn a_server_starts_and_serves_although_its_directories_cannot_be_made_or_l
     eventually("a write failed", is_alarming).await;
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "the disk is still unused")]
 async fn a_server_that_started_without_its_disk_uses_it_once_it_is_mended() {
     let rig = Rig::launch().await;
     let (tenant, lock) = (rig.create("shop", None).await, rig.cluster.dir_of(SERVER).join("lock"));
@@ -106,6 +104,70 @@ async fn a_server_that_started_without_its_disk_uses_it_once_it_is_mended() {
         async || !rig.files().is_empty() || rig.metric("failed_disk_writes_total").await > 0;
     eventually("a write was tried", was_tried).await;
     assert!(!rig.files().is_empty(), "the disk is still unused");
+}
+
+#[tokio::test]
+async fn a_mended_directory_is_left_to_its_holder_and_then_locked_emptied_and_given_a_note() {
+    let rig = Rig::launch().await;
+    let (tenant, directory) = (rig.create("shop", None).await, rig.cluster.dir_of(SERVER));
+    let (lock, note) = (directory.join("lock"), directory.join("note"));
+    Pattern::DENSE.save(&tenant, 0..10).await;
+    eventually("the layer was written", async || !rig.files().is_empty()).await;
+    eventually("a note was left", async || note.exists()).await;
+    rig.finish_writes().await;
+    rig.cluster.kill(SERVER).await;
+    let (old_files, old_note) = (rig.files(), fs::read(&note).unwrap());
+    fs::remove_file(&lock).and(fs::create_dir(&lock)).unwrap();
+    rig.start().await;
+
+    let holder = fs::File::create(directory.join("held")).unwrap();
+    holder.lock().unwrap();
+    // The exchange leaves no moment at which the server could take the lock.
+    renameat_with(CWD, directory.join("held"), CWD, &lock, RenameFlags::EXCHANGE).unwrap();
+    Pattern::DENSE.save(&tenant, 10..20).await;
+    let has_failed = async || rig.metric("failed_disk_writes_total").await > 0;
+    eventually("a write failed", has_failed).await;
+    assert_eq!((rig.files(), fs::read(&note).unwrap()), (old_files.clone(), old_note.clone()));
+
+    holder.unlock().unwrap();
+    let has_a_new_file = async || {
+        save_one_more(&tenant).await;
+        rig.files().iter().any(|file| !old_files.contains(file))
+    };
+    eventually("the disk was used", has_a_new_file).await;
+    assert!(holder.try_lock().is_err() && old_files.iter().all(|file| !file.exists()));
+    eventually("the note was renewed", async || fs::read(&note).unwrap() != old_note).await;
+    Pattern::DENSE.check(&tenant, 0..20).await;
+}
+
+#[tokio::test]
+async fn a_server_that_could_not_list_its_directory_uses_it_once_it_is_mended() {
+    let rig = Rig::launch().await;
+    let tenant = rig.create("shop", None).await;
+    let looped = rig.cluster.dir_of(SERVER).join("layers/03");
+    rig.cluster.kill(SERVER).await;
+    fs::remove_dir(&looped).and(std::os::unix::fs::symlink("03", &looped)).unwrap();
+    rig.start().await;
+    Pattern::DENSE.save(&tenant, 0..10).await;
+    let has_failed = async || rig.metric("failed_disk_writes_total").await > 0;
+    eventually("a write failed", has_failed).await;
+
+    fs::remove_file(&looped).unwrap();
+    let has_a_file = async || {
+        save_one_more(&tenant).await;
+        !rig.files().is_empty()
+    };
+    eventually("the disk was used", has_a_file).await;
+    Pattern::DENSE.check(&tenant, 0..10).await;
+}
+
+/// Flushes a change to a page that no pattern has.
+async fn save_one_more(tenant: &Tenant) {
+    let lsn = Lsn(tenant.flush().await.unwrap().durable_lsn.0 + 1);
+    let changes = vec![(PageNo(1 << 40), Change::Patch { offset: 0, data: vec![7] })];
+    let writer = tenant.open_writer(WriterOptions::default()).await.unwrap();
+    writer.append(&Entry { lsn, changes }).await.unwrap();
+    writer.flush().await.unwrap();
 }
 
 #[tokio::test]

@@ -1,0 +1,159 @@
+//! Stands in for a disk that could not be used at the start, until it can be.
+//!
+//! It is empty and refuses every write, but a write first sets off an attempt to *take up* the disk.
+//! The cache has begun with no files, so that attempt removes whatever the directory holds. The extent
+//! table is then true of the disk, and nothing has to be reconciled with the attached tenants.
+//!
+//! There is one attempt at a time, so a disk that hangs holds one thread.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use std::{fmt, io};
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::disk::directory::remove_all;
+use crate::io::file_system::{FileSystem, OpenFile};
+
+/// Writes wait for an attempt until it is this old, which is well within the watchdog's limit.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// After an attempt has failed, the next waits this many times as long as that took, within a limit.
+const REST_PER_WORK: u32 = 10;
+const LONGEST_REST: Duration = Duration::from_secs(60);
+
+type Work = Box<dyn FnOnce() + Send>;
+type Files = Arc<dyn FileSystem>;
+
+/// See the module's description.
+pub struct LateFiles(Arc<Shared>);
+
+struct Shared {
+    root: PathBuf,
+    run: Box<dyn Fn(Work) + Send + Sync>,
+    open: Box<dyn Fn() -> io::Result<Files> + Send + Sync>,
+    /// When the last attempt began, and what tells its end. It stays until its rest is over.
+    attempt: Mutex<Option<(Instant, CancellationToken)>>,
+    disk: OnceLock<Files>,
+}
+
+impl LateFiles {
+    /// `root` is the cache's directory. `open` gives its file system once nobody else can be using that
+    /// directory. It may block, and `run` runs work that blocks.
+    pub fn new(
+        root: PathBuf,
+        run: impl Fn(Work) + Send + Sync + 'static,
+        open: impl Fn() -> io::Result<Files> + Send + Sync + 'static,
+    ) -> Arc<LateFiles> {
+        let ((run, open), (attempt, disk)) = ((Box::new(run), Box::new(open)), Default::default());
+        Arc::new(LateFiles(Arc::new(Shared { root, run, open, attempt, disk })))
+    }
+
+    fn disk(&self) -> io::Result<&Files> {
+        let refusal = || io::Error::other("the directory has been of no use since the start");
+        self.0.disk.get().ok_or_else(refusal)
+    }
+}
+
+impl Shared {
+    /// Waits a little for the present attempt, which it begins if there is none.
+    async fn join_attempt(self: &Arc<Self>) {
+        let begin = || {
+            let attempt = (Instant::now(), CancellationToken::new());
+            tokio::spawn(self.clone().attempt(attempt.clone()));
+            attempt
+        };
+        let (began, ended) = self.attempt.lock().get_or_insert_with(begin).clone();
+        let _ = timeout_at(began + PATIENCE, ended.cancelled()).await;
+    }
+
+    async fn attempt(self: Arc<Self>, (began, ended): (Instant, CancellationToken)) {
+        let (shared, (reply, done)) = (self.clone(), oneshot::channel());
+        let open = move || {
+            let files = (shared.open)()?;
+            remove_all(&*files, &shared.root).map(|()| files)
+        };
+        (self.run)(Box::new(move || _ = reply.send(open())));
+        match done.await.map_err(io::Error::other).flatten() {
+            Ok(files) => {
+                let _ = self.disk.set(files);
+                ended.cancel();
+                tracing::info!(directory = ?self.root, "the disk has been taken up");
+            }
+            Err(error) => {
+                ended.cancel();
+                tracing::debug!(directory = ?self.root, %error, "the disk is still of no use");
+                sleep(LONGEST_REST.min(REST_PER_WORK * began.elapsed())).await;
+                *self.attempt.lock() = None;
+            }
+        }
+    }
+}
+
+impl fmt::Debug for LateFiles {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("LateFiles").field(&self.0.disk.get()).finish()
+    }
+}
+
+/// It keeps the widest alignment, which suits whatever disk comes.
+impl FileSystem for LateFiles {
+    fn run(&self, runtime: &Handle, work: Work) {
+        if let Some(disk) = self.0.disk.get() {
+            return disk.run(runtime, work);
+        }
+        let shared = self.0.clone();
+        runtime.spawn(async move {
+            shared.join_attempt().await;
+            // The disk may be taken up at any moment, so even this work may block.
+            (shared.run)(work);
+        });
+    }
+
+    fn run_read(&self, runtime: &Handle, work: Work) {
+        match self.0.disk.get() {
+            Some(disk) => disk.run_read(runtime, work),
+            None => (self.0.run)(work),
+        }
+    }
+
+    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+        self.0.disk.get().map_or(Ok(Vec::new()), |disk| disk.list(directories))
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.disk()?.open(path)
+    }
+
+    fn open_at_once(&self, path: &Path) -> Option<Arc<dyn OpenFile>> {
+        self.0.disk.get()?.open_at_once(path)
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.disk()?.create(path)
+    }
+
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.disk()?.open_to_write(path)
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.disk()?.link(from, to)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.disk()?.rename(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.disk()?.remove(path)
+    }
+
+    fn sync_directory(&self, directory: &Path) -> io::Result<()> {
+        self.disk()?.sync_directory(directory)
+    }
+}
