@@ -33,5 +33,4 @@ One read of the index for each failed load. A request to compact waits while the
 ## Attempts to break it
 
 An independent review had the store refuse every layer of a tenant for half an hour, but not its index. Compaction had caught up by itself 21 minutes after the
-end (`compaction_catches_up_after…`). Until then the depth has no bound, which stays open (`depth_stays_bounded_while…`): a bound would hold the log of a tenant that
-has not outrun its compaction.
+end (`compaction_catches_up_after…`). Until then [the depth had no bound](bug-a-refusal-of-all-layers-let-depth-grow.md).

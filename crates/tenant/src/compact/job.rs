@@ -18,7 +18,7 @@ use super::buffers::Buffers;
 use super::plan::Plan;
 use super::scheduler::JobPermit;
 use super::turn::{Turn, Unreadable};
-use super::{RETRY_AFTER, REVIEW_PERIOD, Requester, image, merge};
+use super::{RETRY_AFTER, REVIEW_PERIOD, Requester, image, merge, refusal};
 use crate::state::attachment::Attachment;
 use crate::state::view::View;
 use crate::write::run_writer::{Destination, RunWriter, Written};
@@ -27,7 +27,7 @@ use crate::write::run_writer::{Destination, RunWriter, Written};
 const STALL: Duration = Duration::from_secs(12);
 /// After this many stalls in a row, a job queues behind even those with no debt.
 const MOST_DOUBLINGS: u32 = 6;
-/// A layer that has ended this many turns, while the store gave other objects, counts as damaged.
+/// A layer that has ended this many turns, while the store gave the index, [may be damaged](refusal).
 const MOST_REFUSALS: usize = 3;
 
 struct Job<'a> {
@@ -74,21 +74,32 @@ pub async fn run(attachment: &Attachment, plan: &Plan, requester: Requester) -> 
         patience: STALL,
         stalls: 0,
     };
-    let Err(Unreadable { object, error }) = job.write().await else {
+    let Err(failure) = job.write().await else {
         let written = Box::pin(job.output.finish(start, last.end())).await;
         return Box::pin(commit(attachment, plan, Some(written), is_past)).await;
     };
-    // No commit will say that there may be orphans.
-    attachment.wake.sweeper.notify_one();
-    let is_refused = error.unreadable().is_none() && requester == Requester::Server;
-    let error = Box::pin(attachment.explain(view, error)).await;
-    if is_refused || error.code == ErrorCode::Corrupt {
-        record_damage(attachment, plan, &object);
-    }
-    Err(error)
+    Err(Box::pin(job.give_up(failure)).await)
 }
 
 impl<'a> Job<'a> {
+    /// Notes what has ended the job, and says what to report.
+    async fn give_up(&mut self, Unreadable { object, error }: Unreadable) -> Error {
+        let Job { attachment, requester, plan, view, .. } = *self;
+        // No commit will say that there may be orphans.
+        attachment.wake.sweeper.notify_one();
+        let is_refused = error.unreadable().is_none() && requester == Requester::Server;
+        let error = attachment.explain(view, error).await;
+        let has_it =
+            |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == object);
+        if let Some(stratum) = plan.inputs().find(has_it)
+            && (error.code == ErrorCode::Corrupt
+                || is_refused && refusal::is_damage(attachment, stratum).await)
+        {
+            attachment.damage.note(stratum, attachment.context.jitter());
+        }
+        error
+    }
+
     /// Returns when all the output has been uploaded.
     async fn write(&mut self) -> Result<(), Unreadable> {
         loop {
@@ -210,13 +221,6 @@ async fn commit(
     context.metrics.compactions.inc();
     to_cool.iter().for_each(|layer| context.cache.demote(layer));
     Ok(())
-}
-
-fn record_damage(attachment: &Attachment, plan: &Plan, object: &ObjectName) {
-    let has_it = |stratum: &&Stratum| stratum.tiles().iter().any(|it| it.layer.object == *object);
-    if let Some(stratum) = plan.inputs().find(has_it) {
-        attachment.damage.note(stratum, attachment.context.jitter());
-    }
 }
 
 /// Whether only reads of the past will need what `plan` makes.

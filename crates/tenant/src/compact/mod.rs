@@ -15,6 +15,7 @@ mod job;
 mod merge;
 mod plan;
 pub mod policy;
+mod refusal;
 mod scan;
 pub mod scheduler;
 mod turn;

@@ -156,9 +156,61 @@ fn compaction_catches_up_after_the_store_has_refused_every_layer_for_long() {
 }
 
 #[test]
-#[should_panic(expected = "the depth has no bound")]
 fn depth_stays_bounded_while_the_store_refuses_every_layer() {
     assert!(simulate(outlast_a_refusal_of_all_layers()) <= 240, "the depth has no bound");
+}
+
+/// What was flushed during the refusal may stay refused, as if it had been archived.
+#[test]
+fn a_tenant_that_is_held_while_every_layer_is_refused_goes_on_once_new_layers_are_given() {
+    for do_old_layers_return in [true, false] {
+        simulate(async {
+            let server = Server::new(cold());
+            let mut checked = Checked::create(&server, "a").await;
+            server.host.pause_compaction(false);
+            let refused = server.bucket.refuse(is_layer_read);
+            for flushes in 0.. {
+                assert!(flushes <= 240, "the depth has no bound");
+                let entries = checked.images([0]);
+                if checked.try_append(entries, 10 * MINUTE).await.is_err() {
+                    break;
+                }
+                checked.flush().await;
+                sleep(5 * SECOND).await;
+            }
+            let old = if do_old_layers_return { [].into() } else { keys(&checked) };
+            let archived = server.bucket.refuse(reads_of(old));
+            drop(refused);
+            sleep(MINUTE).await;
+            for flush in 0..100 {
+                assert_eq!(checked.tenant.throttled_by(), None, "at flush {flush}");
+                pile_up(&mut checked, 1, 1).await;
+                sleep(SECOND).await;
+            }
+            drop(archived);
+            assert_all_is_exact(&server, &[checked]).await;
+        });
+    }
+}
+
+#[test]
+fn merges_go_on_from_the_disk_while_the_store_refuses_every_layer() {
+    simulate(async {
+        let server = Server::new(Setup { disk_bytes: 64 << 20, ..cold() });
+        let mut checked = Checked::create(&server, "a").await;
+        pile_up(&mut checked, 2, 1).await;
+        sleep(SECOND).await;
+        checked.tenant.evict().await;
+        let refused = server.bucket.refuse(is_layer_read);
+        server.host.pause_compaction(false);
+        for flush in 0..300 {
+            assert_eq!(checked.tenant.throttled_by(), None, "at flush {flush}");
+            pile_up(&mut checked, 1, 1).await;
+            sleep(SECOND).await;
+        }
+        drop(refused);
+        assert_all_is_exact(&server, &[checked]).await;
+    });
 }
 
 #[test]
