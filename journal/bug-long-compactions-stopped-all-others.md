@@ -45,7 +45,7 @@ An independent review found two gaps, which are closed.
 - One stall put a job eight minutes behind urgent ones. A small merge beside a long job has no merges beside itself, so one slow read held back
   its tenant's log (`one_stall_of_a_merge…`).
 
-One more stays open. A turn cannot end within one page's history, since a merge would have to keep its upload's buffers (`jobs_on_one_pages_long_history…`).
+It found two more. [Jobs on one page's long history gave way to nobody](bug-long-pages-kept-their-turns.md).
 That a job took more than its share of a small server's memory [has been fixed](bug-compactions-took-more-than-they-counted-for.md).
 
 No wrong byte was found. A job's uploaded layers are safe from the sweep for any length of time, because the sweep goes by the ledger's claims and not by age

@@ -194,6 +194,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [One failed read threw a whole compaction away](bug-one-failed-read-discarded-a-compaction.md)
 - [Two long compactions stopped every other tenant's](bug-long-compactions-stopped-all-others.md)
+- [Two jobs on one page's long history kept all others waiting](bug-long-pages-kept-their-turns.md)
 - [A large tenant took no log for the length of one compaction](bug-a-long-compaction-held-its-own-tenant.md)
 - [Small deltas and a busy disk let depth grow without bound](bug-depth-grew-without-bound.md)
 - [One page's history could outgrow a multipart upload](bug-one-page-outgrew-an-upload.md)

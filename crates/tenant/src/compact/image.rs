@@ -48,6 +48,7 @@ pub async fn write_images(
             if stops_at(output, page, first) {
                 return Ok(Some(page));
             }
+            turn.note_page();
             if changes.next_page() != Some(page) {
                 output.reach(page).await;
                 while let Some((unchanged, _)) = old.next_of(page).await? {

@@ -141,7 +141,7 @@ impl<'a> Job<'a> {
         // A slow link looks like a stall, so the patience must grow for the job to end at all.
         let is_patient = self.patience > STALL && permit.take_place_for_slow_job();
         let patience = if is_patient { self.patience } else { STALL };
-        let turn = &Turn::begin(self.attachment, self.requester, permit, self.plan.input_bytes());
+        let turn = &Turn::begin(self.attachment, self.requester, &permit, self.plan.input_bytes());
         self.output.hold_at_most(turn.buffers.output_bytes);
         let (output, from) = (&mut self.output, self.next_page);
         let work = Box::pin(async {
@@ -160,7 +160,7 @@ impl<'a> Job<'a> {
         tokio::select! {
             biased;
             outcome = work => Some(outcome),
-            () = turn.stalled(patience) => {
+            () = Box::pin(turn.stalled(&mut permit, patience)) => {
                 self.patience = self.patience.max(2 * patience);
                 None
             }

@@ -35,6 +35,7 @@ pub async fn write_merged(
             return Ok(Some(page));
         }
         output.reach(page).await;
+        turn.note_page();
         merge_page(turn, &mut beneath, page, &mut scan, output).await?;
     }
     Ok(None)

@@ -2,6 +2,9 @@
 //!
 //! A turn ends between two layers of the output when another job should go first. It is cut short if
 //! it stalls while another job waits. So no job, however long or stuck, keeps another from running.
+//!
+//! A turn cannot end within a page, whose history may take minutes to read. One such turn at a time may
+//! keep another job waiting, in the scheduler's place for a slow job. Any other is cut short too.
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -47,13 +50,14 @@ pub struct Turn<'a> {
     pub attachment: &'a Attachment,
     pub buffers: Buffers,
     requester: Requester,
-    permit: JobPermit<'a>,
+    memory_bytes: u64,
     duty_cycle: DutyCycle<'a>,
     began: Instant,
     /// When its first page was done. Until then it opens its inputs, which every turn must do anew.
     working_since: OnceLock<Instant>,
     /// Since [`Turn::stalled`] last looked.
     has_advanced: AtomicBool,
+    has_begun_page: AtomicBool,
     /// What it found then, so that no page has to ask the scheduler.
     is_long_over: AtomicBool,
 }
@@ -62,7 +66,7 @@ impl<'a> Turn<'a> {
     pub fn begin(
         attachment: &'a Attachment,
         requester: Requester,
-        permit: JobPermit<'a>,
+        permit: &JobPermit,
         input_bytes: u64,
     ) -> Self {
         let (duty_cycle, began) = (DutyCycle::begin(attachment), Instant::now());
@@ -70,17 +74,18 @@ impl<'a> Turn<'a> {
             attachment,
             buffers: Buffers::within(attachment.context.compactions.share_bytes(), input_bytes),
             requester,
-            permit,
+            memory_bytes: permit.bytes(),
             duty_cycle,
             began,
             working_since: OnceLock::new(),
             has_advanced: false.into(),
+            has_begun_page: false.into(),
             is_long_over: false.into(),
         }
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.permit.bytes()
+        self.memory_bytes
     }
 
     pub fn elapsed(&self) -> Duration {
@@ -121,15 +126,36 @@ impl<'a> Turn<'a> {
         self.has_advanced.store(true, Relaxed);
     }
 
-    /// Resolves once it has made no progress for as long as `patience` while another job waits. An
-    /// outage does not count, since the other job would fare no better.
-    pub async fn stalled(&self, patience: Duration) {
+    /// Notes that it begins to read the history of a page.
+    pub fn note_page(&self) {
+        self.has_begun_page.store(true, Relaxed);
+    }
+
+    /// Resolves once it has made no progress for as long as `patience` while another job waits, or
+    /// has kept one waiting that long for a single page. An outage does not count, since the other job
+    /// would fare no better.
+    pub async fn stalled(&self, permit: &mut JobPermit<'_>, patience: Duration) {
         let (context, mut advanced_at) = (&self.attachment.context, Instant::now());
+        // Since when it has been both in one page and in somebody's way, once its inputs are open.
+        let mut overdue_since = None;
         while advanced_at.elapsed() < patience || context.compactions.waiting_jobs() == 0 {
             sleep(REVIEW_PERIOD).await;
-            self.is_long_over.store(self.has_worked(LONGEST_TURN) && self.is_over(), Relaxed);
-            if self.has_advanced.swap(false, Relaxed) || context.store.seems_down() {
+            let (is_over, is_down) = (self.is_over(), context.store.seems_down());
+            self.is_long_over.store(self.has_worked(LONGEST_TURN) && is_over, Relaxed);
+            let has_advanced = self.has_advanced.swap(false, Relaxed);
+            if has_advanced || is_down {
                 advanced_at = Instant::now();
+            }
+            if self.has_begun_page.swap(false, Relaxed)
+                || overdue_since.is_some() && (!is_over || is_down)
+            {
+                overdue_since = Some(Instant::now());
+            }
+            if has_advanced
+                && overdue_since.is_some_and(|since| since.elapsed() >= patience)
+                && !permit.take_place_for_slow_job()
+            {
+                return;
             }
         }
     }

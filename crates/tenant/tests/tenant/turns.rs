@@ -6,7 +6,7 @@ use fastrand::Rng;
 use tidewell_remote::testing::Kind;
 use tidewell_types::{Lsn, TenantSettings};
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::checked::{Checked, WAIT};
 use crate::compaction::depth;
@@ -214,7 +214,6 @@ fn merges_go_on_from_the_disk_while_the_store_refuses_every_layer() {
 }
 
 #[test]
-#[should_panic(expected = "it got no turn")]
 fn jobs_on_one_pages_long_history_give_way_to_others() {
     simulate(async {
         let server = Server::new(cold().layers_of(64 << 20));
@@ -233,6 +232,35 @@ fn jobs_on_one_pages_long_history_give_way_to_others() {
         sleep(30 * SECOND).await;
         assert!(!asked[..2].iter().any(JoinHandle::is_finished));
         assert!(asked[2].is_finished(), "it got no turn");
+    });
+}
+
+#[test]
+fn jobs_on_one_pages_long_history_end_and_are_exact_although_others_keep_coming() {
+    simulate(async {
+        let server = Server::new(cold().layers_of(64 << 20));
+        let mut tenants = create_all(&server, &["a", "b", "c", "small"]).await;
+        let (long, small) = tenants.split_at_mut(3);
+        for checked in &mut *long {
+            for _ in 0..64 {
+                checked.fill([0, 2].into_iter().chain([1; 48])).await;
+                checked.flush().await;
+            }
+        }
+        delay_requests(&server, 500);
+        let asked = Vec::from_iter(long.iter().map(ask_to_compact));
+        let began = Instant::now();
+        while !asked.iter().all(JoinHandle::is_finished) {
+            assert!(began.elapsed() < HOUR, "a long job never ends");
+            small[0].fill([0]).await;
+            timeout(MINUTE, small[0].compact()).await.expect("it got no turn");
+        }
+        delay_requests(&server, 0);
+        for checked in &tenants {
+            assert_eq!(depth(checked), 0);
+            checked.tenant.evict().await;
+            checked.check_at(checked.tip()).await;
+        }
     });
 }
 
