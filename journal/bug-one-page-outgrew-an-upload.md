@@ -24,5 +24,4 @@ Such a tenant gets images more often, and keeps more of its old ones. So may a h
 
 ## Attempts to break it
 
-An independent review confirmed one gap, which stays open. Above a damaged layer there can be no images, so deltas that each hold over 5.3 GiB of one page get no job
-at all, and 60 of them hold the tenant until the layer is restored (`a_huge_history_of_one_page_above_damage…`).
+An independent review confirmed one gap, which is closed: [above a damaged layer such deltas got no job at all](bug-huge-deltas-above-damage-held-the-log.md).

@@ -199,6 +199,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Small deltas and a busy disk let depth grow without bound](bug-depth-grew-without-bound.md)
 - [One page's history could outgrow a multipart upload](bug-one-page-outgrew-an-upload.md)
 - [Compactions took more memory than they counted for](bug-compactions-took-more-than-they-counted-for.md)
+- [Huge deltas above a damaged layer held the log](bug-huge-deltas-above-damage-held-the-log.md)
 - [While the store refused all layers, depth had no bound](bug-a-refusal-of-all-layers-let-depth-grow.md)
 - Still open: an attached tenant's index takes [about 230 bytes for each layer](chunked-index.md), in no budget. The cache shrinks to make room, but
   two million layers need all of a server of 500 MB. Refusing the attach would leave a tenant unserved after a failover, and holding its log would not

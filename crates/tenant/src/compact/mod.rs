@@ -31,7 +31,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use self::plan::{MAX_DEPTH, Plan, plan, plan_above, plan_around, plan_thorough};
+use self::plan::{MAX_DEPTH, Plan, compactable, plan, plan_above, plan_around, plan_thorough};
 use self::policy::{Debt, may_defer};
 use self::turn::SHORTEST_TURN;
 use crate::state::attachment::Attachment;
@@ -126,7 +126,7 @@ async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) ->
 /// Deltas that damage keeps compaction from covering do not count.
 fn debt(attachment: &Attachment) -> Debt {
     let index = &attachment.view.load().index;
-    Debt::by_depth(index.map().iter().rev().take_while(|it| attachment.damage.is_below(it)))
+    Debt::by_depth(compactable(index.map().iter(), attachment.damage.highest()))
 }
 
 /// The debt that back-pressure goes by. While compaction is paused there is none.
@@ -135,7 +135,7 @@ pub fn debt_against_ingest(attachment: &Attachment) -> Debt {
     if view.deltas_on_top(least) < least || *attachment.context.compaction_paused.borrow() {
         return Debt::default();
     }
-    let sound = view.index.map().iter().rev().take_while(|it| attachment.damage.is_below(it));
+    let sound = compactable(view.index.map().iter(), attachment.damage.highest());
     Debt::by_size(sound, attachment.context.config.layer_bytes, *attachment.backlog_end.lock())
 }
 

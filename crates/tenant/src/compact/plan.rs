@@ -104,11 +104,28 @@ pub fn plan_around<'a>(
     let sound = strata.clone().filter(move |stratum| Place::of(stratum) > damaged);
     let top = Interval::top(sound.clone().rev());
     // Images need all that lies under them, down to the images before.
-    let flatten =
-        || if top.base.is_some() { flatten_top(sound.clone()) } else { top.merge_similar() };
+    let flatten = || match top.base {
+        Some(_) => flatten_top(sound.clone()),
+        None => top.merge_similar().or_else(|| top.merge_pair()),
+    };
     collect(strata, horizon)
         .or_else(flatten)
         .or_else(|| merge_small(sound.clone(), horizon, layer_bytes))
+}
+
+/// The strata, newest first, that compaction can keep few although it has met damage up to `damaged`.
+pub fn compactable<'a>(
+    strata: impl Strata<'a>,
+    damaged: Option<Place>,
+) -> impl Iterator<Item = &'a Stratum> {
+    strata.rev().take_while(move |it| damaged.is_none_or(|at| at < Place::of(it) && !is_full(it)))
+}
+
+/// Whether it may have so much of one page's history that only images can cover it. Any two strata that
+/// are not full can be merged.
+fn is_full(stratum: &Stratum) -> bool {
+    let is_over_half = |bytes| bytes > MAX_PAGE_HISTORY_BYTES / 2;
+    is_over_half(stratum.bytes()) && stratum.tiles().iter().any(|it| is_over_half(it.layer.bytes))
 }
 
 /// The next job towards images at `tip` and nothing expired, whatever that costs.
@@ -167,6 +184,13 @@ impl<'a> Interval<'a> {
 
     fn merge_similar(&self) -> Option<Plan> {
         self.merge_within(u64::MAX, MAX_DEPTH)
+    }
+
+    /// The cheapest two neighbours above the full deltas, if very many lie there.
+    fn merge_pair(&self) -> Option<Plan> {
+        let deltas =
+            self.deltas.rsplit(|it| is_full(it)).next().filter(|it| it.len() >= MAX_DEPTH)?;
+        Plan::merge(deltas.windows(2).min_by_key(|pair| bytes(pair))?)
     }
 
     /// A merge of up to `most_bytes`. With `too_many` deltas or more, their sizes need not be similar.

@@ -57,8 +57,13 @@ impl Damage {
         known.filter(|&(_, retry_at)| Instant::now() < retry_at)
     }
 
-    /// Whether `stratum` lies above all the damage that was ever met.
+    /// The place of the highest damage that was ever met.
+    pub fn highest(&self) -> Option<Place> {
+        self.0.lock().as_ref().map(|known| known.place)
+    }
+
+    /// Whether `stratum` lies above that.
     pub fn is_below(&self, stratum: &Stratum) -> bool {
-        self.0.lock().as_ref().is_none_or(|known| known.place < Place::of(stratum))
+        self.highest().is_none_or(|place| place < Place::of(stratum))
     }
 }

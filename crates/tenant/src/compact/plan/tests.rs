@@ -296,9 +296,8 @@ fn no_merge_gives_one_page_more_history_than_an_upload_can_carry() {
     check(planner, &script.replace('G', "000000000"));
 }
 
-/// Images would need the damaged stratum, and any merge would be too large for one upload.
+/// Images would need the damaged stratum, and a merge of six would be too large for one upload.
 #[test]
-#[should_panic(expected = "the tenant stays held")]
 fn a_huge_history_of_one_page_above_damage_is_compacted() {
     let (mut stack, mask) = (Stack::default(), PageMask(1 << 7));
     (0..61).for_each(|_| stack.flush(14_000_000_000));
@@ -310,6 +309,35 @@ fn a_huge_history_of_one_page_above_damage_is_compacted() {
     let strata = Vec::from_iter(stack.strata.iter().map(of_one_page));
     let plan = plan_around(strata.iter(), Lsn(0), 800, Place::of(&strata[0]));
     assert!(plan.is_some(), "the tenant stays held");
+}
+
+#[test]
+fn no_history_of_one_page_above_damage_leaves_a_debt_that_no_job_can_pay() {
+    for seed in 0..50 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (least_gb, spread_gb) = (random.u64(..17), random.u64(1..16));
+        let of_one_page = |start, end, bytes| {
+            let layer = Layer::clone(&stratum(start, end, bytes).tiles()[0].layer);
+            let layer = Arc::new(Layer { mask: PageMask(1 << 7), bytes, ..layer });
+            Stratum::new(start, end, vec![Tile { first_page: PageNo(0), layer }]).unwrap()
+        };
+        let mut strata = vec![of_one_page(Lsn(0), Lsn(1), 1)];
+        let damaged = Place::of(&strata[0]);
+        for end in 2..400 {
+            let large = (least_gb + random.u64(..spread_gb)) << 30;
+            let bytes = 1000 + if random.u8(..4) == 0 { 0 } else { large };
+            strata.push(of_one_page(Lsn(end - 1), Lsn(end), bytes));
+            while let Some(plan) = plan_around(strata.iter(), Lsn(0), 800, damaged) {
+                let Plan::Merge(inputs) = &plan else { panic!("{plan:?} needs the damage") };
+                assert!(inputs.len() > 1 && plan.input_bytes() <= MAX_PAGE_HISTORY_BYTES);
+                let first = strata.iter().position(|it| *it == inputs[0]).unwrap();
+                let (start, end) = (inputs[0].start(), inputs[inputs.len() - 1].end());
+                let merged = of_one_page(start, end, plan.input_bytes());
+                strata.splice(first..first + inputs.len(), [merged]);
+            }
+            assert!(compactable(strata.iter(), Some(damaged)).count() < MAX_DEPTH, "seed {seed}");
+        }
+    }
 }
 
 /// Some stacks have many short intervals and some a few long ones, of like sizes or of wild ones.
