@@ -25,5 +25,10 @@ another's URL therefore becomes `unreachable`.
 
 ## What it cost
 
-One header in the internal calls, which an earlier server ignores. A mistake in `advertise`, the address for clients, is still not noticed if
-it leads to another server: that one greets, and answers `moved`.
+One header in the internal calls, which an earlier server ignores.
+
+## What remains
+
+A mistake in `advertise` alone, the address for clients, is not noticed if it leads to another server. That one greets, and answers `moved`, as the right one
+does while a move is under way. The greeting would have to say which server it is, which changes the clients' protocol.
+`a_server_whose_address_for_clients…` shows it, and is expected to fail.

@@ -52,6 +52,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A fill just after a restart moved tenants to the run that had ended](bug-fill-moved-tenants-to-an-ended-run.md)
 - [A forced deletion put an index that had gone back into service](bug-forced-deletion-accepted-a-rollback.md)
 - [A stray key let a creation past its fence](bug-stray-key-let-a-creation-past-its-fence.md)
+- [One frozen member of etcd stopped the controller for 10 s](bug-frozen-etcd-member-stopped-the-controller.md)
 - No bug: a removal that had never been answered ended 24 s after its server had registered again, and the server could then not be filled. An unanswered removal goes on, through a restart too, until a fill
   calls it off, and a removed server must be started again. The fill came only after the removal had ended. A removal that nobody waits for is ended between two rounds of moves, and a round for
   another server's fill was under way. `a_removal_that_is_under_way_outlasts…` in `placement::tests::balance` has the rules.

@@ -114,10 +114,11 @@ impl Gateway {
         guard: &str,
         lease: i64,
         puts: &[(String, String)],
+        limit: Duration,
     ) -> Result<bool, StorageError> {
         let held = json!({"key": bytes(guard), "target": "LEASE", "lease": lease.to_string()});
         let put = |(key, value): &(String, String)| json!({"request_put": {"key": bytes(key), "value": bytes(value)}});
-        self.transact(held, puts.iter().map(put).collect(), BULK_LIMIT).await
+        self.transact(held, puts.iter().map(put).collect(), limit.min(BULK_LIMIT)).await
     }
 
     pub(super) async fn grant(&self, time: Duration) -> Result<i64, StorageError> {

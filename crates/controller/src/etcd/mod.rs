@@ -99,8 +99,13 @@ impl Etcd {
             (self.key(folder) + &name.to_string(), json)
         });
         let puts: Vec<_> = puts.collect();
+        // A leader answers nothing while a save hangs, so that must end its term as a freeze would.
         let batches = puts.chunks(PUTS_IN_A_TRANSACTION).map(|puts| async {
-            self.gateway.put_while(&guard, lease, puts).await?.then_some(()).ok_or_else(deposed)
+            self.gateway
+                .put_while(&guard, lease, puts, self.lease_time)
+                .await?
+                .then_some(())
+                .ok_or_else(deposed)
         });
         let batches: Vec<_> = batches.collect();
         stream::iter(batches).buffer_unordered(TRANSACTIONS_AT_ONCE).try_collect().await
@@ -173,5 +178,30 @@ async fn keep_renewing(
             Ok(_) => _ = end.send(asked),
             Err(_) => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::net::TcpListener;
+
+    use tidewell_types::ServerId;
+
+    use super::*;
+    use crate::records::TenantRecord;
+
+    /// The other members go on renewing its lease, so nothing else would end its term.
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_whose_save_went_to_a_frozen_member_makes_way_within_its_lease() {
+        let frozen = TcpListener::bind("127.0.0.1:0").unwrap();
+        let members = format!("http://{}", frozen.local_addr().unwrap()).parse().unwrap();
+        let mut etcd = Etcd::new(&Network::default(), members, "/test", 2).unwrap();
+        etcd.term = Some((1, AbortOnDropHandle::new(tokio::spawn(pending()))));
+        let tenants = vec![("a".parse().unwrap(), TenantRecord::blank(ServerId(0)))];
+        let began = Instant::now();
+        let saved = etcd.save(Records { tenants, servers: Vec::new() }).await;
+        assert!(matches!(saved, Err(StorageError::Interrupted(_))));
+        assert!(began.elapsed() <= etcd.lease_time, "it waited for {:?}", began.elapsed());
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewell_local::Node;
 use tidewell_protocol::http::{CreateTenant, Health};
-use tidewell_types::{ErrorCode, ServerId};
+use tidewell_types::{ErrorCode, Lsn, PageNo, ServerId};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -14,11 +14,15 @@ use crate::rig::{Rig, eventually, refusal};
 /// Longer than a new leader takes to list the bucket and look up what it finds.
 const REBUILD: Duration = Duration::from_secs(6);
 
-/// A cluster whose server 0 advertises a relay, and the URL to which that leads. It begins with none.
-async fn start_behind_a_relay(servers: u32) -> (Rig, watch::Sender<String>) {
+/// Three times as long as a failover takes.
+const FAILOVERS: Duration = Duration::from_secs(14);
+const URL: &str = "--advertise-url=http://";
+
+/// A cluster whose server 0 advertises a relay by `flag`, and where that leads. It begins with nowhere.
+async fn start_behind_a_relay(servers: u32, flag: &str) -> (Rig, watch::Sender<String>) {
     let (door, behind) =
         (TcpListener::bind("127.0.0.1:0").await.unwrap(), watch::Sender::default());
-    let advertised = format!("--advertise-url=http://{}", door.local_addr().unwrap());
+    let advertised = format!("{flag}{}", door.local_addr().unwrap());
     let relay = async |mut outer: TcpStream, mut behind: watch::Receiver<String>| {
         let address = behind.borrow_and_update().replace("http://", "");
         let mut inner = TcpStream::connect(address).await?;
@@ -38,7 +42,7 @@ async fn start_behind_a_relay(servers: u32) -> (Rig, watch::Sender<String>) {
 
 #[tokio::test]
 async fn a_server_that_advertises_the_url_of_another_is_unreachable_and_gets_no_tenant() {
-    let (rig, behind) = start_behind_a_relay(2).await;
+    let (rig, behind) = start_behind_a_relay(2, URL).await;
     behind.send_replace(rig.cluster.url_of(Node::Server(1)));
     let mut shop = rig.create("shop", 1).await;
     shop.save(10).await;
@@ -52,7 +56,7 @@ async fn a_server_that_advertises_the_url_of_another_is_unreachable_and_gets_no_
 
 #[tokio::test]
 async fn the_tenants_of_another_cluster_that_has_taken_a_servers_address_are_not_adopted() {
-    let (other, (rig, behind)) = (Rig::start(1).await, start_behind_a_relay(1).await);
+    let (other, (rig, behind)) = (Rig::start(1).await, start_behind_a_relay(1, URL).await);
     let theirs = other.create("theirs", 0).await;
     let name = theirs.tenant.name();
     rig.cluster.kill(Node::Controller).await;
@@ -64,4 +68,15 @@ async fn the_tenants_of_another_cluster_that_has_taken_a_servers_address_are_not
     rig.cluster.start(Node::Server(0)).await.unwrap();
     behind.send_replace(rig.cluster.url_of(Node::Server(0)));
     assert_eq!(refusal(rig.new_client().tenant(name).state().await), ErrorCode::NoSuchTenant);
+}
+
+/// Still open: the other server greets like any, and clients take its `moved` for a move under way.
+#[tokio::test]
+#[should_panic(expected = "no client reaches the tenant")]
+async fn a_server_whose_address_for_clients_leads_to_another_is_replaced() {
+    let (rig, behind) = start_behind_a_relay(2, "--advertise=").await;
+    behind.send_replace(rig.cluster.address_of(Node::Server(1)).unwrap());
+    let shop = rig.create("shop", 0).await;
+    let read = shop.tenant.with_deadline(FAILOVERS).read_page(Lsn(0), PageNo(0)).await;
+    read.expect("no client reaches the tenant");
 }
