@@ -197,6 +197,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Two long compactions stopped every other tenant's](bug-long-compactions-stopped-all-others.md)
 - [Two jobs on one page's long history kept all others waiting](bug-long-pages-kept-their-turns.md)
 - [A large tenant took no log for the length of one compaction](bug-a-long-compaction-held-its-own-tenant.md)
+- [Merges kept a busy tenant from its images](bug-merges-kept-a-tenant-from-its-images.md)
 - [Small deltas and a busy disk let depth grow without bound](bug-depth-grew-without-bound.md)
 - [One page's history could outgrow a multipart upload](bug-one-page-outgrew-an-upload.md)
 - [Compactions took more memory than they counted for](bug-compactions-took-more-than-they-counted-for.md)

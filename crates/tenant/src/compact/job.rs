@@ -9,6 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tidewell_layer::{Layer, ObjectName, Stratum, StratumKind, Tile};
 use tidewell_remote::Edit;
 use tidewell_types::{Error, ErrorCode, PageNo};
@@ -49,7 +50,13 @@ struct Job<'a> {
     stalls: u32,
 }
 
-pub async fn run(attachment: &Attachment, plan: &Plan, requester: Requester) -> Result<(), Error> {
+/// Once it is `superseded`, a job that has not begun to commit ends without effect.
+pub async fn run(
+    attachment: &Attachment,
+    plan: &Plan,
+    requester: Requester,
+    superseded: BoxFuture<'_, ()>,
+) -> Result<(), Error> {
     // Not the whole view, which would keep memtables in memory for as long as the job runs.
     let view = &View::of_saved(attachment.view.load().index.clone());
     let (Some(first), Some(last)) = (plan.inputs().next(), plan.inputs().last()) else {
@@ -74,7 +81,15 @@ pub async fn run(attachment: &Attachment, plan: &Plan, requester: Requester) -> 
         patience: STALL,
         stalls: 0,
     };
-    let Err(failure) = job.write().await else {
+    let failure = tokio::select! {
+        biased;
+        outcome = job.write() => outcome.err(),
+        () = superseded => {
+            attachment.wake.sweeper.notify_one();
+            return Ok(());
+        }
+    };
+    let Some(failure) = failure else {
         let written = Box::pin(job.output.finish(start, last.end())).await;
         return Box::pin(commit(attachment, plan, Some(written), is_past)).await;
     };
@@ -240,7 +255,9 @@ fn covered_layers(plan: &Plan, images: &Stratum) -> Vec<Arc<Layer>> {
 mod tests {
     use super::*;
 
-    fn future_bytes<'a, F>(_: fn(&'a Attachment, &'a Plan, Requester) -> F) -> usize {
+    fn future_bytes<'a, F>(
+        _: fn(&'a Attachment, &'a Plan, Requester, BoxFuture<'a, ()>) -> F,
+    ) -> usize {
         size_of::<F>()
     }
 

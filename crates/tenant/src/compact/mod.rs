@@ -6,6 +6,7 @@
 //!
 //! A long job holds up nobody. Jobs share the server's memory in [turns](turn), and a tenant's new
 //! deltas are merged beside its own long job. Such a merge takes only strata above that job's inputs.
+//! It is abandoned if it outlasts that job and images are due, since those are far cheaper.
 
 mod beneath;
 pub mod buffers;
@@ -21,17 +22,22 @@ pub mod scheduler;
 mod turn;
 pub mod uncut;
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tidewell_layer::Stratum;
 use tidewell_types::{Error, Lsn};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use self::plan::{MAX_DEPTH, Plan, compactable, plan, plan_above, plan_around, plan_thorough};
+use self::plan::{
+    MAX_DEPTH, Plan, Postponement, are_images_due, compactable, plan_above, plan_around,
+    plan_thorough,
+};
 use self::policy::{Debt, may_defer};
 use self::turn::SHORTEST_TURN;
 use crate::state::attachment::Attachment;
@@ -60,20 +66,22 @@ impl Requester {
 
 /// Which merges may run beside a job.
 #[derive(Clone, Copy)]
-struct Beside {
+struct Beside<'a> {
     /// They take only deltas above this position.
     floor: Lsn,
     most_bytes: u64,
     /// Beside a job that should be short, they wait until it has proved slow and the tenant is deep.
     is_job_long: bool,
+    /// If the job is itself a merge beside others, this tells when the first of those has ended.
+    first_ended: Option<&'a CancellationToken>,
 }
 
 /// A standing job.
 pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error> {
-    let context = &attachment.context;
+    let (context, mut postponement) = (&attachment.context, Postponement::default());
     loop {
         let (damaged, retry_at) = attachment.damage.to_avoid().unzip();
-        if next_plan(&attachment, damaged).is_none() {
+        if !is_job_due(&attachment, damaged) {
             let woken = attachment.wake.compactor.notified();
             match retry_at {
                 Some(retry_at) => drop(Box::pin(timeout_at(retry_at, woken)).await),
@@ -89,7 +97,7 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
             sleep(REVIEW_PERIOD.mul_f64(1.0 + context.jitter())).await;
         }
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
-        if let Err(error) = Box::pin(compact_once(&attachment)).await {
+        if let Err(error) = Box::pin(compact_once(&attachment, &mut postponement)).await {
             attachment.check_live()?;
             sleep(pause_after(&attachment, &error)).await;
         }
@@ -104,7 +112,8 @@ pub async fn compact_thoroughly(attachment: Arc<Attachment>, tip: Lsn) -> Result
         let _alone = attachment.compacting.lock().await;
         // The horizon may have passed `tip` by now, and the steps make images there too.
         let horizon = attachment.progress().horizon;
-        let beside = Beside { floor: tip.max(horizon), most_bytes: u64::MAX, is_job_long: true };
+        let floor = tip.max(horizon);
+        let beside = Beside { floor, most_bytes: u64::MAX, is_job_long: true, first_ended: None };
         let steps = take_thorough_steps(&attachment, horizon, tip);
         merge_beside(&attachment, beside, steps.map(|result| drop(answer.send(result)))).await;
         Ok(())
@@ -118,7 +127,7 @@ async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) ->
         plan_thorough(index.map().iter(), horizon, tip, attachment.layer_bytes())
     };
     while let Some(plan) = next_step() {
-        job::run(attachment, &plan, Requester::Operator).await?;
+        job::run(attachment, &plan, Requester::Operator, pending().boxed()).await?;
     }
     Ok(())
 }
@@ -148,42 +157,73 @@ pub fn is_backlog(attachment: &Attachment) -> bool {
         || attachment.lag.time() > context.config.max_undurable_age
 }
 
-fn next_plan(attachment: &Attachment, damaged: Option<Place>) -> Option<Plan> {
+fn is_job_due(attachment: &Attachment, damaged: Option<Place>) -> bool {
+    next_plan(attachment, damaged, &mut Postponement::default()).is_some()
+}
+
+fn next_plan(
+    attachment: &Attachment,
+    damaged: Option<Place>,
+    postponement: &mut Postponement,
+) -> Option<Plan> {
     let index = &attachment.view.load().index;
     let (strata, horizon, layer_bytes) =
         (index.map().iter(), index.horizon(), attachment.layer_bytes());
     match damaged {
         Some(damaged) => plan_around(strata, horizon, layer_bytes, damaged),
-        None => plan(strata, horizon, layer_bytes),
+        None => postponement.plan(strata, horizon, layer_bytes),
     }
 }
 
-async fn compact_once(attachment: &Attachment) -> Result<(), Error> {
+async fn compact_once(
+    attachment: &Attachment,
+    postponement: &mut Postponement,
+) -> Result<(), Error> {
     let _alone = attachment.compacting.lock().await;
     let damaged = attachment.damage.to_avoid().map(|(place, _)| place);
-    let Some(plan) = next_plan(attachment, damaged) else { return Ok(()) };
-    run_with_merges(attachment, plan, u64::MAX).await
+    let Some(plan) = next_plan(attachment, damaged, postponement) else { return Ok(()) };
+    run_with_merges(attachment, plan, u64::MAX, None).await
 }
 
 /// Runs a job, and beside it merges of up to `most_bytes`.
-fn run_with_merges(
-    attachment: &Attachment,
+fn run_with_merges<'a>(
+    attachment: &'a Attachment,
     plan: Plan,
     most_bytes: u64,
-) -> BoxFuture<'_, Result<(), Error>> {
+    first_ended: Option<&'a CancellationToken>,
+) -> BoxFuture<'a, Result<(), Error>> {
     Box::pin(async move {
-        let job = Box::pin(job::run(attachment, &plan, Requester::Server));
-        let Some(last) = plan.inputs().last() else { return job.await };
+        let end = plan.inputs().last().map(Stratum::end);
+        let superseded = match first_ended.zip(end) {
+            Some((first_ended, end)) => images_wait_for(attachment, first_ended, end).boxed(),
+            None => pending().boxed(),
+        };
+        let job = Box::pin(job::run(attachment, &plan, Requester::Server, superseded));
+        let Some(floor) = end else { return job.await };
         let is_job_long = plan.is_long(attachment.layer_bytes());
-        merge_beside(attachment, Beside { floor: last.end(), most_bytes, is_job_long }, job).await
+        merge_beside(attachment, Beside { floor, most_bytes, is_job_long, first_ended }, job).await
     })
+}
+
+/// Resolves when only merges keep the tenant from the images that would cover its deltas up to `end`.
+async fn images_wait_for(attachment: &Attachment, first_ended: &CancellationToken, end: Lsn) {
+    let mut commits = attachment.commits();
+    first_ended.cancelled().await;
+    while !would_be_covered(attachment, end) {
+        drop(commits.changed().await);
+    }
+}
+
+fn would_be_covered(attachment: &Attachment, end: Lsn) -> bool {
+    attachment.damage.to_avoid().is_none()
+        && are_images_due(attachment.view.load().index.map().iter(), end)
 }
 
 /// Merges the flushes that arrive during `job`. Such a merge may be long too, and so has merges beside
 /// it. Those are at most half its size, so that the whole ends soon after `job`.
 async fn merge_beside<T>(
     attachment: &Attachment,
-    beside: Beside,
+    beside: Beside<'_>,
     job: impl Future<Output = T>,
 ) -> T {
     let done = CancellationToken::new();
@@ -196,8 +236,9 @@ async fn merge_beside<T>(
             done.run_until_cancelled(sleep(SHORTEST_TURN)).await;
         }
         while let Some(plan) = done.run_until_cancelled(next_merge(attachment, beside)).await {
-            let most_bytes = plan.input_bytes() / 2;
-            if let Err(error) = run_with_merges(attachment, plan, most_bytes).await {
+            let (most_bytes, first_ended) =
+                (plan.input_bytes() / 2, beside.first_ended.or(Some(&done)));
+            if let Err(error) = run_with_merges(attachment, plan, most_bytes, first_ended).await {
                 done.run_until_cancelled(sleep(pause_after(attachment, &error))).await;
             }
         }
@@ -206,7 +247,7 @@ async fn merge_beside<T>(
 }
 
 /// Waits until a merge is due beside a job.
-async fn next_merge(attachment: &Attachment, beside: Beside) -> Plan {
+async fn next_merge(attachment: &Attachment, beside: Beside<'_>) -> Plan {
     let (context, mut commits) = (&attachment.context, attachment.commits());
     sleep_until(context.started + context.config.compaction_delay).await;
     let plan = || {
@@ -214,7 +255,12 @@ async fn next_merge(attachment: &Attachment, beside: Beside) -> Plan {
         let damaged = attachment.damage.to_avoid().map(|(place, _)| place.end());
         let is_due = beside.is_job_long || view.deltas_on_top(MAX_DEPTH) == MAX_DEPTH;
         let floor = beside.floor.max(damaged.unwrap_or_default());
-        is_due.then(|| plan_above(view.index.map().iter(), floor, beside.most_bytes))?
+        let plan =
+            is_due.then(|| plan_above(view.index.map().iter(), floor, beside.most_bytes))??;
+        // It would be abandoned at once, and planned again.
+        let is_superseded = beside.first_ended.is_some_and(CancellationToken::is_cancelled)
+            && would_be_covered(attachment, plan.inputs().last()?.end());
+        (!is_superseded).then_some(plan)
     };
     loop {
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);

@@ -12,7 +12,8 @@
 //!    Each byte is merged only a few times.
 //!
 //! A long job waits for the cheap merges of a very deep top, whose deltas would otherwise count
-//! against the tenant for as long as the job runs.
+//! against the tenant for as long as the job runs. A writer with a backlog keeps the top deep
+//! whatever is merged, so that wait has a [limit](Postponement).
 
 use std::ops::Range;
 
@@ -87,11 +88,46 @@ impl<'a, T: DoubleEndedIterator<Item = &'a Stratum> + Clone> Strata<'a> for T {}
 
 /// The next job that is worth its cost.
 pub fn plan<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {
+    most_urgent(strata.clone(), horizon, layer_bytes)
+        .map(|plan| Interval::top(strata.rev()).shallow_before(plan, horizon, layer_bytes))
+}
+
+fn most_urgent<'a>(strata: impl Strata<'a>, horizon: Lsn, layer_bytes: u64) -> Option<Plan> {
     collect(strata.clone(), horizon)
         .or_else(|| flatten_top(strata.clone()))
         .or_else(|| fold(strata.clone(), horizon))
-        .or_else(|| merge_small(strata.clone(), horizon, layer_bytes))
-        .map(|plan| Interval::top(strata.rev()).shallow_before(plan, horizon, layer_bytes))
+        .or_else(|| merge_small(strata, horizon, layer_bytes))
+}
+
+/// How much has been merged while a long job has waited.
+#[derive(Clone, Copy, Default)]
+pub struct Postponement {
+    merged_bytes: u64,
+}
+
+impl Postponement {
+    /// As [`plan`], but the merges that go before a long job read at most a quarter of what it does.
+    pub fn plan<'a>(
+        &mut self,
+        strata: impl Strata<'a>,
+        horizon: Lsn,
+        layer_bytes: u64,
+    ) -> Option<Plan> {
+        let urgent = most_urgent(strata.clone(), horizon, layer_bytes)?;
+        let first = plan(strata, horizon, layer_bytes)?;
+        self.merged_bytes += first.input_bytes();
+        if self.merged_bytes < urgent.input_bytes() / 4 {
+            return Some(first);
+        }
+        self.merged_bytes = 0;
+        Some(urgent)
+    }
+}
+
+/// Whether the images that are due would cover the deltas up to `end`.
+pub fn are_images_due<'a>(strata: impl Strata<'a>, end: Lsn) -> bool {
+    let reaches = |deltas: &[Stratum]| deltas.last().is_some_and(|it| it.end() >= end);
+    matches!(flatten_top(strata), Some(Plan::Image { deltas, .. }) if reaches(&deltas))
 }
 
 /// As [`plan`], but reading nothing at or below `damaged`.

@@ -14,7 +14,7 @@ use tidewell_types::{Error, Lsn};
 use tokio::time::sleep;
 
 use super::plan::Plan;
-use super::{next_plan, pause_after, run_with_merges};
+use super::{is_job_due, pause_after, run_with_merges};
 use crate::state::attachment::Attachment;
 
 /// Beyond this many strata, the oldest are left as they are.
@@ -68,7 +68,9 @@ async fn cut_oldest(attachment: &Attachment) -> Option<(Lsn, LayerId)> {
         stratum.filter(is_wanted).and_then(|stratum| Plan::merge(&[stratum]))
     };
     let Some(plan) = plan else { return Some(oldest) };
-    let Err(error) = run_with_merges(attachment, plan, u64::MAX).await else { return Some(oldest) };
+    let Err(error) = run_with_merges(attachment, plan, u64::MAX, None).await else {
+        return Some(oldest);
+    };
     drop(alone);
     sleep(pause_after(attachment, &error)).await;
     None
@@ -81,5 +83,5 @@ fn is_calm(attachment: &Attachment) -> bool {
         && !*context.compaction_paused.borrow()
         && context.started.elapsed() >= context.config.compaction_delay
         && context.compactions.waiting_jobs() == 0
-        && next_plan(attachment, damaged.map(|(place, _)| place)).is_none()
+        && !is_job_due(attachment, damaged.map(|(place, _)| place))
 }

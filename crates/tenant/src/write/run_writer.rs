@@ -68,7 +68,8 @@ pub struct RunWriter<'a> {
     expected_bytes: u64,
     /// For the extents that it is filling and uploading.
     memory_bytes: u64,
-    current: Option<Current>,
+    /// Boxed, since the thousands of jobs that can wait for a turn have none.
+    current: Option<Box<Current>>,
     bytes_this_turn: usize,
     tiles: Vec<Tile>,
     /// The first page of each new layer. Their `uploaded` and `copies` are in the same order.
@@ -146,12 +147,12 @@ impl<'a> RunWriter<'a> {
                 writer.reserve(EXTENT_BYTES as usize);
             }
             let sent_bytes = self.memory_bytes.saturating_sub(EXTENT_BYTES);
-            Current {
+            Box::new(Current {
                 first_page: page,
                 writer,
                 staging: (self.destination != Destination::Store).then(stage),
                 upload: context.store.upload(object).sending_at_most(sent_bytes),
-            }
+            })
         });
     }
 
@@ -176,7 +177,8 @@ impl<'a> RunWriter<'a> {
         if self.finishing_bytes + self.bytes_in_layer() > self.memory_bytes {
             self.finish_upload().await;
         }
-        let Current { writer, staging, upload, .. } = self.current.as_mut().expect("it has bytes");
+        let Current { writer, staging, upload, .. } =
+            self.current.as_deref_mut().expect("it has bytes");
         while let Some(extent) = writer.take(EXTENT_BYTES as usize) {
             if self.destination != Destination::Pinned {
                 upload.push(extent.clone()).await;
@@ -236,7 +238,9 @@ impl<'a> RunWriter<'a> {
     }
 
     async fn end_layer(&mut self) {
-        let Some(Current { first_page, writer, staging, mut upload }) = self.current.take() else {
+        let Some(Current { first_page, writer, staging, mut upload }) =
+            self.current.take().map(|it| *it)
+        else {
             return;
         };
         self.bytes_this_turn = 0;

@@ -2,6 +2,7 @@
 //! `docs/testing.md` says which test guards against what.
 
 mod admission;
+mod catching_up;
 mod checked;
 mod churn;
 mod compaction;

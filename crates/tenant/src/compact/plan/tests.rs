@@ -120,6 +120,23 @@ fn routine(stack: &Stack) -> Option<Plan> {
     plan(stack.strata.iter(), stack.horizon, 800)
 }
 
+/// The writer has a backlog, so it fills whatever room a merge makes.
+#[test]
+fn merges_of_a_top_that_stays_deep_do_not_put_its_images_off_for_long() {
+    let (mut stack, mut postponement) = (Stack::default(), Postponement::default());
+    stack.cover(2000);
+    let mut merged_bytes = 0;
+    for _ in 0..1000 {
+        (stack.top_depth()..55).for_each(|_| stack.flush(400));
+        let plan = postponement.plan(stack.strata.iter(), stack.horizon, 800).unwrap();
+        if let Plan::Image { .. } = plan {
+            return assert!((1..plan.input_bytes() / 4).contains(&merged_bytes), "{merged_bytes}");
+        }
+        merged_bytes += stack.apply(&plan, 2000);
+    }
+    panic!("the tenant gets no images");
+}
+
 #[test]
 fn one_collection_of_wide_strata_ends_at_the_first_image_after_some_thousand_layers() {
     let mut stack = Stack::default();

@@ -1,0 +1,34 @@
+# Merges kept a busy tenant from its images
+
+## How it showed
+
+`scripts/check-recovery surge busy-cores` offers half of the peak's load before and after the disturbance. The server answered
+it beforehand on 6.5 of its 16 cores. Fifty seconds afterwards it still failed 18% to 27% of the same reads, with 6 cores idle.
+The reads that failed waited for the log of the one or two busiest tenants, whose appends compaction was slowing.
+
+## The cause
+
+A log of every turn showed that the busiest tenant got no images for over a minute. It spent that time in merges, which
+write all that they read and fetch pages for their cuts. One merge of 473 MB took 30 s, where images of 763 MB had taken 10 s.
+
+1. The next job was planned only when every merge beside the last one had ended, and such a merge could be of any size.
+2. A long job waits for cheap merges while the top has 24 deltas or more. A writer with a backlog fills whatever room a merge
+   makes, so the top never got that shallow. The images grew larger meanwhile, which made still more merges count as cheap.
+
+The first cause led to the second. Both came with [the fix for long jobs](bug-a-long-compaction-held-its-own-tenant.md).
+
+## The fix
+
+A merge that outlasts its job is abandoned as soon as images are due that would cover it, unless it has begun to commit.
+The merges that go before a long job may together read a quarter of what that job does.
+
+## The tests
+
+`images_that_are_due_do_not_wait_for_a_merge_that_they_would_cover` (`tenant`), and
+`merges_of_a_top_that_stays_deep_do_not_put_its_images_off_for_long`, in the planner's tests. The first form of the fix planned an abandoned
+merge again at once, without ever yielding. Three of the 160 seeds of the suite's simulation caught that.
+
+## What it cost
+
+An abandoned merge has worked for nothing, and leaves orphans for the sweep. A tenant whose deltas are most of a long job
+can be slowed for the length of that job.
