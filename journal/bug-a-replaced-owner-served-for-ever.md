@@ -45,3 +45,6 @@ replaced owner a lease. And `an_idle_writer_resends…` had come to be helped by
 The history check counted a move only if it was answered within a second, and a move now waits for the detach and for the lease. On an overloaded
 machine, the cluster with leases ran for 483 s and had counted only one planned move, which is its quota. The check still begins its next move after a second, and now counts one
 that is answered up to 2.1 s later. In one such run, that made 53 count instead of 17.
+
+A later review read the lease together with the other fixes of the controller, and ran 3,000 fresh seeds of a variant of the simulation that had removals, forced deletions, crash loops and
+indexes that were unreadable for a while. No replaced owner answered. It found that [a fill just after a restart](bug-fill-moved-tenants-to-an-ended-run.md) made tenants wait out a lease.
