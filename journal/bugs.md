@@ -164,6 +164,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Cold reads of long chains took a server past its memory budget](bug-cold-reads-passed-the-memory-budget.md)
 - [A read that computed for long was refused because "storage did not answer"](bug-computing-was-blamed-on-storage.md)
 - [After a burst of log, a small server stayed collapsed](bug-a-small-server-stayed-collapsed.md) (partly open)
+- [The indexes of attached tenants were in no budget](bug-indexes-were-in-no-budget.md)
+- [A list of layers, a sweep and tiny files each took memory for every layer](bug-work-on-many-layers-passed-the-budget.md)
 
 ### The local disk
 

@@ -156,6 +156,14 @@ groups:
           summary: "{{ $labels.instance }} has found wrong pages in its memory"
           description: "Its hardware is faulty, or this is a bug. Others may have gone unnoticed. Drain the server, and keep its log."
 
+      - alert: TidewellIndexesFillItsMemory
+        expr: tidewell_index_memory_bytes > 0.75 * tidewell_index_limit_bytes
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has little memory left for layers"
+          description: "It will soon refuse tenants and hold appends. Move a large tenant, shorten its history, or raise --memory-mb."
+
       - alert: TidewellPassesItsMemory
         expr: tidewell_resident_bytes > tidewell_memory_budget_bytes
         for: 5m

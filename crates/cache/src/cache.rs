@@ -61,6 +61,8 @@ pub struct Config {
     pub directory: PathBuf,
     /// What its files may take.
     pub disk_bytes: u64,
+    /// How many files it may have. Each takes about 250 bytes of memory.
+    pub most_files: usize,
     /// The most that tables, blocks and pages may ever take in memory.
     pub cache_bytes: u64,
     /// What downloads on their way to the disk may take. Writes of flushed layers that have begun take half as much.
@@ -117,6 +119,7 @@ impl LayerCache {
         )?;
         let mut extent_table =
             ExtentTable::new(disk_bytes, config.files.sector_bytes(), config.seed);
+        extent_table.most_entries = config.most_files;
         extent_table.reserve_for_files(files.len());
         let mut unreconciled: HashMap<_, Vec<_>> = HashMap::default();
         // A directory with a file's name holds nothing of ours, and is no reason not to start.

@@ -107,4 +107,5 @@ export const THROTTLE_CAUSES = {
   undurable_log: "uploads to the store have fallen behind its log",
   log_memory: "its log has filled its share of the server's memory",
   compaction: "compaction has fallen behind its log",
+  index_memory: "the server has no memory left for more layers",
 };

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
-use crate::placement::{Action, Call, is_later_format};
+use crate::placement::{Action, Call, Placement, is_lack_of_room, is_later_format};
 use crate::servers::Servers;
 
 /// How often to look for servers that have fallen silent or come back.
@@ -61,6 +61,7 @@ impl Converger {
                     None => {
                         self.metrics.failed_over.inc_by(placement.fail_over(now) as u64);
                         placement.end_rests(now);
+                        placement.forget_old_refusals(now);
                         placement.save_floors(now);
                         placement.unfinished().cloned().collect()
                     }
@@ -126,7 +127,13 @@ impl Converger {
                 tracing::warn!(%tenant, ?action, server = %run.server, "{why}; trying until it works");
             }
             let is_lasting = why.code == ErrorCode::Corrupt || is_later_format(&why);
-            self.ledger.with(|placement| placement.failed(&call, why)).await?;
+            let note = |placement: &mut Placement| {
+                if is_lack_of_room(&why) {
+                    placement.note_lack_of_room(&call.tenant, call.run.server, Instant::now());
+                }
+                placement.failed(&call, why);
+            };
+            self.ledger.with(note).await?;
             if is_lasting {
                 self.ledger.wake(&call.tenant);
             }
@@ -148,7 +155,6 @@ mod tests {
     use tokio_util::sync::CancellationToken;
 
     use super::*;
-    use crate::placement::Placement;
     use crate::{Embedded, Lease, Records, Timing};
 
     const HOUR: Duration = Duration::from_secs(3600);

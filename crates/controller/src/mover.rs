@@ -5,7 +5,8 @@
 //! fences the old owner, which is told next and sends its clients on, and the writer sends again the
 //! little log that came after the flush.
 //! The steps before the record changes only make the pause short, so any of them may fail. But a target
-//! that does not take this controller's calls will not take the attach either, and the move then ends there.
+//! that does not take this controller's calls, or has no room, will not take the attach either, and the
+//! move then ends there.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use crate::config::Timing;
 use crate::health::Probed;
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
-use crate::placement::{Balancer, Move, Placement};
+use crate::placement::{Balancer, Move, Placement, is_lack_of_room};
 use crate::servers::Servers;
 
 /// Log gathers meanwhile, and will have to be sent again.
@@ -58,6 +59,11 @@ impl Mover {
                 Ok(Err(why)) if why.code == ErrorCode::Unauthorized => Err(Error::unavailable(
                     format!("server {} refuses the controller's calls: {why}", to.server),
                 )),
+                Ok(Err(why)) if is_lack_of_room(&why) => {
+                    let now = Instant::now();
+                    self.ledger.with(|it| it.note_lack_of_room(name, to.server, now)).await?;
+                    Err(why)
+                }
                 _ => Ok(()),
             }
         };

@@ -17,6 +17,7 @@ mod failover;
 mod floors;
 mod leases;
 mod rebuild;
+mod room;
 mod survey;
 
 use std::cmp::Reverse;
@@ -37,6 +38,7 @@ pub(crate) use self::deletion::Deletion;
 use self::deletion::Fence;
 use self::floors::FloorKeeping;
 pub(crate) use self::rebuild::is_later_format;
+pub(crate) use self::room::is_lack_of_room;
 use crate::config::Timing;
 use crate::health::Probed;
 use crate::records::{Life, Records, TenantRecord};
@@ -76,6 +78,8 @@ pub(crate) struct Placement {
     term: Option<(u64, u64)>,
     /// How many crash loops each tenant has been taken out of lately, and when it left the last.
     crash_loops_left: HashMap<TenantName, (u8, Instant)>,
+    /// When a server last had no room for a tenant.
+    refusals: HashMap<(TenantName, ServerId), Instant>,
 }
 
 impl Placement {
@@ -100,6 +104,7 @@ impl Placement {
             creations: HashMap::new(),
             term: None,
             crash_loops_left: HashMap::new(),
+            refusals: HashMap::new(),
         };
         for (name, mut record) in saved.tenants {
             if record.life == Life::Unknown && record.generation > record.seen {

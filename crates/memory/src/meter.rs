@@ -59,6 +59,12 @@ impl Charge {
         self.meter.0.fetch_sub(bytes, Ordering::Relaxed);
     }
 
+    /// Makes it this large.
+    pub fn set(&mut self, bytes: u64) {
+        self.add(bytes.saturating_sub(self.bytes));
+        self.release(self.bytes - bytes);
+    }
+
     /// Takes over another charge on the same meter, whose sum does not change even for a moment.
     pub fn absorb(&mut self, mut other: Charge) {
         debug_assert!(Arc::ptr_eq(&self.meter.0, &other.meter.0));

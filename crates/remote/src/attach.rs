@@ -10,11 +10,12 @@
 //! former owner can add no marker after it.
 
 use tidewell_layer::Namespace;
+use tidewell_memory::{Charge, Meter};
 use tidewell_types::{Floor, Generation, Incarnation, Malformed, TenantName, TenantSettings};
 
 use crate::clock::Tenure;
 use crate::commit::Committer;
-use crate::index::{Decoded, Head, Root, Timeline, encode_root};
+use crate::index::{Decoded, Head, IndexBudget, NoRoom, Root, Timeline, encode_root};
 use crate::keys;
 use crate::markers::{Markers, mark, seal_after};
 use crate::store::{Store, Tries, Version};
@@ -43,7 +44,7 @@ impl Expect {
     }
 }
 
-/// Why the index refused an attach. Trying again will not help.
+/// Why an attach was refused. Trying again will not help, unless that was for want of room.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AttachError {
     /// The index already has this generation or a higher one.
@@ -62,6 +63,9 @@ pub enum AttachError {
     /// The index or one of its chunks is missing or unreadable.
     #[error(transparent)]
     Corrupt(#[from] Corruption),
+    /// The index does not fit in memory. Nothing has been written, so its owner is not fenced.
+    #[error(transparent)]
+    NoRoom(#[from] NoRoom),
     /// An earlier version of the index has been put in its place.
     #[error(
         "{key} has gone back to {stored}, from {floor} or later; put its newest version back, or \
@@ -86,9 +90,21 @@ pub async fn attach(
     generation: Generation,
     expect: Expect,
 ) -> Result<Committer, AttachError> {
-    let key = IndexKey { store, tenant };
+    let budget = IndexBudget { used: &Meter::default(), limit_bytes: u64::MAX };
+    attach_within(store, tenant, generation, expect, budget).await
+}
+
+/// As [`attach`], if the index fits in `budget`. It counts against that until the committer is dropped.
+pub async fn attach_within(
+    store: &Store,
+    tenant: &TenantName,
+    generation: Generation,
+    expect: Expect,
+    budget: IndexBudget<'_>,
+) -> Result<Committer, AttachError> {
+    let (key, mut memory) = (IndexKey { store, tenant }, budget.used.charge(0));
     let attach = Attach { key, generation, nonce: store.nonce(), expect };
-    let (version, root, replaced) = attach.fence().await?;
+    let (version, root, replaced) = attach.fence(budget, &mut memory).await?;
     attach.check_inheritance(&root.head, &replaced).await?;
     let marked = mark(store, tenant, root.head.floor()).await;
     marked.map_err(|stored| AttachError::Superseded { stored })?;
@@ -96,7 +112,7 @@ pub async fn attach(
     let tenure = Tenure::begin(store, &root.head.timeline);
     loop {
         match key.load(root.clone(), Tries::ForEver).await {
-            Ok(index) => return Ok(Committer::new(store.clone(), index, version, tenure)),
+            Ok(index) => return Ok(Committer::new(store.clone(), index, version, tenure, memory)),
             // A still newer owner may have dropped the chunk, which is no corruption.
             Err(IndexError::Corrupt(corruption)) => {
                 attach.decide(key.read().await, None, &Markers::default())?;
@@ -124,7 +140,11 @@ enum Step {
 impl Attach<'_> {
     /// Returns the stored root, and where the index was before it. If that root is of a PUT which
     /// landed late, there may be several candidates.
-    async fn fence(&self) -> Result<(Version, Root, Vec<Floor>), AttachError> {
+    async fn fence(
+        &self,
+        budget: IndexBudget<'_>,
+        memory: &mut Charge,
+    ) -> Result<(Version, Root, Vec<Floor>), AttachError> {
         let (mut refused, IndexKey { store, tenant }) = (None, self.key);
         let (mut sealed, mut proposals) = (None, Vec::new());
         let (mut markers, mut first) = tokio::join!(biased; Markers::list(store, tenant), async {
@@ -177,6 +197,9 @@ impl Attach<'_> {
             let reached = markers.generation().max(floor.unwrap_or_default().generation);
             if reached >= self.generation {
                 return Err(AttachError::Superseded { stored: reached });
+            }
+            if memory.bytes() == 0 {
+                *memory = budget.reserve(root.memory_bytes())?;
             }
             // Our root would explain that owner's next marker, whether or not it has its commit.
             if let Some((last, _)) = left_open.filter(|_| left_open != sealed) {

@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use tidewell_layer::{Layer, Stratum};
+use tidewell_memory::Charge;
 use tidewell_types::{Generation, Lsn, Mark, TenantSettings};
 use tokio::time::Instant;
 
@@ -122,6 +123,8 @@ pub struct Committer {
     streak: Streak,
     tenure: Tenure,
     has_warned_of_clocks: bool,
+    /// For the index.
+    memory: Charge,
 }
 
 struct Proposal {
@@ -132,7 +135,14 @@ struct Proposal {
 }
 
 impl Committer {
-    pub(crate) fn new(store: Store, index: Index, version: Version, tenure: Tenure) -> Committer {
+    pub(crate) fn new(
+        store: Store,
+        index: Index,
+        version: Version,
+        tenure: Tenure,
+        mut memory: Charge,
+    ) -> Committer {
+        memory.set(index.memory_bytes());
         let index = Arc::new(index.held(tenure));
         Committer {
             store,
@@ -146,6 +156,7 @@ impl Committer {
             streak: Streak { commits: 0, gap_ends: Instant::now() },
             tenure,
             has_warned_of_clocks: false,
+            memory,
         }
     }
 
@@ -231,10 +242,12 @@ impl Committer {
         self.version = outcome.inspect_err(|error| self.ended = Some(error.clone()))?;
         let Proposal { plan, claims, .. } = *proposal;
         self.index = Arc::new(self.dated(plan.index));
+        self.memory.set(self.index.memory_bytes());
         self.store.floors().raise(&self.index.namespace().tenant, self.index.head().floor());
         self.image_uses.update(plan.image_uses);
         self.store.pins().watch(&plan.dropped_layers);
         self.ledger.confirm(self.index.clone(), &claims);
+        self.store.pins().forget(&plan.new_layers);
         // A layer of another namespace is only borrowed, and is not ours to delete.
         let ours = |layer: &Arc<Layer>| layer.object.namespace == *self.index.namespace();
         self.unreported.layers.extend(plan.dropped_layers.into_iter().filter(ours));

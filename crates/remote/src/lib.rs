@@ -32,7 +32,7 @@ pub mod testing;
 mod tombstone;
 mod upload;
 
-pub use attach::{AttachError, Expect, attach};
+pub use attach::{AttachError, Expect, attach, attach_within};
 pub use census::{Identity, census, identify, identify_with_objects};
 pub use clock::{Dating, TimeInDoubt};
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};
@@ -41,7 +41,8 @@ pub use deleter::{Deleter, Deletion};
 pub use floors::Floors;
 pub use heat::{HeatMap, HeatNotWritten, HeatVersion, MOST_ZONES, Zone, read_heat, write_heat};
 pub use index::{
-    Index, LayerMap, NamedObject, Rejection, RootSummary, summarize_chunk, summarize_root,
+    Index, IndexBudget, LayerMap, NamedObject, NoRoom, Rejection, RootSummary, summarize_chunk,
+    summarize_root,
 };
 pub use label::{Label, read_label, revise_label};
 pub use ledger::{Names, NewObject};
@@ -51,7 +52,7 @@ pub use store::{
     Priority, ProbeError, ReadError, Receipt, S3Bucket, Store, StoreOptions, UnfinishedUpload,
     Version, WallClock,
 };
-pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index};
+pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept};
 pub use tombstone::{
     DeleteError, Tombstone, delete_tenant, delete_unreadable, fence_creations, purge, purge_dead,

@@ -2,9 +2,12 @@
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use tidewell_memory::Charge;
 use tidewell_types::{Error, Generation, Malformed, TenantName};
 
-use crate::index::{Chunk, ChunkRef, Decoded, Index, LayerMap, Root, decode_chunk, decode_root};
+use crate::index::{
+    Chunk, ChunkRef, Decoded, Index, IndexBudget, LayerMap, NoRoom, Root, decode_chunk, decode_root,
+};
 use crate::keys;
 use crate::markers::Markers;
 pub(crate) use crate::store::Found;
@@ -163,6 +166,18 @@ pub async fn read_index(store: &Store, tenant: &TenantName) -> Result<Index, Ind
             Err(corruption @ IndexError::Corrupt(_)) => failed_at = Some((version, corruption)),
             result => return result,
         }
+    }
+}
+
+/// Sets aside the memory for [`read_index`]. `None` if the store shows no index that could be read.
+pub async fn reserve_for_index(
+    store: &Store,
+    tenant: &TenantName,
+    budget: IndexBudget<'_>,
+) -> Result<Option<Charge>, NoRoom> {
+    match (IndexKey { store, tenant }).try_read(Tries::Few).await {
+        Ok(Found::Whole(_, Decoded::Live(root))) => budget.reserve(root.memory_bytes()).map(Some),
+        _ => Ok(None),
     }
 }
 

@@ -4,18 +4,20 @@
 //! from the ledger's confirmed one or from its open proposal, and adds only objects of higher
 //! generations. So what the ledger calls garbage is garbage even if this owner has been fenced.
 
+use std::hash::BuildHasher;
 use std::sync::Arc;
 
+use foldhash::quality::FixedState;
 use foldhash::{HashSet, HashSetExt};
 use serde::Serialize;
-use tidewell_layer::ObjectName;
+use tidewell_layer::{ObjectName, Stratum};
 use tidewell_types::Generation;
 use tokio::task::yield_now;
 
 use crate::keys;
 use crate::ledger::{Ledger, Needs};
 use crate::markers::Markers;
-use crate::store::{Listed, Pins, ReadError, Store, Tries};
+use crate::store::{Failure, Listed, Pins, ReadError, Store, Tries};
 use crate::stored::{Corruption, Ownership, check_owner};
 
 /// A tenant can have hundreds of thousands of objects. Judging this many takes under a millisecond.
@@ -67,7 +69,7 @@ impl Sweeper {
         let (store, tenant) = (&self.store, &self.ledger.namespace().tenant);
         let prefix = keys::objects_of(tenant);
         let (mut objects, mut uploads) = tokio::try_join!(
-            store.list(Some(tenant), &prefix, Tries::Many),
+            self.list_unnamed(&prefix),
             store.list_uploads(Some(tenant), &prefix, Tries::Many),
         )
         .map_err(|failure| ReadError::unavailable(&prefix, failure))?;
@@ -107,6 +109,36 @@ impl Sweeper {
             bytes: deleted.map(|orphan| orphan.bytes).sum(),
             uploads: aborted,
         })
+    }
+
+    /// The objects under `prefix`, without those that the index names now. A whole listing would take
+    /// nearly as much memory as that index. What is dropped meanwhile is the deleter's, or the next sweep's.
+    async fn list_unnamed(&self, prefix: &str) -> Result<Vec<Listed>, Failure> {
+        // A collision only leaves an orphan to a later sweep, which has another seed.
+        let hasher = FixedState::with_seed(self.store.nonce() as u64);
+        let (index, mut named) = (self.ledger.needs().index, HashSet::new());
+        named.reserve(index.map().layer_count());
+        for (count, tile) in (1usize..).zip(index.map().iter().flat_map(Stratum::tiles)) {
+            named.insert(hasher.hash_one(&tile.layer.object));
+            if count.is_multiple_of(NAMES_PER_TURN) {
+                yield_now().await;
+            }
+        }
+        drop(index);
+        let is_named = |name: ObjectName| named.contains(&hasher.hash_one(&name));
+        let (tenant, mut unnamed) = (Some(&self.ledger.namespace().tenant), Vec::new());
+        let mut after = None::<String>;
+        loop {
+            let (page, more) =
+                self.store.list_page(tenant, prefix, after.as_deref(), Tries::Many).await?;
+            after = page.last().map(|object| object.key.clone());
+            unnamed.extend(
+                page.into_iter().filter(|it| !keys::parse_object(&it.key).is_some_and(is_named)),
+            );
+            if !more {
+                return Ok(unnamed);
+            }
+        }
     }
 }
 

@@ -173,6 +173,8 @@ impl Config {
             directory: self.layers_directory(),
             // Directories and the file system's own records take a little.
             disk_bytes: disk_bytes.saturating_sub(disk_bytes / 100 + MB / 4),
+            // That is an eighth of the memory.
+            most_files: (self.memory_bytes().max(LEAST_KEPT_MEMORY_BYTES) / 2000) as usize,
             cache_bytes: tenants.cache_memory_bytes,
             buffer_bytes: self.memory_bytes() / 16,
             // The store gets a quarter too, and clients the rest.

@@ -103,6 +103,12 @@ impl Collector for Gauges {
                 "Memory that is neither log nor cache.",
                 usage.other_memory_bytes,
             ),
+            (
+                "index_memory_bytes",
+                "What tenants' indexes count for in that.",
+                usage.index_memory_bytes,
+            ),
+            ("index_limit_bytes", "The most that they may.", usage.index_limit_bytes),
             ("spare_chunk_bytes", "Memory that is kept ready for either.", usage.spare_chunk_bytes),
             (
                 "memory_cut_percent",

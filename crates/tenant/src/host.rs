@@ -7,7 +7,7 @@ mod leftovers;
 mod ownership;
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, PoisonError};
 use std::time::Duration;
@@ -20,7 +20,7 @@ use prometheus_client::registry::Registry;
 use tidewell_cache::LayerCache;
 use tidewell_layer::Namespace;
 use tidewell_memory::PROCESS_MEMORY;
-use tidewell_remote::{AttachError, Expect, Store, attach};
+use tidewell_remote::{AttachError, Expect, Store, attach_within};
 use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName, ThrottleCause};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, SetOnce};
@@ -43,6 +43,8 @@ use crate::write::flush::flush_for_memory;
 const BALANCE_PERIOD: Duration = Duration::from_millis(20);
 /// A tenant whose index cannot be read answers `corrupt` for this long, and is then tried again.
 const RETRY_CORRUPT_AFTER: Duration = Duration::from_secs(30);
+/// One that did not fit is reported as lost after this long, and the controller then orders it anew.
+const RETRY_UNFIT_AFTER: Duration = Duration::from_secs(5);
 /// A flush costs requests to the store, and gives each of its pages one more layer to be read from.
 /// The requests are taken to cost as much as this many pages.
 const PAGES_PER_FLUSH: u64 = 2500;
@@ -56,7 +58,7 @@ pub enum AttachFailure {
     /// The tenant has been deleted, and the index has this generation.
     #[error("the tenant has been deleted")]
     Deleted(Generation),
-    /// The index cannot be read, or the attach was called off.
+    /// The index cannot be read or does not fit, or the attach was called off.
     #[error(transparent)]
     Failed(Error),
 }
@@ -87,6 +89,10 @@ pub struct Usage {
     pub cache_memory_bytes: u64,
     /// The part of that which holds block indexes.
     pub block_index_bytes: u64,
+    /// What the indexes of tenants count for. It is part of the other memory.
+    pub index_memory_bytes: u64,
+    /// The most that they may.
+    pub index_limit_bytes: u64,
     /// Free chunks that are kept ready for the log and the cache.
     pub spare_chunk_bytes: u64,
     /// What the process took beside the log, the cache and those, when it was last measured.
@@ -136,6 +142,8 @@ pub struct Host {
     losses: Mutex<HashMap<TenantName, Loss>>,
     /// The last attachment of each name that has opened and ended, until a detach or an attach takes it.
     ended: Mutex<HashMap<TenantName, (Incarnation, Generation)>>,
+    /// The names whose last attach here did not fit, until they are detached.
+    unfit: Mutex<HashSet<TenantName>>,
     stopped: CancellationToken,
 }
 
@@ -158,6 +166,7 @@ impl Host {
             slots: ShardedLock::default(),
             losses: Mutex::default(),
             ended: Mutex::default(),
+            unfit: Mutex::default(),
             stopped: CancellationToken::new(),
         });
         let (context, stopped) = (host.context.clone(), host.stopped.clone());
@@ -234,6 +243,7 @@ impl Host {
     ) -> impl Future<Output = ()> + use<> {
         let slot = self.slots().get(name).filter(|it| it.generation <= generation).cloned();
         slot.as_ref().inspect(|slot| self.end(name, slot));
+        self.unfit.lock().remove(name);
         let (host, name) = (self.clone(), name.clone());
         let dropping = self.context.background.spawn(async move {
             if let Some(slot) = slot
@@ -365,8 +375,11 @@ impl Host {
         let (tenants, metrics) = (self.tenants(), &self.context.metrics);
         let is_in_debt =
             |tenant: &Tenant| compact::debt_against_ingest(&tenant.0) > Debt::default();
-        let writing =
-            tenants.iter().filter(|tenant| tenant.undurable_bytes() > 0 || is_in_debt(tenant));
+        let may_index_hold =
+            self.context.index_memory.bytes() > self.context.index_allowance_bytes();
+        let writing = tenants
+            .iter()
+            .filter(|it| it.undurable_bytes() > 0 || may_index_hold || is_in_debt(it));
         let mut throttled = Vec::from_iter(writing.filter_map(|it| Some((it, it.throttled_by()?))));
         throttled.sort_by_cached_key(|(tenant, _)| Reverse(tenant.undurable_bytes()));
         let name = |(tenant, cause): (&Tenant, _)| (tenant.namespace().tenant.clone(), cause);
@@ -383,6 +396,8 @@ impl Host {
             retained_log_bytes: self.context.retained_memory.bytes(),
             cache_memory_bytes: self.context.cache.cache_bytes(),
             block_index_bytes: self.context.cache.index_bytes(),
+            index_memory_bytes: self.context.index_memory.bytes(),
+            index_limit_bytes: self.context.config.index_memory_bytes,
             spare_chunk_bytes: self.context.cache.chunks().spare_bytes(),
             other_memory_bytes: self.memory_split.lock().other_bytes(),
             unwritten_bytes: self.context.cache.unwritten_bytes(),
@@ -439,7 +454,9 @@ impl Host {
             Err(AttachFailure::Superseded(stored)) => Some(stored),
             Err(AttachFailure::Deleted(_)) => Some(slot.generation),
             Err(AttachFailure::Failed(_)) => {
-                let waited = slot.ended.run_until_cancelled(sleep(RETRY_CORRUPT_AFTER)).await;
+                let is_unfit = self.unfit.lock().contains(&name);
+                let pause = if is_unfit { RETRY_UNFIT_AFTER } else { RETRY_CORRUPT_AFTER };
+                let waited = slot.ended.run_until_cancelled(sleep(pause)).await;
                 waited.map(|()| slot.generation)
             }
         };
@@ -469,7 +486,12 @@ impl Host {
             turn = hurried => turn,
         };
         let sending = Sending::now(&self.context);
-        match attach(&self.context.store, name, slot.generation, expect).await {
+        let was_unfit = self.unfit.lock().remove(name);
+        let budget = match was_unfit {
+            true => self.context.whole_index_budget(),
+            false => self.context.index_budget_for_newcomer(),
+        };
+        match attach_within(&self.context.store, name, slot.generation, expect, budget).await {
             Ok(committer) => {
                 drop(turn);
                 let lease = Lease::begin(sending, slot.generation);
@@ -485,6 +507,12 @@ impl Host {
             }
             Err(AttachError::Superseded { stored }) => Err(AttachFailure::Superseded(stored)),
             Err(AttachError::Deleted { stored }) => Err(AttachFailure::Deleted(stored)),
+            Err(AttachError::NoRoom(error)) => {
+                tracing::warn!(tenant = %name, %error, "could not attach");
+                self.context.metrics.refused_attaches.inc();
+                self.unfit.lock().insert(name.clone());
+                Err(AttachFailure::Failed(error.refusal()))
+            }
             Err(AttachError::Corrupt(later)) if !later.is_damage() => {
                 tracing::error!(tenant = %name, error = %later, "could not attach");
                 Err(AttachFailure::Failed(later.refusal()))

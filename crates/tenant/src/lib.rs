@@ -26,6 +26,6 @@ pub use read::{Contribution, Trace};
 pub use shared::config::Config;
 pub use shared::memory_split::Fit;
 pub use state::attachment::Progress;
-pub use state::layer_report::LayerReport;
+pub use state::layer_report::{LayerList, LayerReport};
 pub use state::traffic::Traffic;
 pub use tenant::{Tenant, UnfinishedRead};

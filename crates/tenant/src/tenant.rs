@@ -25,7 +25,7 @@ use crate::read::{Trace, copy_cached, prefetch_reads, read_cached, read_from_lay
 use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::{Attachment, Progress};
-use crate::state::layer_report::{self, LayerReport};
+use crate::state::layer_report::{LayerList, LayerReport};
 use crate::state::lease;
 use crate::state::traffic::Traffic;
 use crate::state::view::View;
@@ -514,12 +514,17 @@ impl Tenant {
 
     /// Its layers, oldest first.
     pub fn layers(&self) -> Vec<LayerReport> {
-        layer_report::current(&self.0)
+        self.layer_list().reports(0).collect()
+    }
+
+    /// The same, for a tenant that may have millions.
+    pub fn layer_list(&self) -> LayerList {
+        LayerList::current(&self.0)
     }
 
     /// The layers that it has dropped and that have not been deleted yet.
-    pub fn leaving_layers(&self) -> Vec<LayerReport> {
-        self.0.leaving.reports()
+    pub fn leaving_layers(&self) -> LayerList {
+        LayerList::leaving(&self.0)
     }
 
     async fn commit(&self, edit: Edit) -> Result<(), Error> {

@@ -76,6 +76,9 @@ impl fmt::Display for ErrorCode {
     }
 }
 
+/// The words by which a controller knows that a server has refused a tenant for its size.
+pub const NO_ROOM_FOR_TENANT: &str = "the server has no memory left for the tenant";
+
 /// A refusal: a code for programs and a sentence for people.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{code}: {message}")]

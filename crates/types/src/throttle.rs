@@ -15,11 +15,14 @@ pub enum ThrottleCause {
     LogMemory,
     /// The tenant has too many deltas that compaction has not covered with images.
     Compaction,
+    /// The server's memory for indexes is nearly full, and the tenant's is among the largest.
+    IndexMemory,
 }
 
 impl ThrottleCause {
     /// Every cause.
-    pub const ALL: [ThrottleCause; 3] = [Self::UndurableLog, Self::LogMemory, Self::Compaction];
+    pub const ALL: [ThrottleCause; 4] =
+        [Self::UndurableLog, Self::LogMemory, Self::Compaction, Self::IndexMemory];
 
     /// Its name in JSON and in metrics.
     pub fn label(self) -> &'static str {
@@ -27,6 +30,7 @@ impl ThrottleCause {
             Self::UndurableLog => "undurable_log",
             Self::LogMemory => "log_memory",
             Self::Compaction => "compaction",
+            Self::IndexMemory => "index_memory",
         }
     }
 }
@@ -37,6 +41,7 @@ impl fmt::Display for ThrottleCause {
             Self::UndurableLog => "uploads to the store have fallen behind its log",
             Self::LogMemory => "its log has filled its share of the server's memory",
             Self::Compaction => "compaction has fallen behind its log",
+            Self::IndexMemory => "the server has no memory left for more layers",
         })
     }
 }

@@ -124,6 +124,8 @@ pub struct ExtentTable<A> {
     /// The bundle of the last file that was evicted. It frees no room until it is empty.
     emptying: Option<u64>,
     budget_bytes: u64,
+    /// Each entry takes memory, however small its file is.
+    pub most_entries: usize,
     used_bytes: u64,
     /// What downloads in progress will want, so that they do not all count on the same free space.
     arriving_bytes: u64,
@@ -141,6 +143,7 @@ impl<A: Clone> ExtentTable<A> {
             bundles: Bundles::new(budget_bytes, sector_bytes as u64),
             emptying: None,
             budget_bytes,
+            most_entries: usize::MAX,
             used_bytes: 0,
             arriving_bytes: 0,
             leaving: 0,
@@ -313,7 +316,7 @@ impl<A: Clone> ExtentTable<A> {
         if needed > self.budget_bytes {
             return Room::None;
         }
-        if self.used_bytes + needed <= self.budget_bytes {
+        if self.used_bytes + needed <= self.budget_bytes && !self.has_too_many() {
             self.used_bytes += needed;
             self.bundles.add_new(&site.file);
             self.entries[&key].state = State::Writing(data);
@@ -372,7 +375,8 @@ impl<A: Clone> ExtentTable<A> {
 
     /// Begins to remove a file while the disk is over its budget, as after a smaller one was set.
     pub fn evict_excess(&mut self) -> Option<Removal> {
-        if self.used_bytes > self.budget_bytes { self.evict_least_worthy() } else { None }
+        (self.used_bytes > self.budget_bytes || self.has_too_many())
+            .then(|| self.evict_least_worthy())?
     }
 
     /// Begins to remove an extent's file, if it has one and is not pinned.
@@ -408,6 +412,10 @@ impl<A: Clone> ExtentTable<A> {
         self.leaving += 1;
     }
 
+    fn has_too_many(&self) -> bool {
+        self.entries.len() > self.most_entries
+    }
+
     /// A bundle cannot be joined while none of its members is on the disk.
     fn site_for(&mut self, file: ExtentFile) -> Site {
         let slot = self.bundles.slot_for(&file, &mut self.random);
@@ -428,6 +436,7 @@ impl<A: Clone> ExtentTable<A> {
     ) -> bool {
         let wanted = self.used_bytes + self.arriving_bytes + footprint(bytes);
         let mut lacking = wanted.saturating_sub(self.budget_bytes);
+        lacking = lacking.max((self.entries.len() >= self.most_entries).into());
         if lacking == 0 || footprint(bytes) > self.budget_bytes {
             return lacking == 0;
         }

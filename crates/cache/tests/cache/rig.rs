@@ -56,6 +56,7 @@ impl Rig {
             files: LocalFiles::under(directory.path()).unwrap(),
             directory: directory.path().join("layers"),
             disk_bytes: 1 << 30,
+            most_files: usize::MAX,
             cache_bytes: 64 << 20,
             buffer_bytes: 64 << 20,
             open_files: 64,

@@ -88,7 +88,7 @@ impl Balancer {
                 && placement.roster.is_well_but_reported(reported, now)
                 && !self.moved_for_clients_at.contains_key(name)
                 && plan.moves.len() < MOVES_FOR_CLIENTS
-                && let Some(lightest) = plan.lightest()
+                && let Some(lightest) = plan.lightest_for(name)
             {
                 plan.choose(name, lightest);
                 self.moved_for_clients_at.insert(name.clone(), now);
@@ -137,9 +137,11 @@ impl<'a> Plan<'a> {
         let mut tenants: Vec<_> = self.placement.owned.get(&id).into_iter().flatten().collect();
         tenants.sort_by_key(|&(_, &weight)| Reverse(weight));
         for (name, _) in tenants {
-            match self.lightest() {
-                Some(lightest) if self.has_room() => self.choose(name, lightest),
-                _ => return,
+            if !self.has_room() {
+                return;
+            }
+            if let Some(lightest) = self.lightest_for(name) {
+                self.choose(name, lightest);
             }
         }
     }
@@ -149,7 +151,8 @@ impl<'a> Plan<'a> {
         let before = self.moves.len();
         for (name, record) in &self.placement.tenants {
             let is_away = record.pin == Some(id) && record.server != id && record.life.is_wanted();
-            if is_away && self.has_room() && !self.chosen.contains(name) {
+            let may_come = is_away && self.placement.may_have_room(name, id);
+            if may_come && self.has_room() && !self.chosen.contains(name) {
                 self.choose(name, id);
             }
         }
@@ -171,6 +174,7 @@ impl<'a> Plan<'a> {
                     && record.pin.is_none()
                     && matches!(record.life, Life::Attached(_))
                     && !self.chosen.contains(name)
+                    && placement.may_have_room(name, to)
                     && may_move(name)
             };
             placement.owned.get(&id)?.iter().filter(fits).max_by_key(|&(_, &weight)| weight)
@@ -198,6 +202,11 @@ impl<'a> Plan<'a> {
 
     fn lightest(&self) -> Option<ServerId> {
         self.weights.iter().min_by_key(|&(_, &weight)| weight).map(|(&id, _)| id)
+    }
+
+    fn lightest_for(&self, name: &TenantName) -> Option<ServerId> {
+        let open = self.weights.iter().filter(|&(&id, _)| self.placement.may_have_room(name, id));
+        open.min_by_key(|&(_, &weight)| weight).map(|(&id, _)| id)
     }
 
     fn gap(&self) -> Weight {

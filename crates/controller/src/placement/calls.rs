@@ -41,8 +41,9 @@ pub(crate) enum Action {
 
 impl Placement {
     /// Takes a create away from a server that is not well, unless the user chose that server.
-    /// Such a create waits for the server to be failed over.
+    /// Such a create waits for the server to be failed over. Any attach leaves a server that has no room.
     pub(crate) fn hand_over_if_stuck(&mut self, name: &TenantName, now: Instant) {
+        self.hand_over_if_refused(name, now);
         if let Some(record @ TenantRecord { life: Life::Creating(_), pin: None, .. }) =
             self.record(name)
             && !self.roster.is_well(record.server, now)

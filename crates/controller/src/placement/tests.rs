@@ -5,6 +5,7 @@ mod failover;
 mod floors;
 mod late_calls;
 mod rebuild;
+mod room;
 mod survey;
 
 use std::time::Duration;

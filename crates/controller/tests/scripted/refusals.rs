@@ -7,6 +7,7 @@ use tidewell_controller::Timing;
 use tidewell_protocol::control::{
     ATTACH_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, REGISTER_PATH, WARM_PATH,
 };
+use tidewell_types::NO_ROOM_FOR_TENANT;
 use tokio::time::timeout;
 
 use super::rig::{BRIEF, Rig, TIMELESS, state};
@@ -64,4 +65,31 @@ async fn a_removal_that_was_refused_for_taking_long_goes_on_unasked() {
     old.expect(DETACH_PATH, Some(1)).await.answer(Value::Null);
     let forgotten = async { while rig.get("/v1/servers").await.body[0]["server"] == 0 {} };
     timeout(Duration::from_secs(60), forgotten).await.expect("the server is still listed");
+}
+
+#[tokio::test]
+async fn a_tenant_is_not_moved_to_a_server_that_has_no_room_for_it() {
+    let rig = Rig::new(TIMELESS).await;
+    let (mut old, mut new) = (rig.add_server(0).await, rig.add_server(1).await);
+    rig.create(&mut old).await;
+    let moving = rig.start("POST", "/v1/tenants/a/migrate", json!({"server": 1}));
+    old.expect(PUBLISH_HEAT_PATH, None).await.answer(Value::Null);
+    new.expect(WARM_PATH, None).await.refuse(NO_ROOM_FOR_TENANT);
+    tokio::select! {
+        moved = moving => assert_eq!(moved.unwrap().body["code"], "unavailable"),
+        next = old.requests.recv() => panic!("the move went on with {}", next.unwrap().path),
+    }
+    let route = rig.get("/v1/tenants/a/route").await.body;
+    assert_eq!((&route["server"], &route["generation"]), (&json!(0), &json!(1)));
+}
+
+#[tokio::test]
+async fn a_tenant_whose_attach_finds_no_room_goes_to_another_server() {
+    let rig = Rig::new(TIMELESS).await;
+    let (mut full, mut other) = (rig.add_server(0).await, rig.add_server(1).await);
+    let created = rig.start("PUT", "/v1/tenants/a", json!({}));
+    full.expect(ATTACH_PATH, Some(1)).await.refuse(NO_ROOM_FOR_TENANT);
+    other.attaches(2, 2).await;
+    other.tells_state(2).await;
+    assert_eq!(created.await.unwrap().body["server"], 1);
 }

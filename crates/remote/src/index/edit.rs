@@ -61,13 +61,14 @@ pub(crate) struct Plan {
     pub(crate) dropped_chunks: Vec<String>,
     pub(crate) dropped_layers: Vec<Arc<Layer>>,
     pub(crate) image_uses: ImageUses,
-    new_layers: HashSet<usize>,
+    pub(crate) new_layers: Vec<Arc<Layer>>,
+    new_identities: HashSet<usize>,
 }
 
 impl Plan {
     /// Whether it brings this uploaded layer into the index.
     pub(crate) fn adds(&self, layer: &Arc<Layer>) -> bool {
-        self.new_layers.contains(&identity(layer))
+        self.new_identities.contains(&identity(layer))
     }
 }
 
@@ -140,8 +141,16 @@ pub(crate) fn plan(
     };
     map.check_seams()?;
     let (index, dropped_layers, image_uses) = (Index::new(head, map)?, tally.dropped, tally.images);
-    let new_layers = tally.new.iter().map(identity).collect();
-    Ok(Plan { index, new_chunks, dropped_chunks, dropped_layers, image_uses, new_layers })
+    let (new_identities, new_layers) = (tally.new.iter().map(identity).collect(), tally.new);
+    Ok(Plan {
+        index,
+        new_chunks,
+        dropped_chunks,
+        dropped_layers,
+        image_uses,
+        new_layers,
+        new_identities,
+    })
 }
 
 fn next_head(head: &Head, change: &Change<'_>) -> Result<Head, Rejection> {

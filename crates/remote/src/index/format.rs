@@ -11,6 +11,7 @@ use tidewell_types::{
     TenantName, TenantSettings, put_varint,
 };
 
+use super::footprint;
 use super::map::ChunkRef;
 use super::snapshot::{Head, RECENT_MARKS};
 use super::timeline::{MOST_STAMPS, Stamp, Timeline, Written};
@@ -33,6 +34,13 @@ pub(crate) struct Root {
     pub(crate) top: Vec<Stratum>,
     /// When the store wrote it, by the store's clock, if it was read from there.
     pub(crate) modified_seconds: Option<u64>,
+}
+
+impl Root {
+    /// As [`Index::memory_bytes`](super::Index::memory_bytes).
+    pub(crate) fn memory_bytes(&self) -> u64 {
+        footprint::memory_bytes(self.chunks.iter(), &self.top)
+    }
 }
 
 /// What the key of an index can hold.

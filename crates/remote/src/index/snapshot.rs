@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewell_layer::Namespace;
 use tidewell_types::{Floor, Generation, Lsn, Malformed, Mark, Retention, TenantSettings};
 
+use super::footprint;
 use super::map::LayerMap;
 use super::timeline::Timeline;
 use crate::clock::{Moment, Tenure};
@@ -68,6 +69,7 @@ impl Head {
 pub struct Index {
     head: Head,
     map: LayerMap,
+    memory_bytes: u64,
     /// That of the attachment which holds it, if one does.
     tenure: Option<Tenure>,
 }
@@ -75,7 +77,8 @@ pub struct Index {
 impl Index {
     pub(crate) fn new(head: Head, map: LayerMap) -> Result<Index, Malformed> {
         map.check_coverage(head.horizon, head.durable().lsn)?;
-        Ok(Index { head, map, tenure: None })
+        let memory_bytes = footprint::memory_bytes(map.chunks(), map.top());
+        Ok(Index { head, map, memory_bytes, tenure: None })
     }
 
     /// The same index in the hands of an attachment.
@@ -136,6 +139,11 @@ impl Index {
     /// The strata.
     pub fn map(&self) -> &LayerMap {
         &self.map
+    }
+
+    /// About the most that it takes in memory while it is attached, with the attachment itself.
+    pub fn memory_bytes(&self) -> u64 {
+        self.memory_bytes
     }
 
     /// A position that was durable by the end of this Unix second: the newest one on record.

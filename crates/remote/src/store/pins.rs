@@ -30,6 +30,17 @@ impl Pins {
         watched.extend(layers.iter().map(|layer| (layer.object.clone(), Arc::downgrade(layer))));
     }
 
+    /// Stops watching layers that a confirmed index names. The commit that drops one watches it again.
+    pub(crate) fn forget(&self, layers: &[Arc<Layer>]) {
+        let watched = &mut self.0.lock().layers;
+        for layer in layers {
+            // A later attachment may have dropped the layer already, and watches its own copy.
+            if watched.get(&layer.object).is_some_and(|it| it.as_ptr() == Arc::as_ptr(layer)) {
+                watched.remove(&layer.object);
+            }
+        }
+    }
+
     pub(crate) fn is_held(&self, name: &ObjectName) -> bool {
         self.0.lock().layers.get(name).is_some_and(|layer| layer.strong_count() > 0)
     }

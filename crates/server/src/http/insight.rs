@@ -1,46 +1,84 @@
 //! What an operator can see of a tenant's insides: its layers, and the course of one read.
 
+use std::time::Duration;
+
 use axum::Json;
+use axum::body::Body;
 use axum::extract::Path;
 use axum::http::Uri;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::{StreamExt, stream};
 use tidewell_cache::Location;
 use tidewell_layer::StratumKind;
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Explanation, LayerInfo, LayerUse, LayersQuery, Place,
 };
 use tidewell_protocol::serving::Refusal;
-use tidewell_tenant::{Contribution, LayerReport, Tenant};
-use tidewell_types::PAGE_BYTES;
+use tidewell_tenant::{Contribution, LayerList, LayerReport, Tenant};
+use tidewell_types::{Error, PAGE_BYTES};
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::offload::run_json_work;
 use super::tenants::{Asked, page_at, query};
 
 /// About the size of one layer's description.
 const LAYER_JSON_BYTES: usize = 250;
+/// An answer is charged only once it has been made, so a longer list is sent in pieces.
+const MOST_LAYERS_AT_ONCE: usize = 4096;
+/// A few such pieces fit in what a connection may keep without being charged.
+const LAYERS_PER_PIECE: usize = 64;
+/// A list that is being sent keeps an old index in memory, and its layers in the store. So its client
+/// must take about 250 KB a second.
+const LEAST_LISTING_TIME: Duration = Duration::from_secs(60);
+const LISTING_TIME_PER_LAYER: Duration = Duration::from_millis(1);
 
 pub async fn layers(asked: Asked, uri: Uri) -> Result<Response, Refusal> {
-    list(asked, uri, Tenant::layers).await
+    list(asked, uri, Tenant::layer_list).await
 }
 
 pub async fn deleting(asked: Asked, uri: Uri) -> Result<Response, Refusal> {
     list(asked, uri, Tenant::leaving_layers).await
 }
 
-async fn list(
-    asked: Asked,
-    uri: Uri,
-    reports_of: fn(&Tenant) -> Vec<LayerReport>,
-) -> Result<Response, Refusal> {
+async fn list(asked: Asked, uri: Uri, of: fn(&Tenant) -> LayerList) -> Result<Response, Refusal> {
     let (LayersQuery { newest }, tenant) = (query(&uri)?, asked.find().await?);
-    let json_bytes = tenant.index().map().layer_count() * LAYER_JSON_BYTES;
-    let encode = move || {
-        let reports = reports_of(&tenant);
-        let older = newest.map_or(0, |newest| reports.len().saturating_sub(newest));
-        Ok(Json(Vec::from_iter(reports.into_iter().skip(older).map(describe))).into_response())
+    let list = of(&tenant);
+    let count = list.count();
+    let skipped = newest.map_or(0, |newest| count.saturating_sub(newest));
+    if count - skipped > MOST_LAYERS_AT_ONCE {
+        let body = in_pieces(list, skipped, count - skipped);
+        return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
+    }
+    let encode =
+        move || Ok(Json(Vec::from_iter(list.reports(skipped).map(describe))).into_response());
+    Ok(run_json_work((count - skipped) * LAYER_JSON_BYTES, encode).await?)
+}
+
+/// A JSON array that is made as the client takes it. If that takes too long, the body fails.
+fn in_pieces(list: LayerList, skipped: usize, count: usize) -> Body {
+    let (sender, mut pieces) = mpsc::channel(1);
+    let send = async move {
+        let mut piece = b"[".to_vec();
+        for (number, report) in (1..).zip(list.reports(skipped)) {
+            serde_json::to_writer(&mut piece, &describe(report)).ok()?;
+            piece.push(if number == count { b']' } else { b',' });
+            if number == count || number.is_multiple_of(LAYERS_PER_PIECE) {
+                sender.send(std::mem::take(&mut piece)).await.ok()?;
+            }
+        }
+        Some(())
     };
-    Ok(run_json_work(json_bytes, encode).await?)
+    let limit = LEAST_LISTING_TIME + LISTING_TIME_PER_LAYER.mul_f64(count as f64);
+    let sending = AbortOnDropHandle::new(tokio::spawn(timeout(limit, send)));
+    let failure = stream::once(sending).filter_map(async |sent| match sent {
+        Ok(Ok(Some(()))) => None,
+        _ => Some(Err(Error::unavailable("the list was not taken in time"))),
+    });
+    Body::from_stream(stream::poll_fn(move |it| pieces.poll_recv(it)).map(Ok).chain(failure))
 }
 
 pub async fn explain(

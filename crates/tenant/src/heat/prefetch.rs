@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tidewell_layer::{Layer, Namespace, StratumKind};
-use tidewell_remote::{Index, Zone, read_heat, read_index};
+use tidewell_remote::{Index, NoRoom, Zone, read_heat, read_index, reserve_for_index};
 use tidewell_types::{Error, PageNo};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -60,12 +60,16 @@ async fn prefetch_attached(attachment: &Attachment) {
     Box::pin(fetch_zones(context, || view.load().index.clone(), zones, called_off)).await;
 }
 
-/// Fetches what is hot in a tenant that is attached elsewhere, for at most `limit`.
+/// Fetches what is hot in a tenant that is attached elsewhere, for at most `limit`. It fails if the
+/// tenant could not be attached here, so that its move ends while its owner still has it.
 pub async fn warm(context: &Context, namespace: &Namespace, limit: Duration) -> Result<(), Error> {
     let warm = async {
-        let (_, map) = read_heat(&context.store, namespace).await.map_err(Error::unavailable)?;
-        let zones = still_hot(&map);
-        if zones.is_empty() {
+        let (store, budget) = (&context.store, context.index_budget_for_newcomer());
+        let reserving = reserve_for_index(store, &namespace.tenant, budget);
+        let (memory, map) = tokio::join!(biased; reserving, read_heat(store, namespace));
+        let memory = memory.map_err(NoRoom::refusal)?;
+        let zones = still_hot(&map.map_err(Error::unavailable)?.1);
+        if zones.is_empty() || memory.is_none() {
             return Ok(());
         }
         let index = read_index(&context.store, &namespace.tenant).await;

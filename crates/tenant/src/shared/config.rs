@@ -33,6 +33,8 @@ pub struct Config {
     pub concurrent_flushes: usize,
     /// Memory for the tables and blocks that clients' reads are loading.
     pub load_memory_bytes: u64,
+    /// The most that the indexes of attached tenants may take.
+    pub index_memory_bytes: u64,
     /// Memory for compactions.
     pub compaction_memory_bytes: u64,
     /// How long after the start compaction waits, so that attaching and reading come first.
@@ -69,6 +71,9 @@ impl Config {
             // Each fills one extent at a time. More than the threads would only all finish later.
             concurrent_flushes: threads.min((percent(4) / EXTENT_BYTES) as usize).max(1),
             load_memory_bytes: memory_bytes / 16,
+            // The rest is for the process itself, and for the other budgets once they are cut. A server
+            // of under 500 MB cannot keep to its memory anyway.
+            index_memory_bytes: percent(70).max(350_000_000) - 100_000_000,
             compaction_memory_bytes: percent(6).max(two_jobs_bytes.unwrap_or(0)),
             compaction_delay: Duration::from_secs(5),
             busy_disk_queue: 2.0,

@@ -59,6 +59,8 @@ pub struct Context {
     /// An append waits until memtables hold less log than this. The host resets it when it looks.
     pub wanted_open_log_bytes: AtomicU64,
     pub load_memory: LoadMemory,
+    /// Memory in indexes: see [`index_memory`](super::index_memory).
+    pub index_memory: Meter,
     /// Tells the host that the log has grown, or that the cache has to shrink.
     pub memory_wanted: Notify,
 
@@ -102,6 +104,7 @@ impl Context {
             undurable: Meter::default(),
             wanted_open_log_bytes: AtomicU64::new(u64::MAX),
             load_memory: LoadMemory::new(config.load_memory_bytes),
+            index_memory: Meter::default(),
             memory_wanted: Notify::new(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),

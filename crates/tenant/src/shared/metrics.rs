@@ -13,6 +13,7 @@ pub struct Metrics {
     unavailable_reads: Counter,
     pub ingested_bytes: Counter,
     pub held_appends: Counter,
+    pub refused_attaches: Counter,
     /// By [`ThrottleCause`].
     pub throttled_appends: [Counter; ThrottleCause::ALL.len()],
     pub inline_images: Counter,
@@ -45,6 +46,7 @@ impl Metrics {
             ("unavailable_reads", "Reads that the store did not answer", &self.unavailable_reads),
             ("ingested_bytes", "Bytes of log accepted", &self.ingested_bytes),
             ("held_appends", "Appends that had to wait for room", &self.held_appends),
+            ("refused_attaches", "Attaches whose index did not fit", &self.refused_attaches),
             ("inline_images", "Records replaced by their page", &self.inline_images),
             ("flushes", "Memtables flushed", &self.flushes),
             ("flushed_bytes", "Bytes of layers made by flushes", &self.flushed_bytes),

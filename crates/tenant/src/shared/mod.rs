@@ -3,6 +3,7 @@
 pub mod config;
 pub mod context;
 mod core_yield;
+pub mod index_memory;
 pub mod load_memory;
 pub mod memory_split;
 pub mod metrics;

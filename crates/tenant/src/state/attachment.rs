@@ -242,7 +242,7 @@ impl Attachment {
     ) -> Result<(), Error> {
         self.check_live()?;
         edit.horizon = edit.horizon.max(Some(self.retained_from(committer, &edit)));
-        let removed = layer_report::outline(&edit.remove);
+        let removed = layer_report::outline(edit.remove.iter()).collect();
         let may_leave_orphans = !edit.add.is_empty() || !edit.remove.is_empty();
         let committed = match committer.commit(edit).await {
             Ok(committed) => committed,

@@ -7,11 +7,13 @@ use std::sync::{Arc, Weak};
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
+use tidewell_cache::LayerCache;
 use tidewell_layer::{Layer, Stratum, StratumKind};
 use tidewell_remote::Dropped;
 use tidewell_types::{Lsn, PageNo};
 
 use crate::state::attachment::Attachment;
+use crate::state::view::{Unsaved, View};
 
 /// While the store refuses deletions, only the layers of this many commits are shown.
 const MOST_LEAVING_COMMITS: usize = 8;
@@ -38,8 +40,8 @@ pub struct LayerReport {
 }
 
 /// The layers of `strata`, as if they were nowhere.
-pub fn outline<'a>(strata: impl IntoIterator<Item = &'a Stratum>) -> Vec<LayerReport> {
-    let reports = strata.into_iter().flat_map(|stratum| {
+pub fn outline<'a>(strata: impl Iterator<Item = &'a Stratum>) -> impl Iterator<Item = LayerReport> {
+    strata.flat_map(|stratum| {
         stratum.spans().map(|(pages, layer)| LayerReport {
             layer: Layer::clone(layer),
             kind: stratum.kind(),
@@ -50,19 +52,53 @@ pub fn outline<'a>(strata: impl IntoIterator<Item = &'a Stratum>) -> Vec<LayerRe
             fetching_bytes: 0,
             durable: false,
         })
-    });
-    reports.collect()
+    })
 }
 
-pub fn current(attachment: &Attachment) -> Vec<LayerReport> {
-    let (view, cache) = (attachment.view.load_full(), &attachment.context.cache);
-    let mut reports = outline(view.strata());
-    for report in &mut reports {
-        report.local_bytes = cache.local_bytes(&report.layer);
-        report.fetching_bytes = cache.arriving_bytes(&report.layer);
-        report.durable = report.end <= view.index.durable().lsn;
+/// A tenant's layers at one moment, whose reports are made only as they are taken. Unlike a report,
+/// it keeps those layers from being deleted.
+pub struct LayerList {
+    cache: Arc<LayerCache>,
+    /// It has no memtables.
+    view: Option<View>,
+    leaving: Vec<Arc<Vec<LayerReport>>>,
+}
+
+impl LayerList {
+    pub(crate) fn current(attachment: &Attachment) -> LayerList {
+        let View { index, mut unsaved, .. } = View::clone(&attachment.view.load());
+        unsaved.retain(|unsaved| matches!(unsaved, Unsaved::Flushed(_)));
+        let view = Some(View { unsaved, ..View::of_saved(index) });
+        LayerList { cache: attachment.context.cache.clone(), view, leaving: Vec::new() }
     }
-    reports
+
+    pub(crate) fn leaving(attachment: &Attachment) -> LayerList {
+        let leaving = attachment.leaving.0.lock().iter().filter_map(Weak::upgrade).collect();
+        LayerList { cache: attachment.context.cache.clone(), view: None, leaving }
+    }
+
+    /// How many reports it has.
+    pub fn count(&self) -> usize {
+        let tiles = self.view.iter().flat_map(View::strata).map(|stratum| stratum.tiles().len());
+        tiles.chain(self.leaving.iter().map(|reports| reports.len())).sum()
+    }
+
+    /// The reports, oldest first, without the first `skipped`.
+    pub fn reports(&self, skipped: usize) -> impl Iterator<Item = LayerReport> + Send {
+        let current = self.view.iter().flat_map(move |view| {
+            let (mut strata, mut skipped) = (view.strata().peekable(), skipped);
+            while let Some(stratum) = strata.next_if(|stratum| stratum.tiles().len() <= skipped) {
+                skipped -= stratum.tiles().len();
+            }
+            outline(strata).skip(skipped).map(move |report| LayerReport {
+                local_bytes: self.cache.local_bytes(&report.layer),
+                fetching_bytes: self.cache.arriving_bytes(&report.layer),
+                durable: report.end <= view.index.durable().lsn,
+                ..report
+            })
+        });
+        current.chain(self.leaving.iter().flat_map(|reports| reports.iter()).skip(skipped).cloned())
+    }
 }
 
 /// Layers that commits have dropped and the store still has.
@@ -82,9 +118,5 @@ impl Leaving {
         commits.retain(|commit| commit.strong_count() > 0);
         let is_shown = !removed.is_empty() && commits.len() < MOST_LEAVING_COMMITS;
         is_shown.then(|| Arc::new(removed)).inspect(|shown| commits.push(Arc::downgrade(shown)))
-    }
-
-    pub fn reports(&self) -> Vec<LayerReport> {
-        self.0.lock().iter().filter_map(Weak::upgrade).flat_map(|it| Vec::clone(&it)).collect()
     }
 }

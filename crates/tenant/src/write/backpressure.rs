@@ -40,6 +40,8 @@ pub struct WritePressure {
     pub debt: Debt,
     /// The size of the layer that a flush makes.
     pub layer_bytes: u64,
+    /// Whether the [memory for indexes](crate::shared::index_memory) allows no more layers.
+    pub is_index_full: bool,
 }
 
 impl WritePressure {
@@ -64,7 +66,15 @@ impl WritePressure {
         let own_bytes = (part * log_bytes as f64) as u64 + attachment.bookkeeping.bytes();
         let memory = Share { own_bytes, used_bytes, limit_bytes };
         let debt = compact::debt_against_ingest(attachment);
-        WritePressure { undurable, memory, debt, layer_bytes: context.config.layer_bytes }
+        let is_index_full =
+            attachment.view.load().index.memory_bytes() > context.index_allowance_bytes();
+        WritePressure {
+            undurable,
+            memory,
+            debt,
+            layer_bytes: context.config.layer_bytes,
+            is_index_full,
+        }
     }
 }
 
@@ -89,7 +99,10 @@ impl Decision {
 
 /// The size of an append only sets its delay. [Admission](crate::write::admission) finds room for it.
 pub fn decide(pressure: &WritePressure, append_bytes: u64) -> Decision {
-    let WritePressure { undurable, memory, debt, layer_bytes } = *pressure;
+    let WritePressure { undurable, memory, debt, layer_bytes, is_index_full } = *pressure;
+    if is_index_full {
+        return Decision::Hold(ThrottleCause::IndexMemory);
+    }
     by_share(undurable, append_bytes, ThrottleCause::UndurableLog)
         .max(by_share(memory, append_bytes, ThrottleCause::LogMemory))
         .max(by_debt(debt, append_bytes as f64 / layer_bytes as f64))
@@ -147,6 +160,7 @@ mod tests {
             memory: Share { limit_bytes: LIMIT, ..Share::default() },
             debt: Debt(debt),
             layer_bytes: 64_000_000,
+            is_index_full: false,
         }
     }
 

@@ -2,12 +2,13 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::pin::pin;
 use std::time::Duration;
 
 use tidewell_types::{
     Change, Entry, Error, ErrorCode, Lsn, PAGE_BYTES, PageNo, Retention, TenantSettings,
 };
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::checked::{Checked, WAIT};
 use crate::server::{MINUTE, SECOND, Server, Setup, settle, simulate};
@@ -216,5 +217,56 @@ fn tenants_that_have_gone_idle_keep_nothing_of_their_memtables() {
         sleep(10 * MINUTE).await;
         let freed = allocated - ALLOCATED_BYTES.get();
         assert!(freed <= MB, "twenty idle tenants kept {freed} bytes");
+    });
+}
+
+/// The bucket is in this thread's memory too, so what counts is what a detach frees.
+#[test]
+fn indexes_take_no_more_than_they_count_for() {
+    for (tenants, flushes, pages) in [(50, 3, 1), (1, 3000, 1), (1, 20, 200)] {
+        simulate(async {
+            let setup = small_server().with(|config| config.log_memory_bytes = 1 << 30);
+            let server = Server::new(setup.layers_of(1).without_disk());
+            let tenants = create(&server, tenants).await;
+            for checked in &tenants {
+                for _ in 0..flushes {
+                    let zeros = Change::Image { data: vec![0; PAGE_BYTES] };
+                    append(checked, 0..pages, zeros).await.unwrap();
+                    checked.tenant.flush(None, WAIT).await.unwrap();
+                }
+            }
+            settle().await;
+            let (allocated, counted) =
+                (ALLOCATED_BYTES.get(), server.host.usage().index_memory_bytes);
+            for Checked { tenant, .. } in tenants {
+                server.host.detach(&tenant.namespace().tenant, tenant.generation()).await;
+            }
+            settle().await;
+            let freed = (allocated - ALLOCATED_BYTES.get()) as u64;
+            assert!(
+                (counted / 3..=counted).contains(&freed),
+                "{freed} bytes were freed, of {counted}"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_sweep_does_not_keep_a_listing_of_every_layer() {
+    simulate(async {
+        let server = Server::new(Setup::manual().layers_of(1).without_disk());
+        let checked = Checked::create(&server, "a").await;
+        append(&checked, 0..4000, Change::Image { data: vec![0; PAGE_BYTES] }).await.unwrap();
+        checked.flush().await;
+        settle().await;
+        let last_listing = server.bucket.hold(|request| request.key.starts_with("floors/"));
+        drop(server.bucket.take_log());
+        let (before, mut sweep) = (ALLOCATED_BYTES.get(), pin!(checked.tenant.sweep()));
+        assert!(timeout(SECOND, &mut sweep).await.is_err());
+        drop(server.bucket.take_log());
+        let bytes = (ALLOCATED_BYTES.get() - before) / checked.tenant.layers().len() as i64;
+        assert!(bytes < 20, "it keeps {bytes} bytes for each layer");
+        last_listing.release();
+        assert_eq!(sweep.await.unwrap().objects, 0);
     });
 }

@@ -357,23 +357,3 @@ fn large_appends_in_an_outage_keep_undurable_log_within_its_limit() {
         assert!(bytes <= LIMIT_BYTES, "undurable log passed its limit: {bytes} bytes");
     });
 }
-
-/// Each layer of an attached tenant takes at least the size of its description, in no budget.
-#[test]
-#[should_panic(expected = "the index has outgrown the memory")]
-fn the_indexes_of_attached_tenants_stay_within_the_memory() {
-    const MEMORY_BYTES: u64 = 100_000;
-    simulate(async {
-        let setup = Setup::manual().layers_of(1).without_disk();
-        let server = Server::new(setup.with(|config| config.shared_memory_bytes = MEMORY_BYTES));
-        let mut checked = Checked::create(&server, "a").await;
-        for _ in 0..8 {
-            let entries = checked.images(0..400);
-            if checked.try_append(entries, SECOND).await.is_ok() {
-                checked.flush().await;
-            }
-        }
-        let bytes = checked.tenant.index().map().layer_count() * size_of::<tidewell_layer::Layer>();
-        assert!(bytes as u64 <= MEMORY_BYTES, "the index has outgrown the memory");
-    });
-}

@@ -13,6 +13,7 @@ mod durability;
 mod footprint;
 mod horizon;
 mod images;
+mod index_memory;
 mod large_requests;
 mod leaks;
 mod leases;

@@ -52,6 +52,7 @@ fn is_layer(request: &Logged) -> bool {
 pub struct Setup {
     pub config: Config,
     pub disk_bytes: u64,
+    pub most_files: usize,
     pub buffer_bytes: u64,
     pub open_files: usize,
     /// Whether the store takes one request at a time.
@@ -73,6 +74,7 @@ impl Setup {
                 ..Config::for_memory(4 << 30, 2, 1)
             },
             disk_bytes: SMALL_DISK_BYTES,
+            most_files: usize::MAX,
             buffer_bytes: 64 << 20,
             open_files: 16,
             one_at_a_time: false,
@@ -225,6 +227,7 @@ impl Server {
             files: (setup.wrap_files)(cache::LocalFiles::under(directory.path()).unwrap()),
             directory: directory.path().to_owned(),
             disk_bytes: setup.disk_bytes,
+            most_files: setup.most_files,
             cache_bytes: setup.config.cache_memory_bytes.min(16 << 20),
             buffer_bytes: setup.buffer_bytes,
             open_files: setup.open_files,

@@ -8,13 +8,14 @@ use tidewell_access::Scope;
 use tidewell_access::serving::HTTP_CONNECTION_BYTES;
 use tidewell_emulator::{Control, Hold};
 use tidewell_local::Node;
+use tidewell_protocol::http::LayerInfo;
 use tidewell_protocol::wire::{Operation, Request, Response};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
 
 use crate::floods::status_of;
-use crate::rig::{PATIENCE, Rig, SERVER, name};
+use crate::rig::{PATIENCE, Rig, SERVER, name, save};
 use crate::wire::{Wire, code, encoded};
 
 /// The least budget that the promise is made for.
@@ -196,4 +197,37 @@ async fn a_controller_keeps_no_more_connections_than_fit_in_a_gigabyte_when_they
     let descriptors = format!("/proc/{}/fd", rig.cluster.pid(Node::Controller).unwrap());
     let open = std::fs::read_dir(descriptors).unwrap().count() as u64;
     assert!(open * HTTP_CONNECTION_BYTES <= 1_000_000_000, "it keeps {open}");
+}
+
+#[tokio::test]
+async fn a_long_list_of_layers_is_made_only_as_it_is_taken() {
+    let rig = start_small().await;
+    let (admin, token) = (rig.token(Scope::Admin), rig.token(Scope::Write(name("shop"))));
+    let pause = (&Method::PUT, "/v1/compaction", r#"{"paused": true}"#);
+    let settings = (&Method::POST, "/v1/tenants/shop/settings", r#"{"layer_bytes": 1}"#);
+    for request in [pause, settings] {
+        assert_eq!(rig.ask(SERVER, request, Some(&admin)).await.status(), 200);
+    }
+    let append = next_append(&rig, "shop", 2000).await;
+    assert_eq!(code(&Wire::with(&rig, &token).await.ask(&append).await), None);
+    // Each image names all the layers of the one before, and writes only one.
+    let shop = rig.client.tenant(&name("shop"));
+    for lsn in 3..9 {
+        save(&shop, lsn).await;
+        let compact = (&Method::POST, "/v1/tenants/shop/compact", "");
+        assert_eq!(rig.ask(SERVER, compact, Some(&admin)).await.status(), 200);
+    }
+    let list = async |path: &str| {
+        let answer = rig.ask(SERVER, (&Method::GET, path, ""), Some(&token)).await;
+        let is_whole = answer.content_length().is_some();
+        let layers: Vec<LayerInfo> = answer.json().await.unwrap();
+        (is_whole, Vec::from_iter(layers.into_iter().map(|it| (it.object, it.end_lsn))))
+    };
+    let (is_whole, all) = list("/v1/tenants/shop/layers").await;
+    assert!(all.len() > 5000, "it has only {}", all.len());
+    assert!(!is_whole, "the answer was made before anything was charged for it");
+    for count in [1500, 4160] {
+        let path = format!("/v1/tenants/shop/layers?newest={count}");
+        assert!(list(&path).await.1 == all[all.len() - count..]);
+    }
 }

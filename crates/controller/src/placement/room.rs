@@ -1,0 +1,59 @@
+//! Keeps tenants from servers that have said that they have no memory for them.
+//!
+//! Only a server knows what an index takes, so the controller learns of a lack of room from refusals.
+//! A refused attach has fenced nobody. A tenant that fits nowhere is offered to each server in turn,
+//! for as long as that takes.
+
+use std::time::Duration;
+
+use tidewell_types::{Error, NO_ROOM_FOR_TENANT, ServerId, TenantName};
+use tokio::time::Instant;
+
+use super::Placement;
+use crate::records::Life;
+
+/// After this long a server is asked again.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(30);
+
+/// That refusal is `unavailable` like any passing one, so only its words tell it.
+pub(crate) fn is_lack_of_room(failure: &Error) -> bool {
+    failure.message.contains(NO_ROOM_FOR_TENANT)
+}
+
+impl Placement {
+    pub(crate) fn note_lack_of_room(&mut self, name: &TenantName, server: ServerId, now: Instant) {
+        self.refusals.insert((name.clone(), server), now);
+    }
+
+    pub(crate) fn forget_old_refusals(&mut self, now: Instant) {
+        self.refusals.retain(|_, &mut at| now - at < REFUSAL_MEMORY);
+    }
+
+    pub(super) fn may_have_room(&self, name: &TenantName, server: ServerId) -> bool {
+        self.refusals.is_empty() || !self.refusals.contains_key(&(name.clone(), server))
+    }
+
+    /// Gives a tenant that its server has refused to one that has not, unless a user chose that server
+    /// for its creation. The last resort is a former owner that is being drained: it has not been told
+    /// to let go, so its drain has not ended.
+    pub(super) fn hand_over_if_refused(&mut self, name: &TenantName, now: Instant) {
+        let failure = self.unfinished.get(name).and_then(Option::as_ref);
+        let Some(record) = self.record(name).filter(|_| failure.is_some_and(is_lack_of_room))
+        else {
+            return;
+        };
+        let may_move = matches!(
+            (record.life, record.pin),
+            (Life::Attaching(_), _) | (Life::Creating(_), None)
+        );
+        let may_take = |id: &ServerId| *id != record.server && self.may_have_room(name, *id);
+        let takers = self.roster.takers(now).filter(may_take);
+        let formers = record.former.iter().map(|&(id, _)| id).filter(may_take);
+        let next = (takers.min_by_key(|&id| self.roster.burden(id).weight))
+            .or_else(|| formers.rev().find(|&id| self.roster.is_well(id, now)));
+        if let Some(next) = next.filter(|_| may_move) {
+            tracing::warn!(tenant = %name, from = %record.server, to = %next, "a server has no room");
+            self.transfer(name, record.clone(), next);
+        }
+    }
+}

@@ -1,0 +1,59 @@
+use tidewell_types::NO_ROOM_FOR_TENANT;
+
+use super::*;
+
+impl World {
+    /// Has the next call refused for want of room, and tells which server got it.
+    fn refuse(&mut self, name: &TenantName) -> u32 {
+        let call = self.next_call(name).unwrap();
+        assert!(matches!(call.action, Action::Attach(_)));
+        self.placement.note_lack_of_room(name, call.run.server, self.now);
+        self.placement.failed(&call, Error::unavailable(NO_ROOM_FOR_TENANT));
+        call.run.server.0
+    }
+
+    fn wait_until_refusals_are_forgotten(&mut self) {
+        for _ in 0..30 {
+            self.now += Duration::from_secs(1);
+            (0..self.boots.len() as u32).for_each(|id| _ = self.heartbeat(id, 100, vec![]));
+        }
+        self.placement.forget_old_refusals(self.now);
+    }
+}
+
+#[test]
+fn a_tenant_that_fits_nowhere_is_offered_to_each_server_and_later_again() {
+    let (mut world, shop) = (World::new(3), name("shop"));
+    world.create(&shop, None);
+    assert_eq!([(); 5].map(|()| world.refuse(&shop)), [0, 1, 2, 2, 2]);
+    world.wait_until_refusals_are_forgotten();
+    let call = world.attach(&shop);
+    assert_eq!((call.run.server, call.generation), (ServerId(0), Generation(4)));
+    assert!(world.placement.served_route(&shop).unwrap().is_some());
+}
+
+#[test]
+fn a_creation_stays_on_the_server_that_its_user_chose_although_that_has_no_room() {
+    let (mut world, shop) = (World::new(2), name("shop"));
+    world.create(&shop, Some(1));
+    assert_eq!([(); 2].map(|()| world.refuse(&shop)), [1, 1]);
+}
+
+#[test]
+fn a_drain_passes_over_servers_without_room_and_leaves_a_tenant_that_fits_nowhere_served() {
+    let (mut world, [large, small]) = (World::new(3), ["large", "small"].map(name));
+    for tenant in [&large, &small] {
+        world.create(tenant, Some(0));
+        world.attach(tenant);
+    }
+    world.placement.drain(ServerId(0)).unwrap();
+    world.placement.note_lack_of_room(&large, ServerId(1), world.now);
+    let moves = Balancer::ordered_moves(&mut world.placement, world.now);
+    assert_eq!((&moves[0].tenant, moves[0].to), (&large, ServerId(2)));
+
+    assert!(world.placement.make(&moves[0], world.now));
+    assert_eq!(world.refuse(&large), 2);
+    assert_eq!(world.attach(&large).run.server, ServerId(0));
+    let moves = Balancer::ordered_moves(&mut world.placement, world.now);
+    assert_eq!(Vec::from_iter(moves.iter().map(|it| &it.tenant)), [&small]);
+}

@@ -1,0 +1,169 @@
+//! The indexes of attached tenants stay within their memory, and nothing that fits is refused for good.
+
+use tidewell_remote::Expect;
+use tidewell_remote::testing::Logged;
+use tidewell_tenant::{AttachFailure, Tenant};
+use tidewell_types::{Error, ErrorCode, Generation, NO_ROOM_FOR_TENANT, ThrottleCause};
+
+use crate::checked::{Checked, WAIT};
+use crate::server::{SECOND, Server, Setup, settle, simulate};
+
+const MEMORY_BYTES: u64 = 400_000;
+
+/// Each append is flushed, into a layer for every two pages.
+fn with_memory(bytes: u64) -> Setup {
+    let setup = Setup::manual().layers_of(1).without_disk();
+    setup.with(|config| config.index_memory_bytes = bytes)
+}
+
+/// Adds layers, `pages` at a time, until the tenant is held.
+async fn grow(checked: &mut Checked, pages: u64) {
+    for _ in 0..8000 / pages {
+        let entries = checked.images(0..pages);
+        if let Err(refusal) = checked.try_append(entries, SECOND).await {
+            return assert_eq!(refusal.code, ErrorCode::Overloaded);
+        }
+        checked.flush().await;
+    }
+}
+
+async fn attach(server: &Server, checked: &Checked, generation: u64) -> Result<Tenant, Error> {
+    let namespace = checked.tenant.namespace();
+    let (name, expect) = (namespace.tenant.clone(), Expect::Existing(namespace.incarnation));
+    match server.host.attach(name, Generation(generation), expect).await {
+        Ok(tenant) => Ok(tenant),
+        Err(AttachFailure::Failed(error)) => Err(error),
+        Err(other) => panic!("{other}"),
+    }
+}
+
+fn is_lack_of_room<T>(outcome: Result<T, Error>) -> bool {
+    outcome.is_err_and(|it| it.code.is_retryable() && it.message.contains(NO_ROOM_FOR_TENANT))
+}
+
+/// Each layer of an attached tenant takes at least the size of its description.
+#[test]
+fn the_indexes_of_attached_tenants_stay_within_the_memory() {
+    const MEMORY_BYTES: u64 = 100_000;
+    simulate(async {
+        let server = Server::new(with_memory(MEMORY_BYTES));
+        let mut checked = Checked::create(&server, "a").await;
+        for _ in 0..8 {
+            let entries = checked.images(0..400);
+            if checked.try_append(entries, SECOND).await.is_ok() {
+                checked.flush().await;
+            }
+        }
+        let bytes = checked.tenant.index().map().layer_count() * size_of::<tidewell_layer::Layer>();
+        assert!(bytes as u64 <= MEMORY_BYTES, "the index has outgrown the memory");
+    });
+}
+
+#[test]
+fn the_largest_index_is_held_first_and_goes_on_once_its_history_has_expired() {
+    simulate(async {
+        let server = Server::new(with_memory(MEMORY_BYTES));
+        let mut small = Checked::create(&server, "small").await;
+        let mut large = Checked::create(&server, "large").await;
+        grow(&mut large, 20).await;
+        let throttled = [(large.tenant.namespace().tenant.clone(), ThrottleCause::IndexMemory)];
+        assert_eq!(server.host.usage().throttled, throttled);
+        assert!(server.host.usage().index_memory_bytes > MEMORY_BYTES / 4 * 3);
+        small.fill(0..20).await;
+        small.flush().await;
+
+        large.tenant.raise_horizon(large.tip(), WAIT).await.unwrap();
+        large.tenant.compact(WAIT).await.unwrap();
+        assert!(server.host.usage().index_memory_bytes < MEMORY_BYTES / 4);
+        large.fill(0..20).await;
+        large.check_at(large.tip()).await;
+    });
+}
+
+#[test]
+fn a_tenant_that_does_not_fit_is_refused_before_its_owner_is_fenced_or_its_chunks_are_read() {
+    simulate(async {
+        let owner = Server::new(with_memory(100 * MEMORY_BYTES));
+        let mut checked = Checked::create(&owner, "a").await;
+        grow(&mut checked, 400).await;
+        let small = owner.neighbour_with(with_memory(MEMORY_BYTES));
+        let (name, incarnation) = ("a".parse().unwrap(), checked.tenant.namespace().incarnation);
+        settle().await;
+        small.bucket.take_log();
+        assert!(is_lack_of_room(small.host.warm(name, incarnation, WAIT).await));
+        for generation in 2..4 {
+            assert!(is_lack_of_room(attach(&small, &checked, generation).await));
+            settle().await;
+            assert_eq!(small.host.take_losses().len(), 1, "the controller is not told");
+        }
+        let is_harmless = |it: &Logged| !it.is_write() && !it.key.ends_with(".chunk");
+        assert!(small.bucket.take_log().iter().all(is_harmless));
+        assert_eq!(small.metric("refused_attaches_total"), 2);
+        assert_eq!(small.host.usage().index_memory_bytes, 0);
+        checked.fill([0]).await;
+        checked.flush().await;
+    });
+}
+
+#[test]
+fn all_that_grew_on_a_server_fits_on_it_again_by_the_second_attempt() {
+    simulate(async {
+        let mut server = Server::new(with_memory(MEMORY_BYTES));
+        let mut tenants = Vec::new();
+        for number in 0..4 {
+            tenants.push(Checked::create(&server, &format!("t{number}")).await);
+        }
+        for checked in &mut tenants {
+            grow(checked, 10).await;
+        }
+        let bytes = server.host.usage().index_memory_bytes;
+        assert!((MEMORY_BYTES / 8 * 7..=MEMORY_BYTES).contains(&bytes), "{bytes}");
+        server.restart().await;
+        let mut refused = 0;
+        for checked in &tenants {
+            if is_lack_of_room(attach(&server, checked, 2).await) {
+                attach(&server, checked, 3).await.unwrap();
+                refused += 1;
+            }
+        }
+        assert!(refused > 0, "a newcomer may stop the server's writers although others have room");
+        assert_eq!(server.host.usage().index_memory_bytes, bytes);
+    });
+}
+
+#[test]
+fn an_index_that_fills_its_server_is_replaced_there_and_leaves_nothing_when_it_is_detached() {
+    simulate(async {
+        let server = Server::new(with_memory(MEMORY_BYTES));
+        let mut checked = Checked::create(&server, "a").await;
+        grow(&mut checked, 20).await;
+        let Checked { tenant, .. } = checked;
+        let (name, expect) = (tenant.namespace().tenant.clone(), tenant.namespace().incarnation);
+        drop(tenant);
+        crate::long_jobs::delay_requests(&server, 10);
+        server.host.attach(name.clone(), Generation(2), Expect::Existing(expect)).await.unwrap();
+        server.host.detach(&name, Generation(2)).await;
+        settle().await;
+        assert_eq!(server.host.usage().index_memory_bytes, 0);
+    });
+}
+
+/// The disk cache keeps an entry in memory for each of its files.
+#[test]
+fn tiny_layers_take_no_more_files_than_the_memory_allows_although_the_disk_has_room() {
+    simulate(async {
+        let server = Server::new(Setup { most_files: 100, ..Setup::manual().layers_of(1) });
+        let mut checked = Checked::create(&server, "a").await;
+        for flush in 0..20 {
+            checked.fill(flush * 20..(flush + 1) * 20).await;
+            checked.flush().await;
+            settle().await;
+        }
+        let local = || checked.tenant.layers().iter().filter(|it| it.local_bytes > 0).count();
+        assert!((80..=100).contains(&local()), "{} layers are local", local());
+        server.cache.set_cache_limit(0);
+        checked.check_at(checked.tip()).await;
+        settle().await;
+        assert!((80..=100).contains(&local()), "{} layers are local", local());
+    });
+}
