@@ -15,6 +15,7 @@
 //! Before each of its two waits, a read [borrows](crate::shared::load_memory) the memory for what it is
 //! about to load. It holds no table while it waits, since those could not be evicted.
 
+mod deep;
 mod file_step;
 mod packed;
 mod trace;
@@ -30,6 +31,8 @@ use tidewell_cache::{CachedPage, CachedRecords, Error, LayerGuard, PageCache, Pa
 use tidewell_layer::Version;
 use tidewell_types::{Lsn, PAGE_BYTES, Page, PageNo, Record, Redo};
 
+use self::deep::SHALLOW_STEPS;
+pub use self::deep::{DeepTurns, Depth};
 use self::file_step::{FileStep, first_blocks};
 pub use self::packed::copy_cached;
 pub use self::trace::{Contribution, Trace, trace_page};
@@ -271,7 +274,12 @@ pub async fn read_from_layers(
     out: &mut Page,
     slice: &TimeSlice,
 ) -> Result<ReadStats, Error> {
+    let turn = match &slice.deep_turns {
+        Some(turns) => Box::pin(turns.take(view, page, lsn)).await,
+        None => None,
+    };
     let mut read = Read::locate(context, view, page, lsn, slice).await?;
+    let _turn = turn.filter(|_| read.steps.len() > SHALLOW_STEPS);
     let (files, blocks) = read.files_and_blocks();
     let _reserved = slice.reserve_loads(files, blocks.min(WINDOW_BLOCKS)).await;
     read.load_blocks().await?;

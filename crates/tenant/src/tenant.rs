@@ -21,7 +21,9 @@ use crate::gc::retention;
 use crate::gc::sweep;
 use crate::heat;
 use crate::ingest;
-use crate::read::{Trace, copy_cached, prefetch_reads, read_cached, read_from_layers, trace_page};
+use crate::read::{
+    Depth, Trace, copy_cached, prefetch_reads, read_cached, read_from_layers, trace_page,
+};
 use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
 use crate::state::attachment::{Attachment, Progress};
@@ -60,9 +62,15 @@ pub struct UnfinishedRead {
     records: usize,
     /// How long it had queued for the disk before it began.
     queued: Duration,
+    depth: Depth,
 }
 
 impl UnfinishedRead {
+    /// What the read of so many `pages` may keep while it waits, beyond what a shallow one does.
+    pub fn extra_bytes(&self, pages: usize) -> usize {
+        self.depth.memory_bytes(self.missing.len() + pages - self.tried)
+    }
+
     /// Takes the time for which it has `queued` for the disk out of its wait for storage.
     pub fn after_waiting(self, queued: Duration) -> UnfinishedRead {
         UnfinishedRead { queued, ..self }
@@ -234,17 +242,20 @@ impl Tenant {
         }
         let records = slice.records();
         let (view, queued) = (Arc::clone(&view), Duration::ZERO);
-        Ok(Some(UnfinishedRead { view, lsn, tried, missing, records, queued }))
+        let depth = Depth::at(&view, lsn);
+        Ok(Some(UnfinishedRead { view, lsn, tried, missing, records, queued, depth }))
     }
 
     /// The rest of a read, for the same pages and buffers as it began with.
     pub async fn finish_read(
         &self,
-        UnfinishedRead { view, lsn, mut tried, mut missing, records, queued }: UnfinishedRead,
+        UnfinishedRead { view, lsn, mut tried, mut missing, records, queued, depth }: UnfinishedRead,
         pages: &mut [(PageNo, &mut Page, bool)],
         wait: Duration,
     ) -> Result<(), Error> {
-        let (view, slice) = (&*view, &TimeSlice::of_request());
+        let mut slice = TimeSlice::of_request();
+        slice.deep_turns = depth.turns(pages.len());
+        let (view, slice) = (&*view, &slice);
         slice.charge(records);
         while tried < pages.len() {
             slice.yield_if_spent().await;

@@ -366,6 +366,7 @@ impl Requests {
             return Ok(());
         };
         let bytes = if read.reserved.is_some() { 0 } else { active_bytes(&read.pages) };
+        let bytes = bytes + unfinished.extra_bytes(read.pages.len());
         let reservation = self.reserve(WaitKind::ActiveRead, &read.target.tenant, bytes);
         let steps = self.steps.clone();
         self.waiting_reads.push(Box::pin(async move {

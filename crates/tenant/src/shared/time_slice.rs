@@ -12,6 +12,7 @@ use std::task::ready;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::read::DeepTurns;
 use crate::shared::load_memory::Borrower;
 
 /// The records that a task handles before it yields. A small record takes about 50 ns, and one of
@@ -39,12 +40,20 @@ pub struct TimeSlice {
     blocks: Semaphore,
     /// On whose account it loads them.
     pub borrower: Borrower,
+    /// For a request of many pages that lie under many layers.
+    pub deep_turns: Option<Box<DeepTurns>>,
 }
 
 impl Default for TimeSlice {
     fn default() -> TimeSlice {
         let (blocks, borrower) = (Semaphore::new(BLOCKS_AT_ONCE), Borrower::Background);
-        TimeSlice { records: AtomicUsize::new(0), number: AtomicUsize::new(0), blocks, borrower }
+        TimeSlice {
+            records: AtomicUsize::new(0),
+            number: AtomicUsize::new(0),
+            blocks,
+            borrower,
+            deep_turns: None,
+        }
     }
 }
 

@@ -5,13 +5,14 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use tidewell_types::{
     Change, Entry, Error, ErrorCode, Lsn, PAGE_BYTES, PageNo, Retention, TenantSettings,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::checked::{Checked, WAIT};
-use crate::server::{MINUTE, SECOND, Server, Setup, settle, simulate};
+use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_read, settle, simulate};
 use crate::timed_disk::TimedDisk;
 
 const MB: i64 = 1 << 20;
@@ -269,4 +270,46 @@ fn a_sweep_does_not_keep_a_listing_of_every_layer() {
         last_listing.release();
         assert_eq!(sweep.await.unwrap().objects, 0);
     });
+}
+
+#[test]
+fn pages_under_many_layers_keep_no_more_while_they_wait_than_their_requests_reserve() {
+    /// What a server reserves for each page beside its buffer, and as much again for the shallow steps.
+    const PAGE_STATE_BYTES: usize = 4 << 10;
+    for pages_per_read in [1, 128] {
+        simulate(async {
+            let setup = Setup::manual().without_disk().with(|it| it.load_memory_bytes = 1);
+            let server = Server::new(setup);
+            let mut checked = Checked::create(&server, "a").await;
+            // The layers are too large to be read whole with their tables.
+            for flush in 1..=100 {
+                checked.touch(0..256).await;
+                checked.fill(flush * 1000..flush * 1000 + 10).await;
+                checked.flush().await;
+            }
+            settle().await;
+            let store = server.bucket.hold(is_layer_read);
+            let (tenant, lsn) = (&checked.tenant, Lsn(checked.tip().0 - 1));
+            // This takes the only loan, so that every other page has to wait for one.
+            let mut first = pin!(checked.try_check(PageNo(0), lsn));
+            assert!(timeout(SECOND, &mut first).await.is_err());
+            let mut buffers = vec![[0; PAGE_BYTES]; 256];
+            let pages = (0..).zip(&mut buffers).map(|(page, out)| (PageNo(page), out, false));
+            let mut pages = Vec::from_iter(pages);
+            let (mut reserved, mut reads) = (256 * PAGE_STATE_BYTES, Vec::new());
+            let before = ALLOCATED_BYTES.get();
+            for pages in pages.chunks_mut(pages_per_read) {
+                let unfinished = tenant.begin_read(lsn, pages, &mut []).unwrap().unwrap();
+                reserved += unfinished.extra_bytes(pages.len());
+                reads.push(tenant.finish_read(unfinished, pages, WAIT));
+            }
+            let mut reads = Box::pin(try_join_all(reads));
+            assert!(timeout(SECOND, &mut reads).await.is_err());
+            let taken = ALLOCATED_BYTES.get() - before;
+            assert!(taken <= reserved as i64, "{taken} bytes are taken, and {reserved} reserved");
+            store.release();
+            tokio::try_join!(first, reads).unwrap();
+            assert!(pages.iter().all(|(page, out, _)| out[..] == checked.model.page(*page, lsn)));
+        });
+    }
 }
