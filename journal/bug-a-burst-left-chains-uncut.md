@@ -19,6 +19,7 @@ That waits until the burst is over, the tenant has no other job due and no job o
 ## The test
 
 `a_chain_that_grew_long_in_a_burst_of_reads_is_cut_afterwards`, `a_chain_that_was_flushed_uncut_in_a_burst…` and `a_flush_whose_postponed_cuts_were_all_made…` (`tenant`).
+`late_cuts_are_exact…` guards the new merges.
 The first used to pause compaction and count the cuts made in memtables. Its memtable is flushed by age within the burst, so only a cut during the burst could have passed that.
 It now lets compaction run, and counts the records that a read applies. The seeds of the earlier bug are in `reads_recover_in_time_after_a_spell_of_a_slow_disk`, and none of 391 overload runs of the simulation relapsed.
 

@@ -21,7 +21,7 @@ and only then lets writes through. The cache began with no files, so its account
 ## The test
 
 `a_server_that_started_without_its_disk_uses_it_once_it_is_mended`, `a_mended_directory_is_left_to_its_holder…` and `a_server_that_could_not_list_its_directory…`
-(`tidewell`, on real processes). The simulation's servers start on failing and hung disks, and now take them up.
+(`tidewell`, on real processes), and `an_attempt_that_hangs…` (`cache`). The simulation's servers start on failing and hung disks, and now take them up.
 
 ## What the fix cost
 

@@ -157,3 +157,41 @@ impl FileSystem for LateFiles {
         self.disk()?.sync_directory(directory)
     }
 }
+
+#[cfg(all(test, not(feature = "loom")))]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use tempfile::TempDir;
+
+    use super::*;
+    use crate::LocalFiles;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_attempt_that_hangs_holds_up_no_later_write_and_counts_once_it_ends() {
+        let (directory, hung) = (TempDir::new().unwrap(), Arc::new(Mutex::new(None)));
+        let (root, first, has_begun) =
+            (directory.path().to_owned(), hung.clone(), AtomicBool::new(false));
+        let run = move |work: Work| match has_begun.swap(true, Relaxed) {
+            false => *first.lock() = Some(work),
+            true => work(),
+        };
+        let files = LateFiles::new(root.clone(), run, move || Ok(LocalFiles::under(&root)? as _));
+        let write = async || {
+            let (own, path, (reply, done)) =
+                (files.clone(), directory.path().join("new"), oneshot::channel());
+            files.run(
+                &Handle::current(),
+                Box::new(move || _ = reply.send(own.create(&path).is_ok())),
+            );
+            done.await.unwrap()
+        };
+        let began = Instant::now();
+        assert!(!write().await && !write().await && !write().await);
+        assert_eq!(began.elapsed(), PATIENCE);
+
+        hung.lock().take().unwrap()();
+        sleep(PATIENCE).await;
+        assert!(write().await);
+    }
+}

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tidewell_types::{ErrorCode, PageNo};
+use fastrand::Rng;
+use tidewell_types::{ErrorCode, Lsn, PageNo};
 use tokio::time::sleep;
 
-use crate::checked::{Checked, read, refusal};
+use crate::checked::{Checked, WAIT, read, refusal};
 use crate::compaction::depth;
+use crate::long_jobs::{assert_all_is_exact, delay_requests};
 use crate::server::{
     MINUTE, SECOND, Server, Setup, is_layer_read, is_layer_write, settle, simulate,
 };
@@ -202,6 +204,44 @@ fn a_chain_that_was_flushed_uncut_in_a_burst_of_reads_is_cut_once_the_burst_is_o
             assert!(server.redo.calls() - calls < 300, "the chain is still uncut");
             checked.check_history().await;
             server.assert_bucket_is_tidy().await;
+        });
+    }
+}
+
+/// The first rounds lie in the burst, and their strata are merged again during the later ones.
+#[test]
+fn late_cuts_are_exact_beside_other_jobs_rising_horizons_and_refusals() {
+    for seed in 0..8 {
+        simulate(async {
+            let mut random = Rng::with_seed(seed);
+            let layer_bytes = random.choice([1, 16 << 10, 1 << 20]).unwrap();
+            let server = Server::new(busy().layers_of(layer_bytes).without_cache());
+            let mut checked = Checked::create(&server, "a").await;
+            checked.fill(0..4).await;
+            checked.flush().await;
+            server.host.pause_compaction(false);
+            delay_requests(&server, random.u64(..400));
+            for _ in 0..30 {
+                let tenant = checked.tenant.clone();
+                match random.u8(..10) {
+                    0..4 => checked.touch(vec![random.u64(..4); random.usize(1..250)]).await,
+                    4..7 => checked.flush().await,
+                    7 => drop(tokio::spawn(async move { tenant.compact(WAIT).await })),
+                    8 => {
+                        let lsn = Lsn(random.u64(..=checked.tip().0 / 2));
+                        tenant.raise_horizon(lsn, WAIT).await.unwrap();
+                    }
+                    _ => {
+                        tenant.evict().await;
+                        let _refused = server.bucket.refuse(is_layer_read);
+                        sleep(random.u32(..20) * SECOND).await;
+                    }
+                }
+                sleep(random.u32(..5) * SECOND).await;
+            }
+            delay_requests(&server, 0);
+            sleep(30 * MINUTE).await;
+            assert_all_is_exact(&server, &[checked]).await;
         });
     }
 }
