@@ -80,6 +80,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 ### The store's answers
 
+- [`demo` and `up` never started on a machine with a proxy](bug-demo-hung-behind-a-proxy.md)
 - [Any 404 was taken for a missing object](bug-foreign-404-taken-for-missing.md)
 - [A garbled upload was reported durable](bug-garbled-upload-reported-durable.md)
 - [A store passed the probe and could take no large layer](bug-multipart-never-probed.md)

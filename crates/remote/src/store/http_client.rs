@@ -5,18 +5,29 @@
 //! long its deadline is. Here only the deadlines end a request.
 
 use std::error::Error;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use object_store::{ClientConfigKey as Key, ClientOptions};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Certificate, Client, NoProxy, Proxy};
+use reqwest::{Certificate, Client, NoProxy, Proxy, Url};
 
 type Outcome<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 const USER_AGENT: &str = concat!("tidewell/", env!("CARGO_PKG_VERSION"));
 
-/// Builds a client by those `options` that the `AWS_*` variables can set.
-pub(super) fn build(options: &ClientOptions) -> Outcome<Client> {
+/// Whether the URL leads to this machine.
+pub(super) fn is_loopback(url: &str) -> bool {
+    let url = Url::parse(url).ok();
+    url.as_ref().and_then(Url::host_str).is_some_and(|host| {
+        host == "localhost"
+            || host.trim_matches(['[', ']']).parse().is_ok_and(|it: IpAddr| it.is_loopback())
+    })
+}
+
+/// Builds a client by those `options` that the `AWS_*` variables can set. One whose requests are all
+/// for this machine `is_local`, and ignores `http_proxy`, since that proxy is commonly on another.
+pub(super) fn build(options: &ClientOptions, is_local: bool) -> Outcome<Client> {
     let text = |key| options.get_config_value(&key);
     let flag = |key| text(key).map_or(Ok(false), |it| parse_flag(&it));
     let time = |key| text(key).map(|it| humantime::parse_duration(&it)).transpose();
@@ -57,6 +68,8 @@ pub(super) fn build(options: &ClientOptions) -> Outcome<Client> {
         builder = builder.proxy(Proxy::all(url)?.no_proxy(excluded));
         let pem = text(Key::ProxyCaCertificate);
         certificates.extend(pem.map(|it| Certificate::from_pem(it.as_bytes())).transpose()?);
+    } else if is_local {
+        builder = builder.no_proxy();
     }
     builder = match flag(Key::NoSystemCertificates)? {
         true => builder.tls_certs_only(certificates),

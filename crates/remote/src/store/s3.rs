@@ -83,16 +83,17 @@ impl S3Bucket {
         }
         let endpoint = (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
             .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
-        if endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")) {
+        let mut connector = Connector::default();
+        if let Some(endpoint) = endpoint.filter(|endpoint| endpoint.starts_with("http://")) {
             // Loading certificates is slow, and with fixed keys no other service is asked for any.
             let fixed_keys = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
+            connector.is_local = fixed_keys && http_client::is_loopback(&endpoint);
             let no_certificates = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
             builder =
                 builder.with_allow_http(true).with_config(no_certificates, fixed_keys.to_string());
         }
         let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
         let region: Arc<str> = region.as_deref().unwrap_or("us-east-1").into();
-        let connector = Connector::default();
         let s3 = builder
             .with_region(&*region)
             .with_bucket_name(bucket)
@@ -431,12 +432,13 @@ struct Connector {
     date: Arc<Mutex<LatestDate>>,
     latest: Arc<Mutex<Option<HttpClient>>>,
     request_id: Arc<ExpectedHeader>,
+    is_local: bool,
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let unusable = |source| object_store::Error::Generic { store: "HTTP client", source };
-        let inner = HttpClient::new(http_client::build(options).map_err(unusable)?);
+        let inner = HttpClient::new(http_client::build(options, self.is_local).map_err(unusable)?);
         let date = LatestDate::default();
         *self.date.lock() = date.clone();
         let client =
