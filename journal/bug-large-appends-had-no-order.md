@@ -29,7 +29,6 @@ or for what an earlier one of its caller waited for. A caller that gives up afte
 
 ## What remains
 
-The wait is bounded only by the older leases, and a sender may take 1 s for each 8 KiB, which is over three hours for 96 MiB. Such senders do what honest writers on a slow link do, and to displace them could let no large append arrive at all.
-`a_large_append_does_not_wait_long_for_two_that_trickle` is expected to fail.
+The wait was bounded only by the older leases, which could last for over three hours. [Slow senders now make way](bug-slow-senders-kept-a-large-append-waiting.md).
 
 The turn is certain only while modest callers hold at most a quarter of the budget, and while the budget is not cut for want of memory. All callers with the scope of administration share one place.

@@ -143,7 +143,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The bounds on what clients can keep added up to more than the budget](bug-client-bounds-added-up-to-more-than-the-budget.md)
 - [A flood of strangers filled the kernel's queue, and kept a new connection of the controller out](bug-a-flood-filled-the-accept-queue.md)
 - [One tenant's unfinished appends kept out every other's large frames](bug-one-unfinished-append-kept-out-large-ones.md)
-- [Large appends had no order, so one could be refused for ever](bug-large-appends-had-no-order.md) (partly open)
+- [Large appends had no order, so one could be refused for ever](bug-large-appends-had-no-order.md)
+- [Slow senders kept another tenant's large append waiting for hours](bug-slow-senders-kept-a-large-append-waiting.md) (partly given up)
 - [A cut of the budgets let one flood shut out every waiting request](bug-a-cut-let-one-flood-shut-others-out.md)
 - [A loan that had no room held up all others](bug-a-loan-without-room-held-up-all-others.md) (partly open)
 - [An independent attack on the memory budget and the shares](attack-on-memory-and-shares.md) found those three, and says what else was tried.

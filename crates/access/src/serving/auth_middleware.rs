@@ -244,6 +244,7 @@ fn metered(body: Body, lease: Option<Arc<Mutex<Lease>>>) -> Body {
         // A heartbeat must get through whatever the floods have left.
         if let Some(lease) = lease.as_ref().filter(|_| bytes > SMALL_BODY_BYTES) {
             lease.lock().grow(part.len() as u64)?;
+            lease.lock().note_arrival(part.len() as u64);
             PROCESS_MEMORY.wait_for_room().await;
         }
         Ok(Some((part, (parts, lease, bytes, waited))))

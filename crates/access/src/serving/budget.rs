@@ -17,6 +17,9 @@
 //! These rules alone could refuse one large request for ever. So a caller that is otherwise modest may
 //! have one that leaves only an eighth free if nobody waits before it, and otherwise gets a place in a
 //! [`Line`]. A body's size is not known, so it then pays in advance for half as much again as has come.
+//!
+//! The first in line does not wait for slow senders. It displaces those whose [`Turn`] is over, but
+//! spares the oldest that fit beside it. So on a slow link the oldest large append still arrives.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -27,6 +30,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::scope::Scope;
 use crate::serving::line::{Line, Passed};
+use crate::serving::pace::Turn;
 
 /// The Rust client sends a backlog in appends of about 4 MiB.
 const MODEST_BYTES: u64 = 5 << 20;
@@ -57,7 +61,14 @@ struct Accounts {
 #[derive(Debug, Default)]
 struct Share {
     bytes: u64,
-    leases: BTreeMap<u64, (u64, CancellationToken)>,
+    leases: BTreeMap<u64, Held>,
+}
+
+#[derive(Debug)]
+struct Held {
+    bytes: u64,
+    eviction: CancellationToken,
+    turn: Turn,
 }
 
 impl Accounts {
@@ -93,11 +104,41 @@ impl Accounts {
             None if is_awaited => {
                 // Capped, or a caller whom modest ones keep out would keep out all the rest.
                 let modest = (self.used - self.immodest).saturating_sub(leased.min(MODEST_BYTES));
-                self.line.wait(scope, wanted, modest.min(self.limit / 4));
+                let is_first = self.line.is_empty() || self.line.is_first(scope);
+                let slow = if is_first { self.displace_slow(scope, advance) } else { 0 };
+                self.line.wait(scope, wanted, modest.min(self.limit / 4), slow);
             }
             _ => {}
         }
         granted
+    }
+
+    /// Displaces the leases of large callers whose turns are over, as far as `first` needs that to take
+    /// `bytes`. Returns what such leases still hold.
+    fn displace_slow(&mut self, first: &Scope, bytes: u64) -> u64 {
+        let large =
+            self.scopes.iter().filter(|(it, share)| *it != first && share.bytes > MODEST_BYTES);
+        let oldest_first = BTreeMap::from_iter(large.flat_map(|(scope, share)| {
+            share
+                .leases
+                .iter()
+                .map(move |(&serial, held)| (serial, (scope.clone(), held.bytes, held.turn)))
+        }));
+        let large_bytes: u64 = oldest_first.values().map(|(_, bytes, _)| bytes).sum();
+        let other_bytes = self.used - self.leaving - large_bytes;
+        let Some(room) = (self.limit - self.limit / 8).checked_sub(other_bytes + bytes) else {
+            return 0;
+        };
+        let (mut room, mut slow_bytes) = (room.saturating_sub(self.cut), 0);
+        for (serial, (scope, bytes, turn)) in oldest_first {
+            if bytes <= room {
+                room -= bytes;
+                slow_bytes += if turn.is_over() { bytes } else { 0 };
+            } else if turn.is_over() {
+                self.displace(&scope, serial);
+            }
+        }
+        slow_bytes
     }
 
     /// Whether a large caller may take `bytes` before the first in line.
@@ -132,18 +173,21 @@ impl Accounts {
         };
         let above = self.scopes.iter().filter(|(_, share)| share.bytes > most_bytes);
         let largest = above.filter_map(newest).max_by_key(|(rank, _)| *rank);
-        let removed = largest.and_then(|((_, serial), scope)| self.remove(&scope, serial));
-        let Some((bytes, eviction)) = removed else { return false };
-        self.leaving += bytes;
-        eviction.cancel();
-        true
+        largest.map(|((_, serial), scope)| self.displace(&scope, serial)).is_some()
+    }
+
+    fn displace(&mut self, scope: &Scope, serial: u64) {
+        if let Some(Held { bytes, eviction, .. }) = self.remove(scope, serial) {
+            self.leaving += bytes;
+            eviction.cancel();
+        }
     }
 
     /// Takes a lease out of its scope's share, if it is there.
-    fn remove(&mut self, scope: &Scope, serial: u64) -> Option<(u64, CancellationToken)> {
+    fn remove(&mut self, scope: &Scope, serial: u64) -> Option<Held> {
         let share = self.scopes.get_mut(scope)?;
         let lease = share.leases.remove(&serial)?;
-        share.bytes -= lease.0;
+        share.bytes -= lease.bytes;
         if share.leases.is_empty() {
             self.scopes.remove(scope);
         }
@@ -238,9 +282,23 @@ impl Lease {
             }
             let share = accounts.scopes.entry(scope.clone()).or_default();
             share.bytes += bytes;
-            share.leases.insert(self.serial, (self.bytes, self.eviction.clone()));
+            let begin = || Held { bytes: 0, eviction: self.eviction.clone(), turn: Turn::begin() };
+            share.leases.entry(self.serial).or_insert_with(begin).bytes += bytes;
         }
         Ok(())
+    }
+
+    /// Notes that `bytes` more of its request have come. If that was refused, they are being skipped.
+    pub fn note_arrival(&self, bytes: u64) {
+        let accounts = &mut *self.budget.0.lock();
+        let scope = self.scope.as_ref().unwrap_or(&Scope::Admin);
+        if self.bytes == 0 {
+            accounts.line.note_skipped(scope, bytes);
+        } else if let Some(share) = accounts.scopes.get_mut(scope)
+            && let Some(held) = share.leases.get_mut(&self.serial)
+        {
+            held.turn.extend(bytes);
+        }
     }
 
     /// Notes that all the memory which it pays for is resident.

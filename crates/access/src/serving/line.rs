@@ -1,20 +1,15 @@
 //! The order in which callers get room for large requests, once the [budget](super::budget) has refused them.
 //!
 //! The first in line waits only for the leases that are older than its turn. Later requests may *pass*
-//! it, as long as all that they hold would leave it room once those have ended. To stop them all would
-//! let one slow sender and one waiting caller keep everybody out. A caller keeps its place only by
-//! asking for all that it waits for, and loses the place when it gets that. So a place keeps no more
-//! from the others than its caller could hold.
+//! it, as long as all that they hold would leave it room once those have ended, or beside those that
+//! are too slow to be waited for. To stop them all would let one slow sender and one waiting caller
+//! keep everybody out. A caller keeps its place only by asking for all that it waits for, and loses the
+//! place when it gets that. So a place keeps no more from the others than its caller could hold.
 
 use std::collections::VecDeque;
-use std::time::Duration;
-
-use tokio::time::Instant;
 
 use crate::scope::Scope;
-
-/// A caller that has not asked for this long loses its place. It must send the rest of a refused frame first.
-const PLACE_KEPT_FOR: Duration = Duration::from_secs(30);
+use crate::serving::pace::Turn;
 
 #[derive(Debug, Default)]
 pub struct Line {
@@ -29,7 +24,12 @@ struct Place {
     wanted_bytes: u64,
     /// The most that modest callers, who never wait, held at any of its attempts.
     modest_bytes: u64,
-    asked_at: Instant,
+    /// What slow senders held at its last attempt, and may keep.
+    slow_bytes: u64,
+    /// The place is lost unless its caller asks again within this.
+    turn: Turn,
+    /// How much of the refused frame may still extend `turn`. Its caller cannot ask again before the end.
+    unsent_bytes: u64,
 }
 
 /// Bytes that were granted during one turn.
@@ -42,7 +42,7 @@ pub struct Passed {
 impl Line {
     /// Forgets the callers that have stopped asking.
     pub fn expire(&mut self) {
-        self.remove(|place| place.asked_at.elapsed() >= PLACE_KEPT_FOR);
+        self.remove(|place| place.turn.is_over());
     }
 
     /// What `scope` waits for, or 0.
@@ -59,12 +59,28 @@ impl Line {
     }
 
     /// Gives `scope` the last place, or renews the one that it has.
-    pub fn wait(&mut self, scope: &Scope, wanted_bytes: u64, modest_bytes: u64) {
-        let asked_at = Instant::now();
-        let place = Place { scope: scope.clone(), wanted_bytes, modest_bytes, asked_at };
+    pub fn wait(&mut self, scope: &Scope, wanted_bytes: u64, modest_bytes: u64, slow_bytes: u64) {
+        let (turn, unsent_bytes) = (Turn::begin(), wanted_bytes);
+        let place = Place {
+            scope: scope.clone(),
+            wanted_bytes,
+            modest_bytes,
+            slow_bytes,
+            turn,
+            unsent_bytes,
+        };
         match self.places.iter_mut().find(|place| place.scope == *scope) {
             Some(old) => *old = Place { modest_bytes: modest_bytes.max(old.modest_bytes), ..place },
             None => self.places.push_back(place),
+        }
+    }
+
+    /// Notes that `bytes` more of a frame that `scope` was refused have come.
+    pub fn note_skipped(&mut self, scope: &Scope, bytes: u64) {
+        if let Some(place) = self.places.iter_mut().find(|place| place.scope == *scope) {
+            let bytes = bytes.min(place.unsent_bytes);
+            place.unsent_bytes -= bytes;
+            place.turn.extend(bytes);
         }
     }
 
@@ -75,7 +91,8 @@ impl Line {
     /// Whether `bytes` more may pass the first in line, if they must share `room_bytes` with it.
     pub fn may_pass(&self, bytes: u64, room_bytes: u64) -> bool {
         self.places.front().is_none_or(|first| {
-            self.passed.bytes + bytes + first.wanted_bytes + first.modest_bytes <= room_bytes
+            let staying_bytes = first.modest_bytes + first.slow_bytes;
+            self.passed.bytes + bytes + first.wanted_bytes + staying_bytes <= room_bytes
         })
     }
 

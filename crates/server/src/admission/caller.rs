@@ -204,16 +204,15 @@ impl Caller {
         }
     }
 
-    /// Room for a large frame, which only an append can rightly be. It is always charged to a token
-    /// for writing, or a writer could get a second share by showing a token for reading first.
-    pub fn lease(&self, admission: &Admission, bytes: usize) -> Result<Lease, Error> {
+    /// An empty lease for a large frame, which only an append can rightly be. It is always charged to a
+    /// token for writing, or a writer could get a second share by showing a token for reading first.
+    pub fn lease(&self, admission: &Admission) -> Result<Lease, Error> {
         let refusal = || Error::unauthorized("a frame this large takes a token for writing");
         let scope = match (&self.grants, self.account.valid_payer().map(|payer| &payer.scope)) {
             (None, _) => &Scope::Admin,
             (_, Some(scope @ (Scope::Admin | Scope::Write(_)))) => scope,
             (Some(grants), _) => grants.writing_scope().ok_or_else(refusal)?,
         };
-        let mut lease = admission.arriving.lease(scope, self.account.permit.eviction());
-        lease.grow(bytes as u64).map(|()| lease)
+        Ok(admission.arriving.lease(scope, self.account.permit.eviction()))
     }
 }

@@ -234,7 +234,7 @@ impl Connection {
             let (was_over, unsent) = (self.requests.is_turn_over(), self.requests.outbox.bytes());
             let mut is_read = false;
             let Requests { server, caller, outbox, .. } = &mut self.requests;
-            match self.inbox.next(|bytes| caller.lease(&server.admission, bytes)) {
+            match self.inbox.next(|| caller.lease(&server.admission)) {
                 Ok(Arrival::Frame(frame, lease)) => {
                     is_read = frame.is_read();
                     // A large read is malformed, and its frame must not outlive its lease.
@@ -265,8 +265,9 @@ impl Connection {
         }
         let read = poll_read_buf(Pin::new(&mut self.socket), context, &mut self.inbox.room())?;
         self.has_client_closed = read == Poll::Ready(0);
-        if read.is_pending() {
-            self.inbox.shrink();
+        match read {
+            Poll::Ready(bytes) => self.inbox.note_arrival(bytes),
+            Poll::Pending => self.inbox.shrink(),
         }
         Ok(read.is_ready())
     }

@@ -30,6 +30,8 @@ pub struct Inbox {
     lease: Option<Lease>,
     /// How much more of a refused frame there is to throw away.
     skipping: usize,
+    /// The lease that could not pay for that frame. It keeps its caller's place in line meanwhile.
+    refused: Option<Lease>,
 }
 
 pub enum Arrival {
@@ -41,16 +43,17 @@ pub enum Arrival {
 }
 
 impl Inbox {
-    /// `lease` is asked for the memory of a large frame.
+    /// `lease` is asked for an empty lease, to pay for a large frame.
     #[inline]
     pub fn next(
         &mut self,
-        lease: impl FnOnce(usize) -> Result<Lease, Error>,
+        lease: impl FnOnce() -> Result<Lease, Error>,
     ) -> Result<Arrival, Malformed> {
         if self.skipping > 0 {
             let skipped = self.skipping.min(self.received.len());
             self.received.advance(skipped);
             self.skipping -= skipped;
+            self.refused.take_if(|_| self.skipping == 0);
         }
         if let Some(frame) = Frame::split_from(&mut self.received)? {
             let mut lease = self.lease.take();
@@ -63,8 +66,8 @@ impl Inbox {
         let small_bytes = if self.is_frugal { FRUGAL_FRAME_BYTES } else { SMALL_FRAME_BYTES };
         match Frame::announced(&self.received) {
             Some((id, bytes)) if bytes > small_bytes && self.lease.is_none() => {
-                match lease(bytes) {
-                    Ok(lease) => self.lease = Some(lease),
+                match lease().and_then(|lease| self.refused.insert(lease).grow(bytes as u64)) {
+                    Ok(()) => self.lease = self.refused.take(),
                     Err(error) => {
                         self.skipping = bytes - self.received.len();
                         self.received.clear();
@@ -77,6 +80,13 @@ impl Inbox {
                 Ok(Arrival::Nothing)
             }
             _ => Ok(Arrival::Nothing),
+        }
+    }
+
+    /// Notes that `bytes` have been put in its [room](Inbox::room).
+    pub fn note_arrival(&self, bytes: usize) {
+        if let Some(lease) = self.lease.as_ref().or(self.refused.as_ref()) {
+            lease.note_arrival(bytes as u64);
         }
     }
 
@@ -123,11 +133,49 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
+    use tidewell_access::Scope;
+    use tidewell_access::serving::Budget;
+    use tokio_util::sync::CancellationToken;
+
     use super::*;
 
     #[test]
     fn one_read_from_the_socket_fills_only_a_piece_of_a_large_buffer() {
         let mut inbox = Inbox { received: BytesMut::with_capacity(64 << 20), ..Inbox::default() };
         assert_eq!(inbox.room().chunk_mut().len(), MOST_RECEIVE_BYTES);
+    }
+
+    /// Has a frame of 64 MiB announced, and then `seconds` of it sent at 1 MiB a second.
+    async fn receive_slowly(
+        budget: &Budget,
+        tenant: &str,
+        seconds: usize,
+    ) -> (Inbox, CancellationToken) {
+        let (mut inbox, eviction) = (Inbox::default(), CancellationToken::new());
+        let lease = || Ok(budget.lease(&Scope::Write(tenant.parse().unwrap()), eviction.clone()));
+        inbox.received.put_u32_le(64 << 20);
+        inbox.received.put_slice(&[3; 9]);
+        inbox.next(lease).unwrap();
+        for _ in 0..seconds {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            inbox.received.put_bytes(0, 1 << 20);
+            inbox.note_arrival(1 << 20);
+            inbox.next(lease).unwrap();
+        }
+        (inbox, eviction)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frame_that_is_being_skipped_keeps_its_callers_place() {
+        let budget = Budget::new(192 << 20);
+        let (_first, _) = receive_slowly(&budget, "first", 0).await;
+        let (_second, eviction) = receive_slowly(&budget, "second", 0).await;
+        let (_refused, _) = receive_slowly(&budget, "slow", 50).await;
+        receive_slowly(&budget, "later", 0).await;
+        assert!(!eviction.is_cancelled(), "a later caller has become the first in line");
+        receive_slowly(&budget, "slow", 0).await;
+        assert!(eviction.is_cancelled());
     }
 }
