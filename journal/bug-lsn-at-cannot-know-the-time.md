@@ -1,7 +1,7 @@
 # `lsn-at` cannot know a time that every clock gets wrong
 
-This is given up, because no fix exists. Each case below has two histories in which every server gets the same inputs, so it must give the same answer. In the
-right-hand one every clock is right and the promise demands that answer, so a refusal is no way out either.
+This is given up, because no fix exists. Each case below has two histories in which every server gets the same inputs, so it must give the same answer. Where one
+of them has right clocks, the promise demands its answer, so a refusal is no way out either.
 
 ## Both clocks are wrong from a start
 
@@ -14,6 +14,15 @@ The tenant's last commit, of position 10, is on day 1. A server starts, and both
 | The right answer for noon of day 5 | 10 | 20 | 10 |
 
 The index, both wall clocks and the monotonic clock, which starts anew, read the same in all three. So the answer for day 10 is too new in the first, and that for day 5 is too old in the second.
+
+Clocks that go wrong later are the same case, if nothing contradicts them:
+
+| What happened | The history with right clocks that looks the same |
+|---|---|
+| Both step ahead. | The machine was suspended for that long. |
+| Both step back, and stay there. | They were ahead from the start, and have been put right. A step must be believed in the end, or that server would refuse recent times for good. |
+| The server's is behind from its start, and then the store's falls behind too. | The store's was ahead, and has been put right, or nearly. |
+| The machine is suspended, and both then go back by as much. | They were ahead for a moment. If nothing reads them in between, nothing has happened at all. |
 
 A later correction does not tell the first from the third. If it comes between two processes, it looks like time without an owner. If a process sees it, it looks like a machine
 that was suspended for 10 days and whose clocks were right throughout. A step *back* is never innocent, so a process that sees one [refuses](bug-lsn-at-hid-its-doubts.md) the times in doubt.
@@ -29,17 +38,42 @@ A commit is sent at second 0, and the owner crashes before it stores another. Th
 
 A store that dates a root at second 2 and makes it visible at second 10 is the same case.
 
-## One clock is a little ahead from a start
+## One clock is a few seconds ahead
 
-A server starts, and its clock says second 50 while the store's says second 0. It commits, and is later asked for second 40.
+A server's clock says second 4 while the store's says second 0. It commits, and is later asked for second 2.
 
 | | The server's clock is ahead | The store's clock is behind |
 |---|---|---|
-| The commit landed at | second 0 | second 50 |
-| The right answer for second 40 | the new position | the old position |
+| The commit landed at | second 0 | second 4 |
+| The right answer for second 2 | the new position | the old position |
 
-Here one clock is wrong in both histories, so the server could refuse, and it does once they differ by over a minute. A lower limit would refuse times on
-sound machines too, since a reply that is slow makes the store's clock seem behind by as much. So the older position is given, which was at least durable by then.
+The server [refuses](bug-small-doubts-were-dropped.md) once the two differ by 5 s. But `Date` has whole seconds and takes time to arrive, so a right clock can seem 3 s behind. A lower limit
+would refuse times on sound machines. So the older position is given, which was at least durable by then.
+
+## A slow commit looks like a copy
+
+A commit is proposed at second 0, and its owner ends before it stores another. The next owner finds a `Last-Modified` of second 300. Every clock is right.
+
+| | The commit was held up | The index was copied back |
+|---|---|---|
+| The commit landed at | second 300 | second 0 |
+| The right answer for second 200 | the old position | the new position |
+
+The old position is too old in one history and the new position too new in the other, so only a refusal is right in both. It is needless in the first. Nothing that
+the owner writes can part them: in an outage it can write nothing before the commit lands, and it can end at the moment of the landing. A missing floor marker
+proves nothing either, since a backup that takes the markers before the index lacks it too. The marker's own date is renewed by a copy of both.
+
+Under a minute, the same two histories get the old position and no refusal. Commits that take some seconds are common, and a copy that soon after a commit is not. No limit serves
+both, since every delay has both histories.
+
+## Clocks that were far ahead, and have been put right
+
+A server sees both clocks step back by an hour, and commits. It dates that commit by the time from before the step, and refuses the hour in between for as long as the clocks
+contradict that date. If the tenant then goes unmeasured for an hour, nothing contradicts it any more. The index is then the same as if the clocks had been an hour behind and been
+put right, and in that history the date is exact.
+
+The doubt could be stored in both histories, and it is for steps of up to 15 minutes. It is not for larger ones, because a stored doubt covers all the time that the clocks went back over.
+One commit under clocks that were a year behind would have `lsn-at` refuse every time in the tenant's history, for good.
 
 ## What was done
 
@@ -51,9 +85,9 @@ sound machines too, since a reply that is slow makes the store's clock seem behi
 
 ## The tests
 
-The four in `remote/tests/remote/retention/known_issues.rs` are expected to fail.
+Those in `remote/tests/remote/retention/known_issues.rs` are expected to fail, and so is `no_time_is_refused_if_the_owner_ends…` in `sound.rs`.
 
 ## Attempts to break it
 
-An independent review checked the tables, and added the third. The first holds when every clock is wrong together, as with one bad source of time. If the controllers' or the
+An independent review checked the tables. The first holds when every clock is wrong together, as with one bad source of time. If the controllers' or the
 clients' clocks were right they could serve as a further witness, but servers do not ask them.

@@ -31,7 +31,7 @@ would be too new in the other history. They now demand the refusal. So does `sta
 
 A field for each stamp. Some times are refused whose answers would have been right: those during a commit that was held up for over a minute, if its owner ended just as it landed,
 and recent ones while one clock is over a minute *behind*, which cannot be told from the other being ahead. A commit that takes over 30 s is followed by a second one.
-The library retries such a refusal until its deadline. An error of under a minute is still taken for skew, and can make an answer that much too old.
+The library retries such a refusal until its deadline. An error of under a minute was still taken for skew, which needed [another fix](bug-small-doubts-were-dropped.md).
 
 ## Attempts to break it
 

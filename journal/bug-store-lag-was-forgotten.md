@@ -23,3 +23,6 @@ had ever been behind. Unless a server's clock was behind too, it now allows no m
 ## What it cost
 
 A field in the root.
+
+Random histories later showed that a lag of exactly 2 s was not stored, although an attach adds only 1 s of its own. A slow commit whose owner crashed was then found a second too early.
+It is stored now (`nor_is_one_that_the_store_dated_just_two_seconds_too_early`). Whole seconds can feign such a lag, and the last commit is then dated up to 2 s later after a crash.

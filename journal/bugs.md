@@ -117,6 +117,9 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Clocks that were ahead from a start erased history](bug-clocks-ahead-from-a-start-erased-history.md)
 - [A store's lag was forgotten with the owner that had seen it](bug-store-lag-was-forgotten.md)
 - [`lsn-at` gave positions that were too old, and did not say so](bug-lsn-at-hid-its-doubts.md)
+- [`lsn-at` dropped small doubts, and stayed too old after a clock was right again](bug-small-doubts-were-dropped.md)
+- [A wrong clock at a start thinned out the record of earlier times](bug-wrong-clock-thinned-the-timeline.md)
+- [A late reply set the store's clock back](bug-late-reply-set-the-clock-back.md)
 - [`lsn-at` cannot know a time that every clock gets wrong](bug-lsn-at-cannot-know-the-time.md) (given up)
 - [A time's offset from UTC was dropped](bug-utc-offset-dropped.md)
 - [Log that was sent again waited a whole new period to be saved](bug-resent-log-was-saved-late.md)

@@ -24,8 +24,12 @@ const HOUR_SECONDS: u64 = 60 * 60;
 const DAY_SECONDS: u64 = 24 * HOUR_SECONDS;
 /// S3 refuses a request from a clock that is further off than this.
 pub(crate) const MOST_SKEW_SECONDS: u64 = 15 * 60;
-/// Times that differ by no more than this are taken for a little skew, and not for a wrong clock.
+/// Times that differ by no more than this are taken for a little skew. They raise no alert, and no lasting
+/// doubt about an earlier commit.
 pub(crate) const TOLERANCE_SECONDS: u64 = 60;
+/// A commit is in doubt if its possible times span this much. Whole seconds and the way of a reply
+/// can make a store whose clock is right seem 3 s behind.
+pub(crate) const LEAST_DOUBT_SECONDS: u64 = 5;
 /// An idle owner saves its measured time within this, and then whenever it has held the tenant twice
 /// as long, but at least daily. That is 14 requests a second for 4,000 tenants that attach together.
 const FIRST_SAVE: Duration = Duration::from_mins(10);
@@ -33,7 +37,8 @@ const LONGEST_UNSAVED: Duration = Duration::from_secs(DAY_SECONDS);
 /// Wall clocks tell whole seconds, so readings of one steady clock differ by less than this.
 const JITTER_MS: u64 = 2000;
 /// A smaller step forward is taken as possibly true even after it has been undone, since a machine
-/// that was suspended for a moment and then set back a little would look the same.
+/// that was suspended for a moment and then set back a little would look the same. Commits are in
+/// doubt meanwhile.
 const LEAST_EXCURSION_MS: i64 = 1000 * TOLERANCE_SECONDS as i64;
 const MOST_EXCURSIONS: usize = 16;
 
@@ -109,7 +114,7 @@ pub(crate) struct WallTime {
     pub(crate) seconds: u64,
     /// The same, less the difference between the two clocks if that is more than a little skew.
     pub(crate) reached_seconds: u64,
-    /// How far the store's clock is behind `seconds`, unless whole seconds can explain that.
+    /// How far the store's clock is behind `seconds`, if that is more than the second that an attach adds.
     pub(crate) store_lag_seconds: u64,
 }
 
@@ -122,6 +127,8 @@ pub(crate) struct Moment {
     pub(crate) wall: Option<WallTime>,
     /// The earlier wall clock, right or wrong.
     pub(crate) earliest_seconds: u64,
+    /// The later one.
+    pub(crate) latest_seconds: u64,
     /// The time if a recent step of the clocks was a fault.
     pub(crate) believed_seconds: u64,
     /// What an earlier owner's clocks had reached.
@@ -158,12 +165,17 @@ impl Tenure {
         }
     }
 
+    fn measured_ms(&self) -> u64 {
+        self.inherited_ms.saturating_add(self.began.elapsed().as_millis() as u64)
+    }
+
     pub(crate) fn now(&self, store: &Store) -> Moment {
-        let Reading { earliest, believed, wall, .. } = store.read_clocks();
+        let Reading { earliest, latest, believed, wall } = store.read_clocks();
         Moment {
-            measured_ms: self.inherited_ms.saturating_add(self.began.elapsed().as_millis() as u64),
+            measured_ms: self.measured_ms(),
             wall: wall.filter(|wall| wall.seconds >= self.floor_seconds),
             earliest_seconds: earliest,
+            latest_seconds: latest,
             believed_seconds: believed,
             floor_seconds: self.floor_seconds,
         }
@@ -227,9 +239,11 @@ impl Store {
     /// What [`Index::lsn_at`] gives, unless a doubt about the time of a commit may make that too old by
     /// more than a tenth of its age. It makes no request.
     pub fn lsn_at(&self, index: &Index, unix_seconds: u64) -> Result<Option<Lsn>, TimeInDoubt> {
+        // In this order, a delay between the readings raises no doubt.
+        let measured_ms = index.tenure().map_or(0, |tenure| tenure.measured_ms());
         let Reading { earliest, latest, .. } = self.read_clocks();
         let allowed_seconds = earliest.saturating_sub(unix_seconds) / 10;
-        match index.head().timeline.doubt_at(unix_seconds, latest) {
+        match index.head().timeline.doubt_at(unix_seconds, latest, measured_ms) {
             Some(from_seconds) if unix_seconds.saturating_sub(from_seconds) >= allowed_seconds => {
                 Err(TimeInDoubt { from_seconds })
             }
@@ -286,7 +300,7 @@ impl Store {
             // An offset lacks the fraction of its second, which matters once the wall clock is behind it.
             let counted = seconds_at(steps.highest);
             let seconds = (counted + u64::from(counted > local)).max(latest);
-            let lag_seconds = Some(seconds - remote).filter(|&lag| lag > JITTER_MS / 1000);
+            let lag_seconds = Some(seconds - remote).filter(|&lag| lag >= JITTER_MS / 1000);
             // A little skew must not let the next owner move stamps back, which could make answers too new.
             let doubt_seconds = Some(latest - earliest).filter(|&apart| apart > TOLERANCE_SECONDS);
             WallTime {

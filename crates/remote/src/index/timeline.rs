@@ -14,7 +14,7 @@
 
 use tidewell_types::{Lsn, Malformed};
 
-use crate::clock::{MOST_SKEW_SECONDS, Moment, TOLERANCE_SECONDS, WallTime};
+use crate::clock::{LEAST_DOUBT_SECONDS, MOST_SKEW_SECONDS, Moment, TOLERANCE_SECONDS, WallTime};
 
 /// With this many, stamps of a month of commits lie a few percent of their age apart.
 pub(super) const MOST_STAMPS: usize = 256;
@@ -41,7 +41,7 @@ impl Stamp {
     fn doubted_from(self, seconds: u64) -> Stamp {
         // The format keeps 0 for a stamp that is not in doubt.
         let from = self.earliest_seconds().min(seconds).max(1);
-        let is_in_doubt = self.seconds.saturating_sub(from) > TOLERANCE_SECONDS;
+        let is_in_doubt = self.seconds.saturating_sub(from) >= LEAST_DOUBT_SECONDS;
         Stamp { doubt_from: is_in_doubt.then_some(from), ..self }
     }
 
@@ -125,17 +125,30 @@ impl Timeline {
         self.stamps[..reached].last().map(|stamp| stamp.lsn)
     }
 
-    /// From when the answer for `seconds` may have been out of date, if the next stamp is in doubt.
+    /// From when the answer for `seconds` may have been out of date, if a later stamp is in doubt.
     ///
-    /// A stamp that is later than every clock shows, which is `latest_seconds`, may belong anywhere.
-    pub(crate) fn doubt_at(&self, seconds: u64, latest_seconds: u64) -> Option<u64> {
-        let reached = self.stamps.partition_point(|stamp| stamp.seconds <= seconds);
-        let (next, present) =
-            (self.stamps.get(reached)?, latest_seconds.saturating_add(TOLERANCE_SECONDS));
-        if seconds <= present && present < next.earliest_seconds() {
-            return Some(self.stamps[..reached].last().map_or(0, Stamp::earliest_seconds));
-        }
-        next.doubt_from.filter(|&from| from <= seconds)
+    /// No clock shows more than `latest_seconds`, at the measured time `measured_ms`. A stamp that is
+    /// well beyond that may belong anywhere. Any other is in doubt if it leaves too little room for its age.
+    pub(crate) fn doubt_at(
+        &self,
+        seconds: u64,
+        latest_seconds: u64,
+        measured_ms: u64,
+    ) -> Option<u64> {
+        let (reached, later) =
+            self.stamps.split_at(self.stamps.partition_point(|stamp| stamp.seconds <= seconds));
+        let present = latest_seconds.saturating_add(TOLERANCE_SECONDS);
+        let anywhere = (seconds <= present && present < later.first()?.earliest_seconds())
+            .then(|| reached.last().map_or(0, Stamp::earliest_seconds));
+        let doubt = |stamp: &Stamp| {
+            // Clocks that have not reached the time that is asked for can say nothing about it.
+            if seconds > present {
+                return stamp.doubt_from;
+            }
+            let age_seconds = measured_ms.saturating_sub(stamp.measured_ms) / 1000;
+            stamp.doubted_from(latest_seconds.saturating_sub(age_seconds)).doubt_from
+        };
+        later.iter().filter_map(doubt).chain(anywhere).min().filter(|&from| from <= seconds)
     }
 
     /// Notes that a commit of `durable` is proposed, and forgets what lies wholly below `horizon`.
@@ -188,8 +201,15 @@ impl Timeline {
         });
         stamp.seconds = stamp.seconds.min(landed.unwrap_or(u64::MAX));
         // A commit that seems slow may have been prompt, since a copy of the root renews its date.
-        let earliest = proposed.or(self.stamps.last().copied()).map(|it| it.earliest_seconds());
-        self.push(stamp.doubted_from(earliest.unwrap_or(0)), now);
+        let mut earliest = proposed.or(self.stamps.last().copied()).map(|it| it.earliest_seconds());
+        // An owner follows only a long delay with another commit, so a short one must be believed.
+        if let Some(Stamp { seconds: sent, doubt_from: None, .. }) = proposed
+            && landed.is_some()
+            && stamp.seconds.saturating_sub(sent) <= TOLERANCE_SECONDS
+        {
+            earliest = earliest.max(modified_seconds);
+        }
+        self.push(Stamp { doubt_from: None, ..stamp }.doubted_from(earliest.unwrap_or(0)), now);
     }
 
     /// The stamp that `durable` gets now, unless it has one.
@@ -200,7 +220,13 @@ impl Timeline {
             last.earliest_seconds().saturating_add(since_seconds)
         });
         let stamp = Stamp { seconds: now.seconds(), lsn: durable, measured_ms, doubt_from: None };
-        let stamp = stamp.doubted_from(now.earliest_seconds.max(counted));
+        // The count rests on the last stamp, which may be late itself. So it overrules only a clock
+        // that is far behind, whose doubt would cover much that is known.
+        let is_possible = |seconds| counted.saturating_sub(seconds) <= MOST_SKEW_SECONDS;
+        let from = [now.earliest_seconds, now.latest_seconds.min(counted)]
+            .into_iter()
+            .find(|&seconds| is_possible(seconds));
+        let stamp = stamp.doubted_from(from.unwrap_or(counted));
         last.is_none_or(|last| last.lsn < durable).then_some(stamp)
     }
 
@@ -231,7 +257,11 @@ impl Timeline {
                 // These clocks may be behind, and measured time lacks the time without an owner.
                 seconds = latest.max(now.floor_seconds).max(doubt_from.unwrap_or(0));
             }
-            self.push(Stamp { seconds, ..stamp }.doubted_from(latest), now);
+            // Clocks that are a little behind raise a doubt only while they are so, in `doubt_at`.
+            let lasts =
+                stamp.doubt_from.is_some() || seconds.saturating_sub(latest) > TOLERANCE_SECONDS;
+            let from = if lasts { latest } else { seconds };
+            self.push(Stamp { seconds, ..stamp }.doubted_from(from), now);
         }
     }
 
@@ -240,16 +270,19 @@ impl Timeline {
         if self.stamps.len() < MOST_STAMPS {
             return;
         }
+        let measured_age = |stamp: Stamp| now.measured_ms.saturating_sub(stamp.measured_ms) / 1000;
         let gap = |at: usize| {
-            let (older, newer) = (self.stamps[at - 1].seconds, self.stamps[at + 1].seconds);
+            let (older, newer) = (self.stamps[at - 1], self.stamps[at + 1]);
             // Measured from a time in the future, all true stamps would seem old and go first.
-            let age = now.believed_seconds.checked_sub(newer);
-            let age = age.unwrap_or(now.seconds().saturating_sub(newer));
-            (newer - older) as f64 / (age as f64 + 1.0)
+            let age = now.believed_seconds.saturating_sub(newer.seconds).max(measured_age(newer));
+            (newer.seconds - older.seconds) as f64 / (age as f64 + 1.0)
         };
         if let Some(at) = (1..self.stamps.len() - 1).min_by(|&a, &b| gap(a).total_cmp(&gap(b))) {
             let dropped = self.stamps.remove(at);
-            self.stamps[at] = self.stamps[at].replacing(dropped);
+            let (older, newer) = (self.stamps[at - 1], self.stamps[at].replacing(dropped));
+            // If only the wall clocks make this gap small for its age, `lsn-at` must judge that anew.
+            let is_coarse = newer.seconds - older.seconds > measured_age(newer) / 10;
+            self.stamps[at] = if is_coarse { newer.doubted_from(older.seconds) } else { newer };
         }
     }
 }
@@ -265,6 +298,7 @@ mod tests {
             measured_ms: 1000 * seconds,
             wall: Some(WallTime { seconds, reached_seconds: seconds, store_lag_seconds: 0 }),
             earliest_seconds: seconds,
+            latest_seconds: seconds,
             believed_seconds: seconds,
             floor_seconds: 0,
         }

@@ -4,6 +4,7 @@ mod answer;
 mod bucket;
 mod client;
 mod damage;
+mod date;
 mod download;
 mod hedge;
 mod http_client;

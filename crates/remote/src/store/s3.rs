@@ -27,6 +27,7 @@ use super::answer::{ExpectedHeader, classify, status_of, unsettled, was_redirect
 use super::bucket::{
     Body, Bucket, Condition, Failure, Listed, ObjectInfo, Receipt, UnfinishedUpload, Version,
 };
+use super::date::StoreClock;
 use super::http_client;
 use super::listing;
 use super::payload::Payload;
@@ -363,8 +364,7 @@ impl Bucket for S3Bucket {
     }
 
     fn clock_seconds(&self) -> Option<u64> {
-        let date = *self.connector.date.lock().lock();
-        date.map(|(seconds, seen)| seconds + seen.elapsed().as_secs())
+        self.connector.date.lock().seconds()
     }
 }
 
@@ -422,14 +422,11 @@ fn version(tag: Option<String>) -> Result<Version, Failure> {
     tag.map(Version).ok_or_else(|| Failure::Denied("its replies have no ETag".into()))
 }
 
-/// The `Date` of one client's latest successful reply in Unix seconds, and when it arrived.
-type LatestDate = Arc<Mutex<Option<(u64, Instant)>>>;
-
 /// Makes `object_store`'s HTTP clients, and keeps the last, which is the one for the bucket.
 #[derive(Clone, Debug, Default)]
 struct Connector {
     /// That of the last client. The others ask for credentials, often on this very machine.
-    date: Arc<Mutex<LatestDate>>,
+    date: Arc<Mutex<Arc<StoreClock>>>,
     latest: Arc<Mutex<Option<HttpClient>>>,
     request_id: Arc<ExpectedHeader>,
     is_local: bool,
@@ -439,7 +436,7 @@ impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let unusable = |source| object_store::Error::Generic { store: "HTTP client", source };
         let inner = HttpClient::new(http_client::build(options, self.is_local).map_err(unusable)?);
-        let date = LatestDate::default();
+        let date = Arc::<StoreClock>::default();
         *self.date.lock() = date.clone();
         let client =
             HttpClient::new(Interceptor { inner, date, request_id: self.request_id.clone() });
@@ -453,7 +450,7 @@ impl HttpConnector for Connector {
 #[derive(Debug)]
 struct Interceptor {
     inner: HttpClient,
-    date: LatestDate,
+    date: Arc<StoreClock>,
     request_id: Arc<ExpectedHeader>,
 }
 
@@ -485,6 +482,7 @@ impl Interceptor {
 impl HttpService for Interceptor {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         Amendment::apply_current(&mut request)?;
+        let sent = Instant::now();
         let mut reply = self.execute(request).await?;
         if let Some(checksum) = ReportedChecksum::of(reply.headers()) {
             reply.extensions_mut().insert(checksum);
@@ -495,7 +493,7 @@ impl HttpService for Interceptor {
         });
         // An error may come from a proxy, and a success shows that the store took our signature's time.
         if let Some(date) = date.filter(|_| reply.status().is_success()) {
-            *self.date.lock() = Some((date.as_secs(), Instant::now()));
+            self.date.note_reply(date.as_secs(), sent);
         }
         Ok(reply)
     }

@@ -3,6 +3,7 @@
 mod dating;
 mod known_issues;
 mod measured;
+mod random;
 mod skewed;
 mod sound;
 

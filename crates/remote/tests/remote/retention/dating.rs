@@ -17,11 +17,26 @@ async fn a_slow_commit_that_the_store_dated_too_early_is_not_found_too_early_aft
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_is_one_that_the_store_dated_just_two_seconds_too_early() {
+    let mut tenant = Clocked::written_for(1).await;
+    tenant.skew_by_seconds(0, -2);
+    pass(HOUR).await;
+    let landed = tenant.flush_slowly().await;
+    tenant.skew_by_days(0, 0);
+    tenant.restart().await;
+    assert_eq!([landed - 1, landed + 1].map(|at| tenant.lsn_at(at)), [10, 20].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
 async fn nor_is_one_that_the_store_dated_before_it_was_sent() {
     let mut tenant = Clocked::written_for(1).await;
     pass(HOUR).await;
     let landed = tenant.flush_slowly_while_the_store_steps_back(300).await;
     tenant.restart().await;
+    // Nothing shows when it landed, so the older position may be too old for any time since it was sent.
+    assert_eq!(tenant.ask(landed - 1), Err(TimeInDoubt { from_seconds: landed - 10 }));
+    assert_eq!([landed - 11, landed].map(|at| tenant.lsn_at(at)), [10, 20].map(Some));
+    pass(100).await;
     assert_eq!([landed - 1, landed].map(|at| tenant.lsn_at(at)), [10, 20].map(Some));
 }
 
@@ -46,7 +61,7 @@ async fn no_position_is_too_old_after_clocks_that_were_ahead_from_a_start_are_ri
     tenant.owner.flush(1).await;
     tenant.wait_for_day(9).await;
     let doubt = tenant.ask(START + 8 * DAY).expect_err("lsn-at is too early");
-    assert_eq!((doubt.from_seconds, tenant.at_noon_of(1)), (START + 2 * DAY + 1, Some(10)));
+    assert_eq!((doubt.from_seconds, tenant.at_noon_of(1)), (START + 2 * DAY, Some(10)));
 
     tenant.wait_for_day(33).await;
     tenant.owner.commit(Edit::default()).await.unwrap();
@@ -168,7 +183,6 @@ async fn a_new_owner_whose_clocks_are_behind_dates_no_earlier_commit_anew() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "lsn-at is too early")]
 async fn a_small_step_ahead_that_was_undone_dates_no_later_commit_too_late() {
     let mut tenant = Clocked::written_for(1).await;
     tenant.skew_by_seconds(30, 30);
@@ -179,4 +193,107 @@ async fn a_small_step_ahead_that_was_undone_dates_no_later_commit_too_late() {
     tenant.owner.flush(1).await;
     pass(20).await;
     assert_ne!(tenant.ask(tenant.clocks.now() - 10), Ok(Some(20)), "lsn-at is too early");
+}
+
+/// The machine may as well have been suspended for 30 s, and its clocks be behind now.
+#[tokio::test(start_paused = true)]
+async fn nor_too_early_and_its_refusals_pass_even_if_the_owner_changes() {
+    for moves in [false, true] {
+        let mut tenant = Clocked::written_for(1).await;
+        tenant.skew_by_seconds(30, 30);
+        tenant.owner.flush(1).await;
+        tenant.skew_by_days(0, 0);
+        pass(120).await;
+        let landed = tenant.clocks.now();
+        tenant.owner.flush(1).await;
+        pass(60).await;
+        if moves {
+            tenant.restart().await;
+        }
+        assert!(tenant.ask(landed + 20).is_err(), "either position could be wrong");
+        assert_eq!([landed - 1, landed + 32].map(|at| tenant.lsn_at(at)), [20, 30].map(Some));
+        pass(200).await;
+        assert_eq!(tenant.lsn_at(landed + 20), Some(20));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_under_a_minute_ahead_makes_no_position_too_old() {
+    for (local, store) in [(50, 0), (0, 50)] {
+        let mut tenant = Clocked::written_for(1).await;
+        pass(HOUR).await;
+        tenant.skew_by_seconds(local, store);
+        tenant.restart().await;
+        tenant.owner.flush(1).await;
+        pass(60).await;
+        assert_ne!(tenant.ask(tenant.clocks.now() - 20), Ok(Some(10)), "lsn-at is too early");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_creeps_minutes_ahead_makes_no_position_too_old() {
+    for (local, store) in [(1, 0), (0, 1)] {
+        let mut tenant = Clocked::written_for(1).await;
+        for ahead in 1..=600 {
+            pass(45).await;
+            tenant.skew_by_seconds(local * ahead, store * ahead);
+            tenant.owner.flush(1).await;
+        }
+        let found = tenant.ask(tenant.clocks.now() - 30);
+        assert!(found.is_err(), "lsn-at is too early: {found:?} of {}", tenant.owner.durable());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clocks_that_were_ahead_and_are_right_again_make_no_later_commit_too_old() {
+    for ahead in [600, 3000] {
+        let mut tenant = Clocked::written_for(1).await;
+        tenant.skew_by_seconds(ahead, ahead);
+        tenant.restart().await;
+        tenant.owner.flush(1).await;
+        tenant.skew_by_days(0, 0);
+        for _ in 0..(ahead + 300) / 30 {
+            pass(30).await;
+            tenant.owner.flush(1).await;
+        }
+        let found = tenant.ask(tenant.clocks.now() - 45);
+        assert!(found.is_err(), "lsn-at is too early: {found:?} of {}", tenant.owner.durable());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undated_commit_that_the_next_owner_dates_seconds_late_stays_in_doubt() {
+    let mut tenant = Clocked::written_for(1).await;
+    tenant.skew_by_days(40, 0);
+    tenant.owner.flush(1).await;
+    tenant.skew_by_days(0, 0);
+    pass(20).await;
+    tenant.restart().await;
+    assert_ne!(tenant.ask(tenant.clocks.now() - 5), Ok(Some(10)), "lsn-at is too early");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_starts_with_wrong_clocks_thins_no_earlier_time_unnoticed() {
+    for (local, store) in [(-365, 0), (0, -365), (365, 365)] {
+        let mut tenant = Clocked::written_for(20).await;
+        tenant.skew_by_days(local, store);
+        tenant.restart().await;
+        for _ in 0..1800 {
+            pass(1).await;
+            tenant.owner.flush(1).await;
+        }
+        tenant.skew_by_days(0, 0);
+        tenant.owner.flush(1).await;
+        for day in 1..20 {
+            let found = tenant.ask(START + day * DAY + 12 * HOUR);
+            // Two clocks that are a year ahead look like a year without an owner, so stamps are dropped.
+            // A position that is too old by a tenth of the time's age is at most two days behind.
+            let is_close = |found| (10 * day.saturating_sub(2)..=10 * day).contains(&found);
+            let is_excused = local == store && found.ok().is_none_or(|it| it.is_some_and(is_close));
+            assert!(
+                found == Ok(Some(10 * day)) || is_excused,
+                "{local}, {store}, {day}: {found:?}"
+            );
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! Among owners whose clocks start ahead or behind, `lsn-at` gives no position before its time.
 
 use tidewell_remote::Edit;
+use tidewell_types::Lsn;
 
 use super::{Clocked, HOUR, pass};
 
@@ -80,10 +81,16 @@ async fn check_two_owners_of_a_store_that_is_behind(seconds: i64) {
     tenant.skew_by_seconds(-seconds, -seconds);
     tenant.restart().await;
     for _ in 0..seconds + 5 {
-        assert_eq!(tenant.lsn_at(before), Some(10), "lsn-at is too late");
+        let recorded = tenant.owner.committer.index().lsn_at(before);
+        assert_eq!(recorded, Some(Lsn(10)), "lsn-at is too late");
+        // The first owner's clock may as well have been ahead, and that position be too old.
+        let found = tenant.ask(before);
+        assert!(found == Ok(Some(10)) || found.is_err() && seconds > 4, "{found:?}");
         tenant.owner.commit(Edit::default()).await.unwrap();
         pass(1).await;
     }
+    pass(10 * seconds as u64).await;
+    assert_eq!(tenant.lsn_at(before), Some(10));
 }
 
 #[tokio::test(start_paused = true)]

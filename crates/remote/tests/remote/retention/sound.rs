@@ -76,7 +76,7 @@ async fn no_time_is_refused_and_nothing_expires_early_among_slow_commits_and_cha
     }
 }
 
-/// The next owner sees the same as after a prompt commit whose index was then copied.
+/// Given up: the next owner sees the same as after a prompt commit whose index was then copied.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "lsn-at is refused")]
 async fn no_time_is_refused_if_the_owner_ends_just_as_a_slow_commit_lands() {
