@@ -56,7 +56,7 @@ on real processes, with restarts and moves, expired nothing early, and no `lsn-a
 An independent review could not make history expire early. On real processes, 4,000 idle tenants made 13 commits a second from the fifth minute after a restart. Each commit also writes a [floor marker](../docs/index-protocol.md#floor-markers).
 Two earlier versions were given a tenant with a new root, by a move, a forced move and a failover. They refused it and changed nothing, but it stayed unserved until it was moved back or they were upgraded.
 A root that they could read was not attempted: they reject any added bytes, and would expire history by the old rule.
-`an_idle_tenants_history_expires_although_no_attachment_lasts_five_minutes` is expected to fail.
+That short attachments measured nothing needed [another fix](bug-short-attachments-expired-nothing.md).
 
 The longer root made a test of garbled replies flip in transit the very bit that it had damaged, so that the index was rightly read as whole. That test now damages one bit and then two,
 and with one it accepts nothing but `corrupt` or the exact index.

@@ -105,11 +105,11 @@ pub async fn attach_within(
     let (key, mut memory) = (IndexKey { store, tenant }, budget.used.charge(0));
     let attach = Attach { key, generation, nonce: store.nonce(), expect };
     let (version, root, replaced) = attach.fence(budget, &mut memory).await?;
-    attach.check_inheritance(&root.head, &replaced).await?;
+    let markers = attach.check_inheritance(&root.head, &replaced).await?;
     let marked = mark(store, tenant, root.head.floor()).await;
     marked.map_err(|stored| AttachError::Superseded { stored })?;
     store.floors().raise(tenant, root.head.floor());
-    let tenure = Tenure::begin(store, &root.head.timeline);
+    let tenure = Tenure::begin(store, &root.head.timeline).after_unsaved(markers.bare_attaches());
     loop {
         match key.load(root.clone(), Tries::ForEver).await {
             Ok(index) => return Ok(Committer::new(store.clone(), index, version, tenure, memory)),
@@ -231,10 +231,14 @@ impl Attach<'_> {
     }
 
     /// Fails if an earlier owner has marked a commit that `head` lacks. No commit follows `head` then,
-    /// so its sequence number shows the same to every later attach.
-    async fn check_inheritance(&self, head: &Head, replaced: &[Floor]) -> Result<(), AttachError> {
+    /// so its sequence number shows the same to every later attach. Returns the earlier owners' markers.
+    async fn check_inheritance(
+        &self,
+        head: &Head,
+        replaced: &[Floor],
+    ) -> Result<Markers, AttachError> {
         if head.namespace.incarnation.0 == self.generation.0 {
-            return Ok(());
+            return Ok(Markers::default());
         }
         for &last in replaced {
             self.seal_after(last).await?;
@@ -248,7 +252,7 @@ impl Attach<'_> {
             None if markers.generation() > self.generation => {
                 Err(AttachError::Superseded { stored: markers.generation() })
             }
-            None => Ok(()),
+            None => Ok(markers),
         }
     }
 

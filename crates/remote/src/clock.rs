@@ -33,6 +33,8 @@ pub(crate) const LEAST_DOUBT_SECONDS: u64 = 5;
 /// An idle owner saves its measured time within this, and then whenever it has held the tenant twice
 /// as long, but at least daily. That is 14 requests a second for 4,000 tenants that attach together.
 const FIRST_SAVE: Duration = Duration::from_mins(10);
+/// Each attachment in a row that has saved nothing halves that, down to a few seconds.
+const MOST_HALVINGS: usize = 7;
 const LONGEST_UNSAVED: Duration = Duration::from_secs(DAY_SECONDS);
 /// Wall clocks tell whole seconds, so readings of one steady clock differ by less than this.
 const JITTER_MS: u64 = 2000;
@@ -150,6 +152,8 @@ pub(crate) struct Tenure {
     inherited_ms: u64,
     /// It dates nothing earlier than this, for its own clocks may be the ones that are wrong.
     floor_seconds: u64,
+    /// Its first save of measured time is due within this.
+    first_save: Duration,
 }
 
 impl Tenure {
@@ -162,7 +166,13 @@ impl Tenure {
             began: Instant::now(),
             inherited_ms: written.measured_ms,
             floor_seconds: if is_vouched_for { 0 } else { written.reached_seconds },
+            first_save: FIRST_SAVE,
         }
+    }
+
+    /// The same, after so many attachments in a row that made no commit.
+    pub(crate) fn after_unsaved(self, attachments: usize) -> Tenure {
+        Tenure { first_save: FIRST_SAVE / (1 << attachments.min(MOST_HALVINGS)), ..self }
     }
 
     fn measured_ms(&self) -> u64 {
@@ -197,7 +207,8 @@ impl Index {
         let saved = Duration::from_millis(saved_ms);
         // The nonce is random, and keeps tenants that were attached together from committing together.
         let share = 512 + (head.nonce % 512) as u32;
-        Some(tenure.began + saved + saved.clamp(FIRST_SAVE, LONGEST_UNSAVED) * share / 1024)
+        let least = if saved.is_zero() { tenure.first_save } else { FIRST_SAVE };
+        Some(tenure.began + saved + saved.clamp(least, LONGEST_UNSAVED) * share / 1024)
     }
 }
 

@@ -64,6 +64,14 @@ impl Markers {
         self.marked.iter().map(|marker| marker.generation).max().unwrap_or_default()
     }
 
+    /// How many of the newest markers in a row are of attaches that no commit followed. The count ends
+    /// at an attachment that lasted long enough to sweep the markers before it.
+    pub(crate) fn bare_attaches(&self) -> usize {
+        let mut marked = self.marked.clone();
+        marked.sort_unstable();
+        marked.windows(2).rev().take_while(|pair| pair[0].generation < pair[1].generation).count()
+    }
+
     /// The sequence number for the root that replaces `head`.
     pub(crate) fn next_sequence(&self, head: &Head) -> u64 {
         let marked = self.unexplained(head).map(|marker| marker.sequence);

@@ -267,6 +267,23 @@ fn an_idle_tenants_history_expires_although_its_owner_changes_every_half_hour() 
 }
 
 #[test]
+fn an_idle_tenants_history_expires_although_its_owner_changes_every_two_minutes() {
+    simulate_for(12 * HOUR, async {
+        let mut server = Server::new(Setup::roomy());
+        let mut checked = retaining(&server, Retention::Seconds(20 * MINUTE.as_secs())).await;
+        checked.touch(0..4).await;
+        checked.flush().await;
+        for attachments in 1..=100 {
+            sleep(2 * MINUTE).await;
+            assert!(attachments >= 10 || checked.tenant.progress().horizon == Lsn(0));
+            server.wipe();
+            checked.reattach(&server).await;
+        }
+        assert_eq!(checked.tenant.progress().horizon, checked.tip(), "nothing has expired");
+    });
+}
+
+#[test]
 fn idle_tenants_save_their_measured_time_apart_and_ever_more_rarely_and_not_without_history() {
     simulate_for(40 * 24 * HOUR, async {
         let (server, mut tenants) = (Server::new(Setup::roomy()), Vec::new());

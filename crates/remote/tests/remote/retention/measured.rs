@@ -109,7 +109,6 @@ async fn history_expires_although_no_attachment_lasts_an_hour() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "nothing has expired")]
 async fn an_idle_tenants_history_expires_although_no_attachment_lasts_five_minutes() {
     let mut tenant = Clocked::new().await;
     let settings = TenantSettings { retention: Retention::Seconds(HOUR), layer_bytes: None };
@@ -120,6 +119,25 @@ async fn an_idle_tenants_history_expires_although_no_attachment_lasts_five_minut
         tenant.restart().await;
     }
     assert!(tenant.horizon() > 0, "nothing has expired");
+}
+
+#[tokio::test(start_paused = true)]
+async fn attachments_of_seconds_expire_nothing_early_and_commit_less_than_once_each() {
+    for held_seconds in [5, 30, 100] {
+        let mut tenant = Clocked::new().await;
+        let retention = Retention::Seconds(10 * held_seconds);
+        let settings = Some(TenantSettings { retention, layer_bytes: None });
+        let edit = Edit { settings, ..tenant.owner.plan_flush(1).await };
+        tenant.owner.commit(edit).await.unwrap();
+        for attachments in 0..300 {
+            assert!(attachments > 10 || tenant.horizon() == 0, "history expired early");
+            tenant.idle_for(held_seconds).await;
+            tenant.restart().await;
+        }
+        assert!(tenant.horizon() > 0, "nothing has expired in attachments of {held_seconds} s");
+        let commits = tenant.owner.committer.index().sequence() - 301;
+        assert!(commits <= 150, "{commits} commits");
+    }
 }
 
 #[tokio::test(start_paused = true)]
