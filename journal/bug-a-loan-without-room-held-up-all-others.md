@@ -21,7 +21,7 @@ A tenant that has lacked only room for 2 s goes to the back of the queue (`tenan
 
 The largest append can be passed while the process is short of memory.
 
-## What remains
+## What remained
 
-The largest append of tiny records needs about 225 MB beside its entries. A server of 500 MB refused it for as long as one other tenant kept 96 MiB of frames unfinished. A fix must take from clients
-what they keep within their shares, which has not been tried. `a_large_append_gets_in_although…` is expected to fail.
+The largest append of tiny records needs about 225 MB beside its entries. A server of 500 MB refused it for as long as one other tenant kept 96 MiB of frames unfinished. Such an append is now
+[written through](bug-an-append-without-room-was-never-taken.md).

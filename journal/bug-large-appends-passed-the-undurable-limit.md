@@ -14,15 +14,13 @@ Back-pressure looked only at the log that tenants held already. An append was ch
 An append is charged before it is inserted, and only if it fits under the limit (`write/admission.rs`). Otherwise it is held. Log is
 usually flushed at half of the limit, so an append that needs more than the other half asks for further flushes while it waits.
 
-**One case is still open.** An append that is larger than the whole limit can be neither split nor refused. It goes ahead while
-at most half of the limit is used, and all other appends are then held until it is durable. That takes a limit below 76 MB, which
-is the most log that a JSON body can hold. To close it, such an append would have to be saved before it is ingested.
+An append that is larger than the whole limit can be neither split nor refused. At first it passed the limit, and it is now [written through](bug-an-append-without-room-was-never-taken.md).
 
 ## The test
 
 `large_appends_in_an_outage_keep_undurable_log_within_its_limit` in `tenant/tests/tenant/limits.rs`, and
 `appends_that_arrive_together_keep_undurable_log_within_its_limit` and `an_append_of_nearly_all_the_undurable_log_has_room_made_for_it`
-in `admission.rs` beside it. `an_append_that_is_larger_than_the_limit…` shows the open case.
+in `admission.rs` beside it.
 
 ## What it cost
 

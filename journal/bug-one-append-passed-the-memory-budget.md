@@ -57,5 +57,5 @@ kept another tenant's append of 21 MB out until its writer gave up, after 69 s. 
 (`a_large_append_that_the_process_has_no_room_for…`). With its entries counted once, it got in, at a peak of 429 MB. 150 random histories of
 appends that were refused, abandoned, detached or fenced, through outages, left no charge or loan behind (`tenant/tests/tenant/churn.rs`).
 
-**One case is still open.** When those 4,000 tenants each wrote 2 KB every 2 s, the process kept 220 MB beside its log, and the largest append was refused for
-all the 70 s that it was tried. To close that, such an append would have to be saved before it is ingested. `a_large_append_gets_in_although…` shows it.
+**One case stayed open.** When those 4,000 tenants each wrote 2 KB every 2 s, the process kept 220 MB beside its log, and the largest append was refused for
+all the 70 s that it was tried. Such an append is now [written through](bug-an-append-without-room-was-never-taken.md).

@@ -150,7 +150,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Large appends had no order, so one could be refused for ever](bug-large-appends-had-no-order.md)
 - [Slow senders kept another tenant's large append waiting for hours](bug-slow-senders-kept-a-large-append-waiting.md) (partly given up)
 - [A cut of the budgets let one flood shut out every waiting request](bug-a-cut-let-one-flood-shut-others-out.md)
-- [A loan that had no room held up all others](bug-a-loan-without-room-held-up-all-others.md) (partly open)
+- [A loan that had no room held up all others](bug-a-loan-without-room-held-up-all-others.md)
+- [A writer that was slow to send again never got its loan](bug-a-slow-writer-never-got-its-loan.md)
 - [An independent attack on the memory budget and the shares](attack-on-memory-and-shares.md) found those three, and says what else was tried.
 - Bodies that the controller discards for tenants could keep a server from registering. [The fix for trickled frames](bug-trickled-frames-kept-the-budget.md) charges nothing for them, as `bodies_that_the_controller_discards…` shows.
 - One token could keep all of a controller's connections, idle. [The fix for idle connections](bug-connections-kept-their-buffers.md) bounds those, and they make way for newcomers, as `a_tenant_cannot_keep_a_large_port_full…` shows.
@@ -161,6 +162,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Log still counted as undurable after it had been reported durable](bug-durable-log-counted-as-undurable.md)
 - [One valid append took a server past its memory](bug-one-append-passed-the-memory-budget.md)
 - [Large appends took undurable log past its limit](bug-large-appends-passed-the-undurable-limit.md)
+- [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md)
 - [The cuts of many tenants took a server past its memory](bug-cuts-passed-the-memory-budget.md)
 - [Small commits that outran the disk took a server past its memory](bug-small-commits-outran-the-disk.md)
 - [Memory grew without bound in an outage of the store](bug-memory-grew-in-an-outage.md)

@@ -7,13 +7,14 @@
 //!
 //! A longer append is parsed twice, and only one batch is kept at a time. The first pass checks the
 //! records and works out what they will take, which is [admitted](crate::write::admission) before the
-//! second pass inserts them.
+//! second pass inserts them. An append that no memtable can take is [written through](write_through).
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::MutexGuard;
 use tidewell_memory::{Charge, PROCESS_MEMORY};
 use tidewell_types::{Digest, Error, LogRecord, LogScanner, Lsn, Mark, PageNo, ThrottleCause};
 use tokio::task::coop::unconstrained;
@@ -25,10 +26,11 @@ use crate::shared::context::Context;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::{Attachment, Progress};
 use crate::state::log::{ActiveMemtable, Log, MARK_BYTES, MEMTABLE_BYTES};
-use crate::write::admission::{Admission, Need, try_admit};
+use crate::write::admission::{Admission, Need, try_admit, try_write_through};
 use crate::write::backpressure::{Decision, WritePressure, decide};
-use crate::write::flush;
-use crate::write::inline_image;
+use crate::write::overdraft::Wanted;
+use crate::write::write_through::Waiter;
+use crate::write::{flush, inline_image, write_through};
 
 /// A batch ends with this many records, so that the cuts which it causes usually fit a time slice.
 const BATCH_RECORDS: usize = RECORDS_PER_SLICE / 2;
@@ -39,6 +41,8 @@ const BATCH_BYTES: usize = 256 << 10;
 const HELD_POLL: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
 /// Timers are no finer than this, so a shorter delay is not worth a sleep.
 const SHORTEST_DELAY: Duration = Duration::from_millis(1);
+/// An append that is written through is waited for this long, even if it asked not to be held.
+const SHORTEST_SAVING_WAIT: Duration = Duration::from_secs(1);
 
 /// Appends encoded `entries` after the position `after`, whose digest is checked if it is given.
 /// The progress that it returns has this append's end as its ingested mark.
@@ -58,7 +62,7 @@ pub async fn append(
     // This comes before the parsing, so that a writer which is held and retries costs little.
     if previous == ingested && !entries.is_empty() {
         let decision = decide(&WritePressure::on(attachment), log_bytes);
-        if decision != Decision::Admit {
+        if decision != Decision::Admit && !may_go_round(attachment, decision, log_bytes) {
             wait -= Box::pin(throttle(attachment, decision, log_bytes, wait)).await?.min(wait);
         }
     }
@@ -78,11 +82,20 @@ pub async fn append(
         return Ok(progress);
     }
     // A large append has been parsed for so long that back-pressure has to be asked again.
-    let admission = match (!need.is_large).then(|| try_admit(attachment, need)) {
+    let is_plain = !need.is_large && log_bytes <= attachment.context.config.max_undurable_bytes;
+    let admission = match is_plain.then(|| try_admit(attachment, need)) {
         Some(Ok(admission)) => admission,
         _ => {
             only_batch = None;
-            Box::pin(wait_for_admission(attachment, previous, need, wait)).await?
+            let (marks, deadline) =
+                ([previous, reached], Instant::now() + wait.max(SHORTEST_SAVING_WAIT));
+            match Box::pin(wait_for_admission(attachment, marks, &entries, need, wait)).await? {
+                Route::Memtable(admission) => admission,
+                Route::Store(waiter) => {
+                    drop(entries);
+                    return Box::pin(waiter.wait(attachment, marks, deadline)).await;
+                }
+            }
         }
     };
     let Admission { undurable, mut memory, loan } = admission;
@@ -121,6 +134,23 @@ pub async fn append(
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         Err(_) => Err(Error::unavailable("the server is stopping")),
     }
+}
+
+/// Where an append goes that has been admitted.
+enum Route {
+    Memtable(Admission),
+    Store(Waiter),
+}
+
+/// Locks the log, if an append after `previous` may begin.
+fn lock_for_append(attachment: &Attachment, previous: Mark) -> Result<MutexGuard<'_, Log>, Error> {
+    let mut log = attachment.log.lock();
+    check_continues(attachment, previous, log.ingested)?;
+    log.written_through.take_if(|pending| pending.is_idle());
+    if log.written_through.is_some() {
+        return Err(Error::overloaded("another append to this log is being saved"));
+    }
+    Ok(log)
 }
 
 /// What the first pass over an append finds.
@@ -195,8 +225,7 @@ fn begin_insert(
     previous: Mark,
     is_lent: bool,
 ) -> Result<Arc<Memtable>, Error> {
-    let mut log = attachment.log.lock();
-    check_continues(attachment, previous, log.ingested)?;
+    let mut log = lock_for_append(attachment, previous)?;
     if is_lent {
         flush::freeze(attachment, &mut log);
         (log.is_freeze_due, log.flushed_for_memory_at) = (true, Some(Instant::now()));
@@ -320,26 +349,57 @@ async fn throttle(
 /// Holds an append until it is admitted, or until another copy of it has been, or for `wait`.
 async fn wait_for_admission(
     attachment: &Arc<Attachment>,
-    previous: Mark,
+    marks @ [previous, reached]: [Mark; 2],
+    entries: &Bytes,
     need: Need,
     wait: Duration,
-) -> Result<Admission, Error> {
+) -> Result<Route, Error> {
     let (began, mut is_counted) = (Instant::now(), false);
     loop {
         check_continues(attachment, previous, attachment.progress().ingested)
             .inspect_err(|_| attachment.context.overdraft.withdraw(&attachment.namespace.tenant))?;
-        let cause = match decide(&WritePressure::on(attachment), need.log_bytes) {
-            Decision::Hold(cause) => cause,
-            _ => match try_admit(attachment, need) {
-                Ok(admission) => return Ok(admission),
-                Err(cause) => cause,
-            },
+        let pending = attachment.log.lock().written_through.as_ref().map(|it| it.join(marks));
+        let admitted = match (pending, decide(&WritePressure::on(attachment), need.log_bytes)) {
+            (Some(Some(waiter)), _) => return Ok(Route::Store(waiter)),
+            (_, decision @ Decision::Hold(cause))
+                if !may_go_round(attachment, decision, need.log_bytes) =>
+            {
+                Err(cause)
+            }
+            // An upload that nobody waits for must end now, since it has the loan.
+            (Some(None), _) if lock_for_append(attachment, previous).is_err() => {
+                Err(ThrottleCause::UndurableLog)
+            }
+            (_, Decision::Hold(cause)) => {
+                try_write_through(attachment, need, Wanted::LaterWriteThrough).ok_or(cause)
+            }
+            _ => try_admit(attachment, need),
+        };
+        let cause = match admitted {
+            Ok(admission) if admission.loan.as_ref().is_some_and(|it| it.is_written_through) => {
+                let _turn = attachment.appending.lock().await;
+                let log = &mut lock_for_append(attachment, previous)?;
+                let waiter =
+                    write_through::begin(attachment, log, reached, entries.clone(), admission);
+                return Ok(Route::Store(waiter));
+            }
+            Ok(admission) => return Ok(Route::Memtable(admission)),
+            Err(cause) => cause,
         };
         if !std::mem::replace(&mut is_counted, true) {
             count_throttled(&attachment.context, Decision::Hold(cause));
         }
         hold(attachment, cause, need.log_bytes, began, wait).await?;
     }
+}
+
+/// Whether an append is held only for the memory that other tenants' log takes, and may be written
+/// through instead. The arrival of a very large one can itself get that budget cut, at every attempt.
+fn may_go_round(attachment: &Attachment, decision: Decision, append_bytes: u64) -> bool {
+    decision == Decision::Hold(ThrottleCause::LogMemory)
+        && append_bytes
+            > (attachment.context.config.log_memory_bytes / 8).max(2 * BATCH_BYTES as u64)
+        && attachment.undurable.bytes() == 0
 }
 
 fn count_throttled(Context { metrics, .. }: &Context, decision: Decision) {

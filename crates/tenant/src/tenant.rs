@@ -397,12 +397,7 @@ impl Tenant {
         let began = Instant::now();
         let reached = self.0.wait_for_log(began + wait, lsn).await;
         self.0.context.metrics.reads.record_wait_for_log(began.elapsed());
-        let ingested = reached?.ingested;
-        if ingested.lsn < lsn {
-            let message = format!("the log has been ingested up to {}, not {lsn}", ingested.lsn);
-            return Err(Error::not_yet_ingested(message));
-        }
-        Ok(())
+        if reached?.ingested.lsn < lsn { self.0.log.lock().check_ingested(lsn) } else { Ok(()) }
     }
 
     /// Appends encoded entries to a log that ends at `after`, with `digest` if that is given.

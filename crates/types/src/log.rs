@@ -66,6 +66,22 @@ pub struct LogRecord<'a> {
     pub record: &'a [u8],
 }
 
+impl<'a> LogRecord<'a> {
+    /// The size of its change in the log.
+    pub fn change_bytes(&self) -> usize {
+        10 + self.record.len()
+    }
+
+    /// The record of the change at the offset `change` of `encoded`, in the entry whose first change is
+    /// at `first_change`.
+    pub fn at(encoded: &'a [u8], first_change: usize, change: usize) -> Option<LogRecord<'a>> {
+        let lsn = Lsn(Cursor::new(encoded.get(first_change.checked_sub(12)?..)?).u64().ok()?);
+        let mut fields = Cursor::new(encoded.get(change..)?);
+        let (page, length) = (PageNo(fields.u64().ok()?), fields.u16().ok()?);
+        Some(LogRecord { lsn, page, record: fields.take(length.into()).ok()? })
+    }
+}
+
 /// Shows `visit` each record of the encoded entries that follow `previous`, and returns the mark
 /// that they reach. Fails if they are malformed or their positions do not rise.
 pub fn scan_log<'a>(

@@ -259,8 +259,9 @@ impl Attachment {
         if compact::is_backlog(self) {
             *self.backlog_end.lock() = index.durable().lsn;
         }
-        self.lag.record_durable(index.durable().lsn);
         self.view.rcu(|view| view.with_index(&index));
+        self.ingest_if_written_through(index.durable());
+        self.lag.record_durable(index.durable().lsn);
         self.progress.send_modify(|progress| {
             (progress.durable, progress.horizon) = (index.durable(), index.horizon());
         });
@@ -279,6 +280,15 @@ impl Attachment {
             self.wake.sweeper.notify_one();
         }
         Ok(())
+    }
+
+    /// Lets reads in up to `durable`, if that is the end of an append that was saved first.
+    fn ingest_if_written_through(&self, durable: Mark) {
+        let mut log = self.log.lock();
+        if log.written_through.take_if(|pending| pending.end == durable).is_some() {
+            log.ingested = durable;
+            self.publish_ingested(durable);
+        }
     }
 
     /// Leaves new layers in the cache. They must be in the view, and no longer pinned for an upload.

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use tidewell_layer::Stratum;
 use tidewell_memory::Charge;
 use tidewell_remote::Uploaded;
-use tidewell_types::{Lsn, Mark};
+use tidewell_types::{Error, Lsn, Mark};
 use tokio::time::Instant;
 
 use crate::memtable::{CarryOver, Memtable};
+use crate::write::write_through::Pending;
 
 /// What an open memtable takes beside its records and its directory.
 pub const MEMTABLE_BYTES: u64 = 1 << 10;
@@ -55,6 +56,8 @@ pub struct Log {
     pub is_inserting: bool,
     /// Whether that append must freeze the layer when it ends, because a flush was asked for.
     pub is_freeze_due: bool,
+    /// The append that is being [written through](crate::write::write_through), until it is ingested.
+    pub written_through: Option<Pending>,
     /// When it was last flushed for want of memory, until the flush timer has taken note.
     pub flushed_for_memory_at: Option<Instant>,
     /// What the next memtable inherits.
@@ -64,6 +67,24 @@ pub struct Log {
 }
 
 impl Log {
+    /// Refuses a read above `ingested`. A position that may be durable is not called uningested.
+    pub fn check_ingested(&self, lsn: Lsn) -> Result<(), Error> {
+        let ingested = self.ingested.lsn;
+        if lsn <= ingested {
+            Ok(())
+        } else if self
+            .written_through
+            .as_ref()
+            .is_some_and(|it| it.is_committing && lsn <= it.end.lsn)
+        {
+            Err(Error::unavailable(format!("the store has not confirmed the commit of {lsn} yet")))
+        } else {
+            Err(Error::not_yet_ingested(format!(
+                "the log has been ingested up to {ingested}, not {lsn}"
+            )))
+        }
+    }
+
     /// Whether `mark` is the end of an append that is not durable.
     pub fn has_mark(&self, mark: Mark) -> bool {
         let at = self.marks.partition_point(|other| other.lsn < mark.lsn);

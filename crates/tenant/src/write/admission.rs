@@ -11,7 +11,8 @@ use tidewell_types::ThrottleCause;
 
 use crate::shared::context::Context;
 use crate::state::attachment::Attachment;
-use crate::write::overdraft::Loan;
+use crate::write::overdraft::{Loan, Wanted};
+use crate::write::write_through;
 
 /// What an append needs.
 #[derive(Clone, Copy)]
@@ -35,25 +36,35 @@ pub struct Admission {
 /// Reserves what an append needs, or says what it must wait for.
 pub fn try_admit(attachment: &Attachment, need: Need) -> Result<Admission, ThrottleCause> {
     let context = &attachment.context;
-    let limit_bytes = undurable_limit_for(context.config.max_undurable_bytes, need.log_bytes);
-    let room_bytes = limit_bytes - need.log_bytes;
+    let limit_bytes = context.config.max_undurable_bytes;
+    let write_through =
+        |wanted| try_write_through(attachment, need, wanted).ok_or(ThrottleCause::UndurableLog);
+    let Some(room_bytes) = limit_bytes.checked_sub(need.log_bytes) else {
+        return write_through(Wanted::WriteThrough);
+    };
     if context.undurable.bytes() > room_bytes {
         if room_bytes < context.config.open_log_target() {
             // The usual flushes would never make this much room.
             context.wanted_open_log_bytes.fetch_min(room_bytes / 2, Relaxed);
             context.memory_wanted.notify_one();
         }
+        // Smaller appends may take whatever room appears, so this one waits for it only a while.
+        if need.log_bytes > limit_bytes / 4 {
+            return write_through(Wanted::LaterWriteThrough);
+        }
         return Err(ThrottleCause::UndurableLog);
     }
     let (memory, loan) = reserve_memory(attachment, need).ok_or(ThrottleCause::LogMemory)?;
-    let undurable = context.undurable.try_charge(need.log_bytes, limit_bytes);
+    let is_written_through = loan.as_ref().is_some_and(|loan| loan.is_written_through);
+    let undurable_bytes = if is_written_through { 0 } else { need.log_bytes };
+    let undurable = context.undurable.try_charge(undurable_bytes, limit_bytes);
     Ok(Admission { undurable: undurable.ok_or(ThrottleCause::UndurableLog)?, memory, loan })
 }
 
-/// An append cannot be split, so one that is larger than the whole limit has to pass that limit. It
-/// goes ahead while the rest of the log is no more than flushes usually leave.
-fn undurable_limit_for(limit_bytes: u64, log_bytes: u64) -> u64 {
-    if log_bytes <= limit_bytes { limit_bytes } else { limit_bytes / 2 + log_bytes }
+/// Admits an append to be written through, which takes nothing of the budgets for log.
+pub fn try_write_through(attachment: &Attachment, need: Need, wanted: Wanted) -> Option<Admission> {
+    let (memory, loan) = borrow(attachment, need, wanted)?;
+    Some(Admission { undurable: attachment.context.undurable.charge(0), memory, loan })
 }
 
 /// Any room admits a small append. A large one must leave half as much free as it takes, or get a loan.
@@ -62,7 +73,7 @@ fn reserve_memory(attachment: &Attachment, need: Need) -> Option<(Charge, Option
     let Context { reserved_memory, overdraft, .. } = &**context;
     let free_bytes =
         context.needed_log_limit_bytes().checked_sub(context.limited_log_memory_bytes())?;
-    let Need { log_bytes, memory_bytes, is_large } = need;
+    let Need { memory_bytes, is_large, .. } = need;
     if !is_large {
         return Some((reserved_memory.try_charge(memory_bytes, free_bytes + memory_bytes)?, None));
     }
@@ -71,9 +82,17 @@ fn reserve_memory(attachment: &Attachment, need: Need) -> Option<(Charge, Option
             overdraft.withdraw(tenant);
             Some((memory, None))
         }
-        None => {
-            let loan = overdraft.ask(tenant, log_bytes, memory_bytes)?;
-            Some((overdraft.promised.charge(memory_bytes), Some(loan)))
-        }
+        None => borrow(attachment, need, Wanted::Memtable(memory_bytes)),
     }
+}
+
+/// Asks for the overdraft, and charges what the loan has yet to take.
+fn borrow(attachment: &Attachment, need: Need, wanted: Wanted) -> Option<(Charge, Option<Loan>)> {
+    let overdraft = &attachment.context.overdraft;
+    let loan = overdraft.ask(&attachment.namespace.tenant, need.log_bytes, wanted)?;
+    let bytes = match loan.is_written_through {
+        true => write_through::memory_bytes(need.log_bytes),
+        false => need.memory_bytes,
+    };
+    Some((overdraft.promised.charge(bytes), Some(loan)))
 }

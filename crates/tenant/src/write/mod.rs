@@ -7,4 +7,6 @@ pub mod inline_image;
 pub mod overdraft;
 pub mod page_cache_refresh;
 pub mod run_writer;
+pub mod sorted_log;
 pub mod verify;
+pub mod write_through;

@@ -4,12 +4,13 @@
 //! be neither split nor refused. To wait until the budget is empty would not be enough, and would stop
 //! every other writer. So its memory is counted apart, and the other tenants go on with the whole
 //! budget. The cache gives way, as it does for all log. What clients keep does not give way, so a
-//! loan also waits until the process has room for it.
+//! loan also waits until the process has room for it. If that takes long, the append is
+//! [written through](crate::write::write_through), which needs a far smaller loan.
 //!
 //! A loan covers a memtable that holds only that append, and then any layers that wait in its place.
 //! Tenants get loans in the order in which they first asked. A tenant keeps its place between
-//! attempts, so that a writer which waits briefly and retries is not passed by those which wait long.
-//! One whose turn has come, but for which the process has no room, soon goes to the back of the line.
+//! attempts, so that a writer which waits briefly, or is slow to send again, is not passed by those which wait long.
+//! One whose turn has come, but for which the process has no room even so, soon goes to the back of the line.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -22,10 +23,14 @@ use tidewell_types::{Error, Lsn, TenantName};
 use tokio::time::{Instant, sleep};
 
 use crate::state::attachment::Attachment;
+use crate::write::write_through;
 
-/// A tenant that has not asked for this long loses its place.
-const PLACE_KEPT_FOR: Duration = Duration::from_secs(5);
-/// The first in line waits this long for the process to have room, and then lets the others try.
+/// A tenant that has not asked for this long is passed until it asks again...
+const WAITED_FOR: Duration = Duration::from_secs(5);
+/// ...and loses its place after this long, in which the slowest sender can repeat the largest append.
+const PLACE_KEPT_FOR: Duration = Duration::from_secs(4 * 3600);
+/// The first in line waits this long for the process to have room. Then it is written through, or
+/// else lets the others try.
 const ROOM_AWAITED_FOR: Duration = Duration::from_secs(2);
 const REPAYMENT_POLL: Duration = Duration::from_millis(20);
 /// A process that aims at less might never have room for the largest append, so it lends regardless.
@@ -44,6 +49,16 @@ pub struct Overdraft {
     queue: Mutex<VecDeque<Place>>,
 }
 
+/// What a loan is asked for.
+#[derive(Clone, Copy)]
+pub enum Wanted {
+    /// For an append that takes so many bytes in a memtable, or else to write it through after a wait.
+    Memtable(u64),
+    /// To write it through after the same wait, in which it may find room in the budgets for log.
+    LaterWriteThrough,
+    WriteThrough,
+}
+
 /// A tenant that wants a loan.
 struct Place {
     tenant: TenantName,
@@ -53,7 +68,11 @@ struct Place {
 }
 
 /// The right to charge [`Overdraft::memory`], until this is dropped.
-pub struct Loan(Arc<AtomicU64>);
+pub struct Loan {
+    /// Set if it is too small for a memtable.
+    pub is_written_through: bool,
+    layer_bytes: Arc<AtomicU64>,
+}
 
 impl Overdraft {
     /// What no loan covers, of its own memory and of the `staged_bytes` of all layers that wait in
@@ -72,9 +91,9 @@ impl Overdraft {
         *self.room_bytes.lock() = (aim_bytes >= LEAST_AIM_BYTES).then_some(room_bytes);
     }
 
-    /// Gives `tenant` the loan for an append of `log_bytes` that will take `memory_bytes`, if it is its
-    /// turn and there is room, and otherwise a place.
-    pub fn ask(&self, tenant: &TenantName, log_bytes: u64, memory_bytes: u64) -> Option<Loan> {
+    /// Gives `tenant` the loan for an append of `log_bytes`, if it is its turn and there is room, and
+    /// otherwise a place.
+    pub fn ask(&self, tenant: &TenantName, log_bytes: u64, wanted: Wanted) -> Option<Loan> {
         let (mut queue, now) = (self.queue.lock(), Instant::now());
         queue.retain(|place| now - place.asked_at < PLACE_KEPT_FOR);
         match queue.iter_mut().find(|place| place.tenant == *tenant) {
@@ -83,22 +102,28 @@ impl Overdraft {
                 queue.push_back(Place { tenant: tenant.clone(), asked_at: now, turn_began: None })
             }
         }
-        if queue[0].tenant != *tenant || self.layer_bytes.load(Relaxed) != 0 {
+        let first = queue.iter().position(|place| now - place.asked_at < WAITED_FOR)?;
+        if queue[first].tenant != *tenant || self.layer_bytes.load(Relaxed) != 0 {
             return None;
         }
+        let room_bytes = self.room_bytes.lock().unwrap_or(u64::MAX);
         // Its entries are among what the process keeps already.
-        let more_bytes = memory_bytes.saturating_sub(log_bytes);
-        if self.room_bytes.lock().is_some_and(|room_bytes| more_bytes > room_bytes) {
-            if now - *queue[0].turn_began.get_or_insert(now) >= ROOM_AWAITED_FOR {
-                queue[0].turn_began = None;
-                queue.rotate_left(1);
+        let fits = matches!(wanted, Wanted::Memtable(bytes) if bytes.saturating_sub(log_bytes) <= room_bytes);
+        if !fits {
+            let has_waited = now - *queue[first].turn_began.get_or_insert(now) >= ROOM_AWAITED_FOR;
+            let may_write_through = has_waited || matches!(wanted, Wanted::WriteThrough);
+            if !may_write_through || write_through::memory_bytes(log_bytes) > room_bytes {
+                if has_waited {
+                    let place = queue.remove(first)?;
+                    queue.push_back(Place { turn_began: None, ..place });
+                }
+                return None;
             }
-            return None;
         }
-        queue.pop_front();
+        queue.remove(first);
         // With its table, a layer of tiny records to scattered pages takes 19 bytes for 14 of log.
-        self.layer_bytes.store(log_bytes + log_bytes / 5 * 2, Relaxed);
-        Some(Loan(self.layer_bytes.clone()))
+        self.layer_bytes.store(if fits { log_bytes + log_bytes / 5 * 2 } else { 1 }, Relaxed);
+        Some(Loan { is_written_through: !fits, layer_bytes: self.layer_bytes.clone() })
     }
 
     /// Notes that the append which has the loan will keep no layers in memory.
@@ -129,6 +154,6 @@ impl Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
-        self.0.store(0, Relaxed);
+        self.layer_bytes.store(0, Relaxed);
     }
 }

@@ -82,6 +82,7 @@ fn is_due(attachment: &Attachment, end: Lsn) -> bool {
     watermark.get() >= end
         || recent.len() > MAX_RECENT
         || recent.iter().any(|layer| layer.is_lent)
+        || attachment.log.lock().written_through.is_some()
         || frozen.map(|layer| layer.memory_bytes()).sum::<u64>() > free_bytes
 }
 

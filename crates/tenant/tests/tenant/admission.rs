@@ -6,7 +6,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use futures::future::join_all;
 use futures::poll;
-use tidewell_remote::testing::Kind;
+use tidewell_remote::testing::{Faults, Kind};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, PageNo};
 use tokio::time::{advance, sleep};
 
@@ -189,26 +189,55 @@ fn a_large_append_that_never_waits_is_not_passed_for_ever_by_those_that_do() {
 }
 
 #[test]
-fn a_large_append_that_the_process_has_no_room_for_keeps_no_smaller_one_out() {
+fn a_large_append_that_is_slow_to_be_sent_again_is_not_passed_for_ever() {
     simulate(async {
-        let server = server_with_log_memory(MB / 8);
-        let [larger, smaller] = &mut create_many(&server, 2).await[..] else { unreachable!() };
-        // That leaves 2 MB.
-        server.host.fit_process(462_000_000, 437_000_000);
-        let meanwhile = async {
-            for _ in 0..5 {
-                sleep(SECOND).await;
-                smaller.try_append(tiny_patches(5000, 5000), 5 * SECOND).await.unwrap();
-            }
-            server.host.fit_process(300_000_000, 437_000_000);
+        // Each loan lasts about as long as its upload.
+        let faults = Faults { latency: SECOND / 4, ..Faults::default() };
+        let setup = Setup { faults, ..patient() };
+        let server = Server::new(setup.with(|config| config.log_memory_bytes = MB / 8));
+        let mut tenants = create_many(&server, 41).await;
+        let (slow, fast) = tenants.split_first_mut().unwrap();
+        let flood = async |checked: &mut Checked| loop {
+            checked.append(tiny_patches(5000, 5000)).await;
         };
-        tokio::join!(larger.append(tiny_patches(RECORDS, RECORDS)), meanwhile);
+        let retry = async {
+            for _ in 0..5 {
+                sleep(10 * SECOND).await;
+                match slow.try_append(tiny_patches(5000, 5000), 2 * SECOND).await {
+                    Ok(()) => return,
+                    Err(error) => assert_eq!(error.code, ErrorCode::Overloaded),
+                }
+            }
+            panic!("it never gets its turn");
+        };
+        tokio::select! {
+            _ = join_all(fast.iter_mut().map(flood)) => unreachable!(),
+            () = retry => {}
+        }
     });
 }
 
-/// A known issue: its memtable must be in memory whole, and what other tenants keep does not give way.
 #[test]
-#[should_panic(expected = "a valid append is never taken")]
+fn a_large_append_that_the_process_has_no_room_for_keeps_no_smaller_one_out() {
+    // The first leaves 2 MB, and the second too little even to write the larger through.
+    for resident_bytes in [462_000_000, 463_500_000] {
+        simulate(async {
+            let server = server_with_log_memory(MB / 8);
+            let [larger, smaller] = &mut create_many(&server, 2).await[..] else { unreachable!() };
+            server.host.fit_process(resident_bytes, 437_000_000);
+            let meanwhile = async {
+                for _ in 0..5 {
+                    sleep(SECOND).await;
+                    smaller.try_append(tiny_patches(5000, 5000), 5 * SECOND).await.unwrap();
+                }
+                server.host.fit_process(300_000_000, 437_000_000);
+            };
+            tokio::join!(larger.append(tiny_patches(RECORDS, RECORDS)), meanwhile);
+        });
+    }
+}
+
+#[test]
 fn a_large_append_gets_in_although_other_tenants_keep_the_process_nearly_full() {
     simulate(async {
         let server = server_with_log_memory(MB);
@@ -216,6 +245,8 @@ fn a_large_append_gets_in_although_other_tenants_keep_the_process_nearly_full() 
         server.host.fit_process(462_000_000, 437_000_000);
         let outcome = checked.try_append(tiny_patches(RECORDS, RECORDS), WAIT).await;
         outcome.expect("a valid append is never taken");
+        assert_eq!(server.host.usage().log_memory_bytes, 0);
+        checked.try_check(PageNo(0), checked.tip()).await.unwrap();
     });
 }
 
@@ -275,9 +306,7 @@ fn an_append_of_nearly_all_the_undurable_log_has_room_made_for_it() {
     });
 }
 
-/// A known issue: such an append can be neither split nor refused.
 #[test]
-#[should_panic(expected = "undurable log passed its limit")]
 fn an_append_that_is_larger_than_the_limit_keeps_undurable_log_within_it() {
     simulate(async {
         let server = Server::new(patient().with(|config| config.max_undurable_bytes = MB));

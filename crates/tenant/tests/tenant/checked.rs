@@ -57,6 +57,17 @@ impl Checked {
         Checked { tenant, model, random, marks: self.marks[..=kept].to_vec() }
     }
 
+    /// A second handle, for reading what has been written so far.
+    pub fn reader(&self) -> Checked {
+        let Checked { tenant, model, random, marks } = self;
+        Checked {
+            tenant: tenant.clone(),
+            model: model.clone(),
+            random: random.clone(),
+            marks: marks.clone(),
+        }
+    }
+
     pub async fn reattach(&mut self, server: &Server) {
         *self = self.successor(server).await;
     }

@@ -73,11 +73,13 @@ async fn write_at_random(server: &Server, other: &Server, name: String, seed: u6
 
 #[test]
 fn whatever_writers_and_the_store_have_done_all_log_is_saved_unasked_and_nothing_stays_charged() {
-    for seed in 0..6 {
+    for seed in 0..9 {
         simulate(async {
             let setup = Setup::manual().without_disk().with(|config| {
                 config.log_memory_bytes = LOG_MEMORY_BYTES;
-                config.max_undurable_bytes = LOG_MEMORY_BYTES << (seed % 3);
+                // With the smaller limit, the two largest kinds of append are written through.
+                config.max_undurable_bytes =
+                    if seed < 6 { LOG_MEMORY_BYTES << (seed % 3) } else { LOG_MEMORY_BYTES / 8 };
             });
             let mut server = Server::new(setup);
             let (other, mut random) = (server.neighbour(), Rng::with_seed(seed));

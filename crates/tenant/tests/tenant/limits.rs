@@ -251,8 +251,13 @@ fn a_tenant_that_is_asked_for_does_not_wait_behind_a_stuck_attach() {
 
 #[test]
 fn several_tenants_write_compact_and_read_at_once_with_every_limit_at_one() {
+    several_tenants_live_at_once(Setup::every_limit_at_one());
+    several_tenants_live_at_once(Setup::every_limit_at_one().through_memtables());
+}
+
+fn several_tenants_live_at_once(setup: Setup) {
     simulate(async {
-        let server = Server::new(Setup { part_bytes: 4 << 10, ..Setup::every_limit_at_one() });
+        let server = Server::new(Setup { part_bytes: 4 << 10, ..setup });
         let live = async |name| {
             let mut checked = Checked::create(&server, name).await;
             for round in 0..30 {
@@ -292,9 +297,11 @@ async fn survives_an_enormous_entry(setup: Setup, assert_layers: impl Fn(&Checke
 
 #[test]
 fn one_enormous_entry_gets_through_with_every_limit_at_one() {
-    simulate(survives_an_enormous_entry(Setup::every_limit_at_one(), |checked| {
-        assert!(checked.tenant.layers().len() > 1000);
-    }));
+    for setup in [Setup::every_limit_at_one(), Setup::every_limit_at_one().through_memtables()] {
+        simulate(survives_an_enormous_entry(setup, |checked| {
+            assert!(checked.tenant.layers().len() > 1000);
+        }));
+    }
 }
 
 #[test]

@@ -39,3 +39,4 @@ mod turns;
 mod upgrade;
 mod verify;
 mod warming;
+mod write_through;

@@ -210,6 +210,14 @@ fn every_read_agrees_with_no_cache_and_no_disk() {
 #[test]
 fn every_read_agrees_with_every_limit_at_one() {
     every_read_agrees(Setup::every_limit_at_one());
+    every_read_agrees(Setup::every_limit_at_one().through_memtables());
+}
+
+#[test]
+fn every_read_agrees_when_the_larger_appends_are_written_through() {
+    let setup = Setup::roomy().with(|config| config.max_undurable_bytes = 4000);
+    every_read_agrees(Setup { faults: faults(), ..setup.clone() });
+    every_read_agrees(setup);
 }
 
 #[test]

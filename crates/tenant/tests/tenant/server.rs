@@ -113,6 +113,11 @@ impl Setup {
         }
     }
 
+    /// Allows so much undurable log that no append has to be written through.
+    pub fn through_memtables(self) -> Setup {
+        self.with(|config| config.max_undurable_bytes = 1 << 30)
+    }
+
     pub fn with(mut self, change: impl FnOnce(&mut Config)) -> Setup {
         change(&mut self.config);
         self

@@ -6,17 +6,20 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use reqwest::Method;
-use tidewell_access::Scope;
+use tidewell_access::{Scope, Token};
 use tidewell_protocol::http::{CreateTenant, MAX_LOG_BODY_BYTES};
 use tidewell_protocol::wire::{MAX_APPEND_BYTES, Operation, Request};
 use tidewell_types::{Change, Entry, ErrorCode, Lsn, Mark, PAGE_BYTES, PageNo};
 use tokio::time::{sleep, timeout};
 
+use crate::floods::large_append;
 use crate::memory::{BUDGET_MB, next_append, peak_mb};
 use crate::rig::{PATIENCE, Rig, SERVER, name};
 use crate::wire::{Wire, code};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// What an append that is written through is told if its wait ends during its commit.
+const BEING_SAVED: &str = "not confirmed the append's commit";
 
 async fn start() -> Rig {
     Rig::start_with(1, |options| {
@@ -65,16 +68,22 @@ fn most_pages() -> Bytes {
 
 /// Sends the first append of a tenant until it is taken, or a copy of it has been.
 async fn send(rig: &Rig, tenant: &str, entries: Bytes) {
+    send_with(rig, &rig.token(Scope::Admin), tenant, entries).await;
+}
+
+async fn send_with(rig: &Rig, token: &Token, tenant: &str, entries: Bytes) {
     let append = Operation::Append { previous: Mark::default(), end_digest: None, entries };
     let mut append = rig.request(tenant, append).await;
     if let Request::Tenant { wait_ms, .. } = &mut append {
         *wait_ms = 20_000;
     }
-    let mut wire = Wire::with(rig, &rig.token(Scope::Admin)).await;
+    let mut wire = Wire::with(rig, token).await;
     let attempts = async {
         loop {
-            match code(&wire.ask(&append).await) {
+            let answer = wire.ask(&append).await;
+            match code(&answer) {
                 None | Some(ErrorCode::Conflict) => return,
+                Some(ErrorCode::Unavailable) if format!("{answer:?}").contains(BEING_SAVED) => {}
                 Some(ErrorCode::Overloaded) => sleep(RETRY_PAUSE).await,
                 Some(other) => panic!("it was refused as {other:?}"),
             }
@@ -105,7 +114,10 @@ async fn send_json(rig: &Rig, tenant: &str) {
                     return;
                 }
                 let refusal = answer.text().await.unwrap_or("overloaded".into());
-                assert!(refusal.contains("overloaded"), "{refusal}");
+                assert!(
+                    refusal.contains("overloaded") || refusal.contains(BEING_SAVED),
+                    "{refusal}"
+                );
             }
             sleep(RETRY_PAUSE).await;
         }
@@ -164,7 +176,19 @@ async fn the_largest_append_over_http_beside_a_binary_one_keeps_the_server_withi
 
 #[tokio::test]
 async fn the_largest_appends_of_other_shapes_keep_the_server_within_its_budget() {
-    let rig = start().await;
+    send_other_shapes(start().await).await;
+}
+
+#[tokio::test]
+async fn the_largest_appends_of_other_shapes_are_written_through_within_the_budget() {
+    let rig = Rig::start_with(1, |options| {
+        (options.memory_mb, options.disk_mb) = (Some(BUDGET_MB), Some(600));
+        options.servers[0].args.push("--max-undurable-mb=40".into());
+    });
+    send_other_shapes(rig.await).await;
+}
+
+async fn send_other_shapes(rig: Rig) {
     let patch = |bytes| Change::Patch { offset: 1, data: &[1; 8][..bytes] };
     for (tenant, entries) in [
         ("most-entries", largest(1, |at| (scattered(at), patch(0)))),
@@ -177,4 +201,31 @@ async fn the_largest_appends_of_other_shapes_keep_the_server_within_its_budget()
         rig.client.tenant(&name(tenant)).compact().await.unwrap();
         assert_within_budget(&rig);
     }
+}
+
+#[tokio::test]
+async fn the_largest_append_gets_in_beside_frames_that_leave_no_room_for_its_memtable() {
+    let rig = start().await;
+    let mut unfinished = Vec::new();
+    for mebibytes in [63, 32] {
+        let frame = large_append(&rig, mebibytes << 20).await;
+        let mut wire = Wire::with(&rig, &rig.token(Scope::Write(name("shop")))).await;
+        wire.send(&frame[..frame.len() - 1000]).await;
+        unfinished.push(wire);
+    }
+    let trickle = async {
+        loop {
+            join_all(unfinished.iter_mut().map(|wire| wire.send(&[0]))).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let append = async {
+        let token = rig.token(Scope::Write(name("large")));
+        send_with(&rig, &token, "large", most_pages()).await;
+    };
+    tokio::select! {
+        () = life(&rig, "large", append) => {}
+        () = trickle => {}
+    }
+    assert_within_budget(&rig);
 }

@@ -1,0 +1,238 @@
+//! An append that no memtable can take is saved before it is ingested, and changes no other promise.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tidewell_remote::testing::{Faults, Logged};
+use tidewell_types::{Entry, ErrorCode, Lsn, PageNo};
+use tokio::time::sleep;
+
+use crate::checked::{Checked, WAIT, refusal};
+use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_write, simulate};
+
+const LIMIT_BYTES: u64 = 1 << 20;
+/// The images of this many pages are more than that.
+const PAGES: u64 = 150;
+
+fn server() -> Server {
+    Server::new(Setup::manual().with(|config| config.max_undurable_bytes = LIMIT_BYTES))
+}
+
+/// A small change to each of the first ten pages, and then images of others.
+fn oversize(checked: &mut Checked) -> Vec<Entry<Vec<u8>>> {
+    let changes = [checked.deltas(0..10), checked.images(1000..1000 + PAGES)].concat();
+    let positions = (checked.tip().0 + 1..).map(Lsn);
+    positions.zip(changes).map(|(lsn, changes)| Entry { lsn, changes }).collect()
+}
+
+#[test]
+fn pages_that_were_read_before_or_meanwhile_show_an_append_that_was_written_through() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..10).await;
+        checked.flush().await;
+        for _ in 0..3 {
+            checked.touch(0..10).await;
+            let (before, late) = (checked.tip(), Lsn(checked.tip().0 - 5));
+            let (entries, reader) = (oversize(&mut checked), checked.reader());
+            // The late reads would keep the memtable from being retired.
+            let reads = async {
+                loop {
+                    reader.check_at(late).await;
+                    reader.check_at(before).await;
+                    sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let commits = server.bucket.hold(is_commit);
+            let release = async {
+                sleep(SECOND).await;
+                commits.release();
+            };
+            let append = async { tokio::join!(checked.try_append_at(entries, MINUTE), release) };
+            tokio::select! {
+                biased;
+                () = reads => {}
+                (appended, ()) = append => appended.unwrap(),
+            }
+            assert_eq!(checked.tenant.progress().durable, checked.end());
+            checked.check_at(checked.tip()).await;
+        }
+        checked.check_history().await;
+    });
+}
+
+fn is_commit(request: &Logged) -> bool {
+    request.is_write() && !is_layer_write(request)
+}
+
+#[test]
+fn in_an_outage_it_is_refused_changes_nothing_and_holds_up_no_other_append() {
+    simulate(async {
+        let server = server();
+        let (mut checked, mut other) =
+            (Checked::create(&server, "a").await, Checked::create(&server, "b").await);
+        checked.fill(0..10).await;
+        for is_followed in [true, false] {
+            let (entries, outage) = (oversize(&mut checked), server.bucket.hold(is_layer_write));
+            for _ in 0..2 {
+                let refused = checked.try_append_at(entries.clone(), 2 * SECOND).await;
+                assert_eq!(refusal(refused), ErrorCode::Overloaded);
+            }
+            other.fill(0..10).await;
+            if is_followed {
+                checked.touch(0..10).await;
+            }
+            assert!(server.host.usage().undurable_bytes <= LIMIT_BYTES);
+            outage.release();
+            sleep(WAIT).await;
+            assert_eq!(checked.tenant.progress().ingested, checked.end());
+            checked.check_history().await;
+        }
+        checked.flush().await;
+        other.flush().await;
+        server.assert_bucket_is_tidy().await;
+    });
+}
+
+#[test]
+fn a_copy_goes_on_where_a_refused_one_ended_although_no_wait_is_as_long_as_the_upload() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        let (entries, slow) = (oversize(&mut checked), server.bucket.hold(is_layer_write));
+        let refused = checked.try_append_at(entries.clone(), SECOND).await;
+        assert_eq!(refusal(refused), ErrorCode::Overloaded);
+        slow.release();
+        sleep(MINUTE).await;
+        let _no_further_upload = server.bucket.hold(is_layer_write);
+        checked.try_append_at(entries, SECOND).await.unwrap();
+        checked.check_at(checked.tip()).await;
+    });
+}
+
+#[test]
+fn once_its_commit_has_begun_its_outcome_is_open_and_no_other_append_passes_it() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..10).await;
+        checked.flush().await;
+        let (entries, commits) = (oversize(&mut checked), server.bucket.hold(is_commit));
+        let first = checked.try_append_at(entries.clone(), SECOND).await;
+        assert_eq!(refusal(first), ErrorCode::Unavailable);
+        let rival = checked.deltas([0]);
+        assert_eq!(refusal(checked.try_append(rival, SECOND).await), ErrorCode::Overloaded);
+        assert_eq!(checked.tenant.progress().ingested, checked.end());
+        checked.check_at(checked.tip()).await;
+        // For all that the server knows, the commit has landed.
+        let (end, tenant) = (entries[159].lsn, &checked.tenant);
+        assert_eq!(refusal(tenant.wait_for_log(end, SECOND).await), ErrorCode::Unavailable);
+        let beyond = tenant.wait_for_log(Lsn(end.0 + 1), SECOND).await;
+        assert_eq!(refusal(beyond), ErrorCode::NotYetIngested);
+
+        commits.release();
+        let copy = checked.try_append_at(entries.clone(), WAIT).await;
+        assert_eq!(refusal(copy), ErrorCode::Conflict);
+        let progress = checked.tenant.progress();
+        assert_eq!((progress.ingested, progress.durable.lsn), (progress.durable, entries[159].lsn));
+        entries.into_iter().for_each(|entry| checked.model.push(entry));
+        checked.check_at(progress.durable.lsn).await;
+        assert_eq!(server.host.usage().durable_lag, Duration::ZERO);
+    });
+}
+
+#[test]
+fn of_two_copies_that_wait_together_one_is_acknowledged() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        let (entries, mut twin) = (oversize(&mut checked), checked.reader());
+        let copies = [&mut checked, &mut twin].map(|it| it.try_append_at(entries.clone(), WAIT));
+        let codes = join_all(copies).await.into_iter().filter_map(|it| Some(it.err()?.code));
+        assert_eq!(Vec::from_iter(codes), [ErrorCode::Conflict]);
+    });
+}
+
+#[test]
+fn an_append_of_most_of_the_limit_gets_in_although_others_never_leave_it_that_much() {
+    simulate(async {
+        let faults = Faults { latency: Duration::from_millis(100), ..Faults::default() };
+        let setup = Setup { faults, ..Setup::manual() };
+        let server = Server::new(setup.with(|config| config.max_undurable_bytes = LIMIT_BYTES));
+        let mut large = Checked::create(&server, "large").await;
+        let write = async |number| {
+            let mut small = Checked::create(&server, &format!("t{number}")).await;
+            loop {
+                small.fill([0]).await;
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let append = async {
+            sleep(SECOND).await;
+            let entries = large.images(0..126);
+            large.try_append(entries, 20 * SECOND).await.unwrap();
+        };
+        tokio::select! {
+            _ = join_all((0..40).map(write)) => unreachable!(),
+            () = append => assert!(server.host.usage().undurable_bytes <= LIMIT_BYTES),
+        }
+    });
+}
+
+#[test]
+fn it_is_written_again_if_the_store_loses_its_parts() {
+    simulate(async {
+        let mut server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        let replies = server.bucket.hold_replies(is_layer_write);
+        let lose = async {
+            replies.caught(1).await;
+            server.bucket.lose_uploads();
+            replies.release();
+        };
+        tokio::join!(checked.fill(0..3000), lose);
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_at(checked.tip()).await;
+    });
+}
+
+#[test]
+fn a_replaced_owner_writes_nothing_through() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        let (entries, other) = (oversize(&mut checked), server.neighbour());
+        let uploads = server.bucket.hold(is_layer_write);
+        assert_eq!(
+            refusal(checked.try_append_at(entries.clone(), SECOND).await),
+            ErrorCode::Overloaded
+        );
+        let mut successor = checked.successor(&other).await;
+        uploads.release();
+        assert_eq!(refusal(checked.try_append_at(entries, WAIT).await), ErrorCode::Moved);
+        sleep(MINUTE).await;
+        assert_eq!(checked.tenant.progress().ingested.lsn, Lsn(0));
+        successor.reattach(&server).await;
+        assert_eq!(successor.tip(), Lsn(0));
+        successor.fill(0..PAGES).await;
+        successor.try_check(PageNo(0), successor.tip()).await.unwrap();
+    });
+}
+
+#[test]
+fn a_very_large_append_gets_in_although_another_tenants_log_has_overdrawn_the_memory() {
+    simulate(async {
+        let server = Server::new(Setup::manual().with(|config| config.log_memory_bytes = 1000));
+        let (mut stuck, mut large) =
+            (Checked::create(&server, "stuck").await, Checked::create(&server, "large").await);
+        let _stuck = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("stuck"));
+        stuck.fill(0..10).await;
+        let small = large.images([0]);
+        assert_eq!(refusal(large.try_append(small, 5 * SECOND).await), ErrorCode::Overloaded);
+        let entries = oversize(&mut large);
+        large.try_append_at(entries, 5 * SECOND).await.unwrap();
+        large.check_at(large.tip()).await;
+    });
+}
