@@ -313,3 +313,27 @@ fn pages_under_many_layers_keep_no_more_while_they_wait_than_their_requests_rese
         });
     }
 }
+
+/// Those tables count as cache, which cannot give them up while the job holds them.
+#[test]
+#[should_panic(expected = "the job holds more tables than its memory")]
+fn the_tables_of_a_jobs_inputs_stay_within_its_memory() {
+    const MEMORY_BYTES: u64 = 100_000_000;
+    simulate(async {
+        let setup = Setup::manual().without_disk();
+        let server = Server::new(setup.with(|it| it.compaction_memory_bytes = MEMORY_BYTES));
+        let mut checked = Checked::create(&server, "a").await;
+        for _ in 0..72 {
+            // Scattered pages make a table that does not compress.
+            let pages = Vec::from_iter((0..120_000).map(|_| checked.random.u64(..)));
+            append(&checked, pages, Change::Add { offset: 0, value: 1 }).await.unwrap();
+            checked.tenant.flush(None, WAIT).await.unwrap();
+        }
+        let _uploads = server.bucket.hold(crate::server::is_layer_write);
+        let _asked = crate::long_jobs::ask_to_compact(&checked);
+        settle().await;
+        server.cache.set_cache_limit(0);
+        let bytes = server.cache.index_bytes();
+        assert!(bytes <= MEMORY_BYTES / 2, "the job holds more tables than its memory: {bytes}");
+    });
+}
