@@ -54,7 +54,6 @@ These follow from the code. The benchmarks have not been run again.
 An independent review closed [a race between a marker and a takeover](bug-commit-lost-to-a-rollback-during-a-takeover.md), and found two false alarms. A marker that landed after a rollback had been accepted
 made the tenant `corrupt` again, which the same fix prevents. And after a restore had removed a tenant from the bucket, its floor stayed in its server's note for ever, and refused a new tenant of that name as soon as that was
 moved there. The leader now creates such a name above the reported floor (`a_note_does_not_refuse_a_new_tenant…`), and a floor that a run has reported and does not need is not noted again
-(`a_floor_of_an_earlier_run_is_handed_on…`). A server that is down all that time still raises the alarm when it returns, and `a_note_that_comes_back_late…` is expected to fail.
-The bucket did go back, but the new tenant is sound. Telling the two tenants apart would take a random id in the index and in each floor.
+(`a_floor_of_an_earlier_run_is_handed_on…`). A server that was down all that time still raised the alarm when it returned, until [names got origins](bug-late-note-refused-a-new-tenant.md).
 
 The review also had the history check remove the markers and the notes during its rollback, which could otherwise pass without the records' floors.

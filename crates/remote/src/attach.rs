@@ -104,15 +104,19 @@ pub async fn attach_within(
 ) -> Result<Committer, AttachError> {
     let (key, mut memory) = (IndexKey { store, tenant }, budget.used.charge(0));
     let attach = Attach { key, generation, nonce: store.nonce(), expect };
-    let (version, root, replaced) = attach.fence(budget, &mut memory).await?;
+    let Won { version, root, replaced, markers: first } = attach.fence(budget, &mut memory).await?;
     let markers = attach.check_inheritance(&root.head, &replaced).await?;
+    let is_creation = root.head.namespace.incarnation.0 == generation.0;
+    let origin = if is_creation { first.origin() } else { markers.origin() };
     let marked = mark(store, tenant, root.head.floor()).await;
     marked.map_err(|stored| AttachError::Superseded { stored })?;
-    store.floors().raise(tenant, root.head.floor());
+    store.floors().raise(tenant, root.head.floor(), origin);
     let tenure = Tenure::begin(store, &root.head.timeline).after_unsaved(markers.bare_attaches());
     loop {
         match key.load(root.clone(), Tries::ForEver).await {
-            Ok(index) => return Ok(Committer::new(store.clone(), index, version, tenure, memory)),
+            Ok(index) => {
+                return Ok(Committer::new(store.clone(), index, version, tenure, origin, memory));
+            }
             // A still newer owner may have dropped the chunk, which is no corruption.
             Err(IndexError::Corrupt(corruption)) => {
                 attach.decide(key.read().await, None, &Markers::default())?;
@@ -137,14 +141,22 @@ enum Step {
     Propose(Root),
 }
 
+/// An attach's own root, which the store has.
+struct Won {
+    version: Version,
+    root: Root,
+    /// Where the index was before. If the root is of a PUT which landed late, there may be several
+    /// candidates.
+    replaced: Vec<Floor>,
+    markers: Markers,
+}
+
 impl Attach<'_> {
-    /// Returns the stored root, and where the index was before it. If that root is of a PUT which
-    /// landed late, there may be several candidates.
     async fn fence(
         &self,
         budget: IndexBudget<'_>,
         memory: &mut Charge,
-    ) -> Result<(Version, Root, Vec<Floor>), AttachError> {
+    ) -> Result<Won, AttachError> {
         let (mut refused, IndexKey { store, tenant }) = (None, self.key);
         let (mut sealed, mut proposals) = (None, Vec::new());
         let (mut markers, mut first) = tokio::join!(biased; Markers::list(store, tenant), async {
@@ -175,25 +187,24 @@ impl Attach<'_> {
                 }
                 _ => None,
             };
-            let root = match self.decide(found, floor, &markers)? {
+            let root = match self.decide(found, floor.map(|it| markers.demand_of(it)), &markers)? {
                 Step::Won(version, root) => {
                     proposals.retain(|&(proposed, _)| proposed == root.head.floor());
                     proposals.dedup();
-                    let replaced = proposals.into_iter().filter_map(|(_, over)| over);
-                    return Ok((version, root, replaced.collect()));
+                    let replaced = proposals.into_iter().filter_map(|(_, over)| over).collect();
+                    return Ok(Won { version, root, replaced, markers });
                 }
                 Step::Propose(root) => root,
             };
-            if root.head.namespace.incarnation.0 == self.generation.0
-                && let Err(refusal) = self.check_name_is_free(replaced, floor).await
-            {
+            let is_creation = root.head.namespace.incarnation.0 == self.generation.0;
+            if is_creation && let Err(refusal) = self.check_name_is_free(replaced, floor).await {
                 // The objects may be those of a rival's tenant, which has only just been created.
                 if self.key.read().await.condition() == condition {
                     return Err(refusal);
                 }
                 continue;
             }
-            // After a removed index or an accepted rollback, these are above the stored generation.
+            // After a removed name or index, or an accepted rollback, these are above the stored generation.
             let reached = markers.generation().max(floor.unwrap_or_default().generation);
             if reached >= self.generation {
                 return Err(AttachError::Superseded { stored: reached });
@@ -207,10 +218,16 @@ impl Attach<'_> {
                 (markers, sealed) = (Markers::list(store, tenant).await, left_open);
                 continue;
             }
+            if is_creation {
+                markers.originate(store, tenant, (self.nonce as u64).max(1)).await;
+            }
             let body = encode_root(&root.head, root.chunks.iter(), &root.top);
             proposals.push((root.head.floor(), replaced));
             match self.key.replace(&body, &condition).await {
-                Some(version) => return Ok((version, root, Vec::from_iter(replaced))),
+                Some(version) => {
+                    let replaced = Vec::from_iter(replaced);
+                    return Ok(Won { version, root, replaced, markers });
+                }
                 None => refused = Some(condition),
             }
         }

@@ -29,6 +29,9 @@ struct State {
 #[derive(Default)]
 struct Known {
     floor: Floor,
+    /// This run's latest write, with its origin. Only a note has that, since only a note is meant to
+    /// outlast a restore unseen.
+    written: Floor,
     /// The latest attachment that needs it.
     generation: Generation,
     /// The generation that may attach whatever it finds.
@@ -63,7 +66,7 @@ impl Floors {
         let needed = known.iter().filter(|(name, known)| {
             known.generation > Generation(0) || unreported.contains_key(*name)
         });
-        needed.map(|(name, known)| (name.clone(), known.floor)).collect()
+        needed.map(|(name, known)| (name.clone(), known.floor.max(known.written))).collect()
     }
 
     /// Up to `most` of the floors that the controller has yet to hear of.
@@ -106,10 +109,11 @@ impl Floors {
     }
 
     /// Notes a write of the index that the store has confirmed.
-    pub(crate) fn raise(&self, tenant: &TenantName, floor: Floor) {
+    pub(crate) fn raise(&self, tenant: &TenantName, floor: Floor, origin: Option<u64>) {
         let State { known, unreported } = &mut *self.state.lock();
         let known = known.entry(tenant.clone()).or_default();
         known.floor = known.floor.max(floor);
+        known.written = known.written.max(Floor { origin, ..floor });
         known.generation = known.generation.max(floor.generation);
         unreported.insert(tenant.clone(), known.floor);
         self.announce(unreported.len());

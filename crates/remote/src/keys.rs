@@ -17,6 +17,8 @@ pub const HEAT: &str = "heat/";
 pub const FLOORS: &str = "floors/";
 /// What the key of every announcement of a creation starts with.
 pub const CREATIONS: &str = "creations/";
+/// What comes before the number in the key of an origin.
+const ORIGIN: &str = "0-origin-";
 /// What the key of every chunk ends with.
 pub const CHUNK_SUFFIX: &str = ".chunk";
 
@@ -63,7 +65,7 @@ pub fn floors_of(tenant: &TenantName) -> String {
 }
 
 /// The key of a floor marker.
-pub fn floor(tenant: &TenantName, Floor { generation, sequence }: Floor) -> String {
+pub fn floor(tenant: &TenantName, Floor { generation, sequence, .. }: Floor) -> String {
     format!("{FLOORS}{tenant}/{generation}-{sequence}")
 }
 
@@ -71,8 +73,18 @@ pub fn floor(tenant: &TenantName, Floor { generation, sequence }: Floor) -> Stri
 pub fn parse_floor(key: &str) -> Option<Floor> {
     let (tenant, rest) = key.strip_prefix(FLOORS)?.split_once('/')?;
     let (generation, sequence) = rest.split_once('-')?;
-    let marked = Floor { generation: generation.parse().ok()?, sequence: sequence.parse().ok()? };
+    let marked = Floor::from((generation.parse().ok()?, sequence.parse().ok()?));
     (floor(&tenant.parse().ok()?, marked) == key).then_some(marked)
+}
+
+/// The key of a name's origin. It lies among the floor markers, so that their listing shows it.
+pub fn origin(tenant: &TenantName, origin: u64) -> String {
+    format!("{FLOORS}{tenant}/{ORIGIN}{origin}")
+}
+
+/// The number in the key of an origin. `None` for any other key.
+pub fn parse_origin(key: &str) -> Option<u64> {
+    key.strip_prefix(FLOORS)?.split_once('/')?.1.strip_prefix(ORIGIN)?.parse().ok()
 }
 
 /// What the keys that announce creations of a name start with.

@@ -9,6 +9,8 @@
 //! - An attach goes above every marker, so an accepted rollback raises no second alarm.
 //! - An attach puts a *seal* under the key of the marker that its predecessor would write next. Only one
 //!   of the two can be stored, so either the attach sees that commit or nobody is ever told of it.
+//! - A name's first creation gives it an *origin*, a random number that outlasts deletions. If a restore
+//!   takes the name out of the bucket, its generations begin again, but under another origin.
 
 use bytes::Bytes;
 use tidewell_types::{Floor, Generation, TenantName};
@@ -29,6 +31,8 @@ const MOST_SEAL_BYTES: u64 = 21;
 pub(crate) struct Markers {
     marked: Vec<Floor>,
     sealed: Vec<Floor>,
+    /// There are several only if creations have raced.
+    origins: Vec<u64>,
 }
 
 impl Markers {
@@ -45,6 +49,7 @@ impl Markers {
             let kind =
                 if is_seal(object.bytes) { &mut markers.sealed } else { &mut markers.marked };
             kind.extend(keys::parse_floor(&object.key));
+            markers.origins.extend(keys::parse_origin(&object.key));
         }
         Ok(markers)
     }
@@ -56,6 +61,35 @@ impl Markers {
                 Ok(markers) => return markers,
                 Err(_) => store.pause(u32::MAX).await,
             }
+        }
+    }
+
+    /// Gives the name this origin, unless it has one. That comes before the root, so no backup has the
+    /// root without it.
+    pub(crate) async fn originate(&mut self, store: &Store, tenant: &TenantName, origin: u64) {
+        if self.origins.is_empty() {
+            let body = Bytes::from_static(MARKER_BODY);
+            store.put(Lane::Index, tenant, &keys::origin(tenant, origin), body.into()).await;
+            self.origins.push(origin);
+        }
+    }
+
+    /// The name's origin, or 0 if an earlier version created it. Of several, one may be later than the
+    /// root, and so none is relied on.
+    pub(crate) fn origin(&self) -> Option<u64> {
+        match self.origins[..] {
+            [] => Some(0),
+            [origin] => Some(origin),
+            _ => None,
+        }
+    }
+
+    /// What `floor` demands of the index: nothing, if it is known to be of another origin.
+    pub(crate) fn demand_of(&self, floor: Floor) -> Floor {
+        let is_foreign = |origin| !self.origins.is_empty() && !self.origins.contains(&origin);
+        match floor.origin.is_some_and(is_foreign) {
+            true => Floor::default(),
+            false => Floor { origin: None, ..floor },
         }
     }
 

@@ -87,7 +87,7 @@ impl Placement {
     /// What an order to attach carries. An acceptance lasts until an attach has made use of it.
     pub(crate) fn floor(&self, name: &TenantName) -> Option<Floor> {
         let Some(record) = self.record(name) else { return Some(Floor::default()) };
-        let floor = record.floor.max(Floor { generation: record.seen, sequence: 0 });
+        let floor = record.floor.max((record.seen, 0).into());
         let is_waived = self.floors.accepted.get(name).is_some_and(|&it| floor.generation < it);
         Some(floor).filter(|_| !is_waived)
     }

@@ -61,7 +61,7 @@ impl Decoded {
     pub(crate) fn floor(&self) -> Floor {
         match self {
             Decoded::Live(root) => root.head.floor(),
-            Decoded::Tombstone { generation, .. } => Floor { generation: *generation, sequence: 0 },
+            Decoded::Tombstone { generation, .. } => (*generation, 0).into(),
         }
     }
 

@@ -53,7 +53,7 @@ impl Head {
     }
 
     pub(crate) fn floor(&self) -> Floor {
-        Floor { generation: self.generation, sequence: self.sequence }
+        (self.generation, self.sequence).into()
     }
 
     /// Whether both were written by one attachment.

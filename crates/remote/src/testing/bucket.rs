@@ -147,6 +147,15 @@ impl TestBucket {
         self.shared.contents.lock().objects.keys().cloned().collect()
     }
 
+    /// Every key, with 0 for the random number in that of an origin.
+    pub fn plain_keys(&self) -> Vec<String> {
+        let plain = |key: String| match keys::parse_origin(&key) {
+            Some(origin) => key.replace(&origin.to_string(), "0"),
+            None => key,
+        };
+        self.keys().into_iter().map(plain).collect()
+    }
+
     /// An object, without a request.
     pub fn object(&self, key: &str) -> Option<Bytes> {
         self.shared.contents.lock().objects.get(key).map(|(_, body)| body.clone())

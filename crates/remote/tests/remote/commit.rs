@@ -217,7 +217,7 @@ async fn an_owner_whose_index_has_vanished_does_not_write_it_back() {
     assert!(matches!(owner.commit(Edit::default()).await, Err(CommitError::Corrupt(_))));
     let ownership = check_owner(&owner.store, owner.committer.index()).await.unwrap();
     assert!(matches!(ownership, Ownership::Corrupt(_)));
-    assert_eq!(bucket.keys(), ["floors/t/1-0"]);
+    assert_eq!(bucket.plain_keys(), ["floors/t/0-origin-0", "floors/t/1-0"]);
 }
 
 #[tokio::test(start_paused = true)]

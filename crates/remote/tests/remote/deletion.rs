@@ -123,8 +123,8 @@ async fn a_purge_that_comes_late_removes_the_old_tenant_and_spares_the_new_one()
         Err(DeleteError::Spared { incarnation: Incarnation(10), stored: Generation(10) })
     );
     purge(&old.store, &tombstone).await;
-    let markers = ["floors/t/10-0", "floors/t/10-1", "floors/t/2-0"];
-    assert_eq!(bucket.keys(), [&markers[..], &["indexes/t", "objects/t/10/10-0"]].concat());
+    let markers = ["floors/t/0-origin-0", "floors/t/10-0", "floors/t/10-1", "floors/t/2-0"];
+    assert_eq!(bucket.plain_keys(), [&markers[..], &["indexes/t", "objects/t/10/10-0"]].concat());
 }
 
 async fn force(store: &Store, meant: u64, generation: u64) -> Result<Tombstone, DeleteError> {
@@ -249,7 +249,10 @@ async fn a_tenant_whose_index_is_unreadable_or_gone_can_be_deleted_above_its_obj
         let too_low = force(&store, 5, 4).await;
         assert_eq!(too_low, Err(DeleteError::Superseded { stored: Generation(5) }));
         purge(&store, &force(&store, 5, 6).await.unwrap()).await;
-        assert_eq!(bucket.keys(), ["floors/t/1800000000000-0", "indexes/t"]);
+        assert_eq!(
+            bucket.plain_keys(),
+            ["floors/t/0-origin-0", "floors/t/1800000000000-0", "indexes/t"]
+        );
     }
 }
 
@@ -293,10 +296,11 @@ async fn a_purge_that_names_no_tombstone_removes_only_what_the_index_shows_to_be
 
     bucket.plant("indexes/t", index);
     purge_dead(&store, &name).await;
-    let markers = ["floors/t/3-0", "floors/t/3-1", "floors/t/3-2", "floors/t/4-2"];
-    assert_eq!(bucket.keys(), [&markers[..], &["indexes/t", "objects/t/3/3-0"]].concat());
+    let markers =
+        ["floors/t/0-origin-0", "floors/t/3-0", "floors/t/3-1", "floors/t/3-2", "floors/t/4-2"];
+    assert_eq!(bucket.plain_keys(), [&markers[..], &["indexes/t", "objects/t/3/3-0"]].concat());
 
     delete_tenant(&store, &name, Incarnation(3), Generation(5)).await.unwrap();
     purge_dead(&store, &name).await;
-    assert_eq!(bucket.keys(), ["floors/t/5-0", "indexes/t"]);
+    assert_eq!(bucket.plain_keys(), ["floors/t/0-origin-0", "floors/t/5-0", "indexes/t"]);
 }

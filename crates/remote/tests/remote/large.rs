@@ -46,7 +46,7 @@ async fn a_purge_that_is_always_cut_short_still_removes_everything() {
     for _ in 0..20 {
         _ = timeout(Duration::from_secs(4), purge(&store, &tombstone)).await;
     }
-    assert_eq!(bucket.keys(), ["floors/t/2-0", "indexes/t"]);
+    assert_eq!(bucket.plain_keys(), ["floors/t/0-origin-0", "floors/t/2-0", "indexes/t"]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -61,7 +61,10 @@ async fn a_tenant_lives_and_dies_under_faults_and_with_every_limit_at_one() {
             move || checked.orphans().is_empty() && checked.dangling().is_empty(),
         );
         tokio::spawn(life).await.unwrap();
-        assert_eq!(bucket.keys(), ["floors/t/3-0", "indexes/t", "probe"]);
+        assert_eq!(
+            bucket.plain_keys(),
+            ["floors/t/0-origin-0", "floors/t/3-0", "indexes/t", "probe"]
+        );
     }
 }
 

@@ -11,6 +11,7 @@ mod later_format;
 mod life;
 mod link;
 mod map;
+mod origins;
 mod owner;
 mod retention;
 mod rollback;

@@ -222,10 +222,11 @@ async fn old_markers_go_and_the_newest_stays() {
         deleter.enqueue(owner.commit(Edit::default()).await.unwrap(), |_| ()).done().await;
         let mut markers = markers(&bucket);
         markers.retain(|key| key != "floors/t/1-2"); // That is the seal.
+        assert!(markers.remove(0).contains("origin"));
         assert!(markers.len() <= 34 && markers.contains(&format!("floors/t/2-{sequence}")));
     }
     owner.committer.sweeper().sweep().await.unwrap();
-    assert_eq!(markers(&bucket), ["floors/t/2-100"]);
+    assert_eq!(bucket.plain_keys()[..3], ["floors/t/0-origin-0", "floors/t/2-100", INDEX]);
 }
 
 fn is_marker_put(request: &Logged) -> bool {

@@ -51,7 +51,8 @@ async fn a_tenant_lives_and_dies_under_a_prefix_of_a_faulty_store() {
     s3.control.put("objects/t/1/1-0", "outside the prefix").await.unwrap();
     live(s3.store("s3://tidewell/a/b/"), || {}, || true).await;
     let keys: Vec<_> = s3.control.list("").await.unwrap().into_iter().map(|o| o.key).collect();
-    assert_eq!(keys, ["a/b/floors/t/3-0", "a/b/indexes/t", "a/b/probe", "objects/t/1/1-0"]);
+    assert!(keys[0].starts_with("a/b/floors/t/0-origin-"));
+    assert_eq!(keys[1..], ["a/b/floors/t/3-0", "a/b/indexes/t", "a/b/probe", "objects/t/1/1-0"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

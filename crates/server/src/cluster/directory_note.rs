@@ -3,9 +3,9 @@
 //! The note is a hint, for a cluster that has lost its records. Nothing waits for it to be written, a
 //! start waits only briefly for it to be read, and one that is missing or damaged counts as none.
 
-use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
+use std::{fs, mem};
 
 use tidewell_layer::checksum;
 use tidewell_remote::{Store, keys};
@@ -49,7 +49,12 @@ impl DirectoryNote {
 
     fn encode(&self) -> String {
         let mut text = format!("{}\n{}\n", self.url, self.id);
-        text.extend(self.floors.iter().map(|(tenant, floor)| keys::floor(tenant, *floor) + "\n"));
+        for (tenant, floor) in &self.floors {
+            let origin = floor.origin.map(|origin| keys::origin(tenant, origin));
+            text.extend(
+                origin.into_iter().chain([keys::floor(tenant, *floor)]).map(|it| it + "\n"),
+            );
+        }
         format!("{text}crc32c {:08x}\n", checksum(text.as_bytes()))
     }
 
@@ -58,8 +63,12 @@ impl DirectoryNote {
             .filter(|(text, sum)| *sum == format!("{:08x}\n", checksum(text.as_bytes())))?;
         let mut lines = text.lines();
         let (url, id) = (lines.next()?.into(), lines.next()?.into());
-        let floor =
-            |key: &str| Some((key.split('/').nth(1)?.parse().ok()?, keys::parse_floor(key)?));
+        let mut line_before = "";
+        let floor = |key| {
+            let origin = keys::parse_origin(mem::replace(&mut line_before, key));
+            let floor = Floor { origin, ..keys::parse_floor(key)? };
+            Some((key.split('/').nth(1)?.parse().ok()?, floor))
+        };
         Some(DirectoryNote { url, id, floors: lines.filter_map(floor).collect() })
     }
 }
@@ -72,7 +81,9 @@ mod tests {
 
     #[test]
     fn a_note_that_is_cut_short_or_altered_counts_as_none() {
-        let floors = vec![("shop".parse().unwrap(), (Generation(3), 17).into())];
+        let floor = Floor::from((Generation(3), 17));
+        let floors = [("bank", Floor { origin: Some(5), ..floor }), ("shop", floor)];
+        let floors = floors.map(|(name, floor)| (name.parse().unwrap(), floor)).into();
         let note = DirectoryNote { url: "s3://b/prod".into(), id: "5c0f".into(), floors };
         let text = note.encode();
         assert_eq!(DirectoryNote::decode(&text), Some(note));

@@ -288,6 +288,15 @@ async fn a_rollback_of_commits_that_were_never_reported_is_refused() {
 
 #[tokio::test]
 async fn the_owners_directory_shows_a_rollback_of_the_whole_bucket_although_the_records_are_lost() {
+    roll_back_all_but_the_directory(false).await;
+}
+
+#[tokio::test]
+async fn the_owners_directory_shows_a_rollback_to_a_backup_that_has_the_names_origin() {
+    roll_back_all_but_the_directory(true).await;
+}
+
+async fn roll_back_all_but_the_directory(has_origin: bool) {
     let (rig, shop, earlier) = scene(1).await;
     let markers = rig.store().list("floors/").await.unwrap();
     await_note(&rig.cluster, Node::Server(0), &markers.last().unwrap().key).await;
@@ -295,6 +304,10 @@ async fn the_owners_directory_shows_a_rollback_of_the_whole_bucket_although_the_
     rig.wipe(Node::Controller).await;
     rig.store().put(INDEX, earlier).await.unwrap();
     lose_markers(&rig).await;
+    if has_origin {
+        let origin = markers.iter().find(|it| it.key.contains("origin")).unwrap();
+        rig.store().put(&origin.key, Bytes::from("\n")).await.unwrap();
+    }
     rig.restart(Node::Server(0)).await;
     let (client, name) = (rig.new_client(), shop.tenant.name());
     assert_refused(client.tenant(name).state().await, "has gone back");
@@ -331,9 +344,8 @@ async fn a_note_does_not_refuse_a_new_tenant_under_a_name_that_a_restore_has_rem
     create_a_name_that_a_restore_has_removed(false).await;
 }
 
-/// Still open: both tenants are incarnation 1, and a floor has nothing else to tell them apart.
+/// Both tenants are incarnation 1, so only their origins tell them apart.
 #[tokio::test]
-#[should_panic(expected = "has gone back")]
 async fn a_note_that_comes_back_late_does_not_refuse_a_new_tenant_either() {
     create_a_name_that_a_restore_has_removed(true).await;
 }

@@ -1,0 +1,86 @@
+//! A floor from a note refuses every rollback of its own name, and no tenant that a restore made room for.
+
+use std::sync::Arc;
+
+use tidewell_remote::testing::TestBucket;
+use tidewell_remote::{AttachError, delete_tenant, keys, purge};
+use tidewell_types::{Floor, Generation, Incarnation};
+
+use crate::owner::{Owner, tenant};
+
+/// What the owner leaves in its note after a commit.
+async fn noted_by(bucket: &Arc<TestBucket>, generation: u64) -> Floor {
+    let mut owner = Owner::attach(bucket.store(), generation).await;
+    owner.flush(1).await;
+    owner.store.floors().to_hand_on()[0].1
+}
+
+async fn refusal(bucket: &Arc<TestBucket>, generation: u64, floor: Floor) -> Option<AttachError> {
+    let store = bucket.store();
+    store.floors().expect(&tenant(), Generation(generation), Some(floor));
+    Owner::try_attach(store, generation).await.err()
+}
+
+fn is_alarm(refusal: Option<AttachError>) -> bool {
+    matches!(refusal, Some(AttachError::RolledBack { .. }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_tenant_goes_above_the_noted_floor_of_a_name_that_was_taken_out_of_the_bucket() {
+    for is_of_an_earlier_version in [false, true] {
+        let bucket = TestBucket::new(1);
+        noted_by(&bucket, 1).await;
+        if is_of_an_earlier_version {
+            let markers = bucket.keys().into_iter().filter(|key| key.starts_with(keys::FLOORS));
+            markers.for_each(|key| bucket.lose(&key));
+        }
+        let noted = noted_by(&bucket, 7).await;
+        bucket.keys().iter().for_each(|key| bucket.lose(key));
+        noted_by(&bucket, 1).await;
+        let stored = Generation(7);
+        assert_eq!(refusal(&bucket, 2, noted).await, Some(AttachError::Superseded { stored }));
+        assert_eq!(refusal(&bucket, 8, noted).await, None);
+        assert_eq!(Owner::attach(bucket.store(), 9).await.durable(), 10);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_floor_that_a_running_server_has_reported_holds_whatever_the_origin() {
+    let bucket = TestBucket::new(1);
+    let owner = Owner::attach(bucket.store(), 7).await;
+    bucket.keys().iter().for_each(|key| bucket.lose(key));
+    noted_by(&bucket, 1).await;
+    assert!(is_alarm(refusal(&bucket, 8, owner.store.floors().unreported(1)[0].1).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_tenants_note_refuses_a_whole_backup_of_an_earlier_one() {
+    let bucket = TestBucket::new(1);
+    noted_by(&bucket, 1).await;
+    let backup = Vec::from_iter(bucket.keys().into_iter().map(|key| (bucket.object(&key), key)));
+    let (store, name) = (bucket.store(), tenant());
+    let tombstone = delete_tenant(&store, &name, Incarnation(1), Generation(2)).await.unwrap();
+    purge(&store, &tombstone).await;
+    let noted = noted_by(&bucket, 3).await;
+    assert!(noted.origin.is_some());
+
+    bucket.keys().iter().for_each(|key| bucket.lose(key));
+    backup.into_iter().for_each(|(body, key)| bucket.plant(&key, body.unwrap()));
+    assert!(is_alarm(refusal(&bucket, 4, noted).await));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_origin_that_a_beaten_creation_writes_late_weakens_no_note() {
+    for late in [1, u64::MAX] {
+        let bucket = TestBucket::new(1);
+        let before = noted_by(&bucket, 1).await;
+        let (backup, earlier) = (bucket.keys(), bucket.object("indexes/t").unwrap());
+        bucket.plant(&keys::origin(&tenant(), late), "\n");
+        assert_eq!(refusal(&bucket, 2, before).await, None);
+        let after = noted_by(&bucket, 3).await;
+
+        bucket.keys().iter().filter(|key| !backup.contains(key)).for_each(|key| bucket.lose(key));
+        bucket.plant("indexes/t", earlier);
+        assert!(is_alarm(refusal(&bucket, 4, after).await));
+    }
+}
