@@ -14,6 +14,7 @@ use tidewell_types::{Generation, TenantName};
 
 use crate::index::Index;
 use crate::keys;
+use crate::markers::Markers;
 use crate::store::{Listed, Priority, ReadError, Store, Tries, UnfinishedUpload};
 use crate::stored::{IndexError, read_index};
 
@@ -155,6 +156,8 @@ struct Audit<'a> {
 impl Audit<'_> {
     async fn run(self) -> ScrubReport {
         let mut report = ScrubReport::default();
+        // Only a root that is read after the listing must explain every marker.
+        let markers = Markers::try_list(self.store, self.tenant, Tries::Many).await;
         let index = read_index(self.store, self.tenant).await;
         let mut listed = Vec::new();
         for prefix in [keys::objects_of(self.tenant), keys::heat_of(self.tenant)] {
@@ -164,7 +167,17 @@ impl Audit<'_> {
             }
         }
         match index {
-            Ok(index) => return self.check(&index, listed).await,
+            Ok(index) => {
+                report = self.check(&index, listed).await;
+                match markers.map(|markers| markers.unexplained(index.head()).max()) {
+                    Ok(None) => {}
+                    Ok(Some(floor)) => {
+                        let why = format!("it has gone back from {floor} or later");
+                        report.damaged.push(finding(keys::index(self.tenant), why));
+                    }
+                    Err(why) => report.unchecked.push(finding(keys::floors_of(self.tenant), why)),
+                }
+            }
             Err(IndexError::Deleted { stored, .. }) => {
                 report.tombstones = 1;
                 report.orphans = listed.into_iter().map(|object| orphan(object, stored)).collect();

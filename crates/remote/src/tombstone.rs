@@ -42,6 +42,7 @@ impl Tombstone {
         let of_object = keys::parse_object(key).map(|name| name.namespace.incarnation);
         of_object.or(keys::parse_heat(key)).is_some_and(|its| its.0 < self.generation.0)
             || keys::parse_floor(key).is_some_and(|its| its.generation < self.generation)
+            || keys::parse_creation(key).is_some_and(|(_, its)| its < self.generation)
     }
 }
 
@@ -221,6 +222,7 @@ pub async fn fence_creations(store: &Store, tenant: &TenantName, generation: Gen
 /// however long that takes. A write that lands later is left to the next purge or sweep of the name.
 ///
 /// Their floor markers give way to one for the tombstone, which keeps an old root from reviving them.
+/// An announcement of their creation is still there only if its server ended too soon to remove it.
 pub async fn purge(store: &Store, tombstone: &Tombstone) {
     // No seal has the sequence number 0.
     _ = mark(store, &tombstone.tenant, (tombstone.generation, 0).into()).await;
@@ -237,6 +239,7 @@ pub async fn purge(store: &Store, tombstone: &Tombstone) {
         is_whole &= purge_prefix(store, tombstone, &prefix).await;
         is_whole &= purge_prefix(store, tombstone, &keys::heat_of(tenant)).await;
         is_whole &= purge_prefix(store, tombstone, &keys::floors_of(tenant)).await;
+        is_whole &= purge_prefix(store, tombstone, &keys::creations_of(tenant)).await;
         if is_whole {
             return;
         }

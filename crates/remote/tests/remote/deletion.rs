@@ -304,3 +304,16 @@ async fn a_purge_that_names_no_tombstone_removes_only_what_the_index_shows_to_be
     purge_dead(&store, &name).await;
     assert_eq!(bucket.plain_keys(), ["floors/t/0-origin-0", "floors/t/5-0", "indexes/t"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_removes_the_announcements_that_its_tombstone_has_fenced_and_no_later_one() {
+    let (bucket, name) = (TestBucket::new(1), tenant());
+    let store = bucket.store();
+    tidewell_remote::announce_creation(&store, &name, Generation(1)).await;
+    Owner::attach(bucket.store(), 1).await;
+    let tombstone = delete_tenant(&store, &name, Incarnation(1), Generation(2)).await.unwrap();
+    tidewell_remote::announce_creation(&store, &name, Generation(3)).await;
+    purge(&store, &tombstone).await;
+    let left = bucket.keys().into_iter().filter(|key| key.starts_with("creations/"));
+    assert_eq!(Vec::from_iter(left), ["creations/t/3"]);
+}

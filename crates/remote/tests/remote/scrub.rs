@@ -6,9 +6,9 @@ use std::sync::Arc;
 use tidewell_layer::{LayerWriter, Version};
 use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_remote::{Edit, Finding, ScrubOptions, ScrubReport, scrub};
-use tidewell_types::{Lsn, PageNo, Record};
+use tidewell_types::{Generation, Lsn, PageNo, Record};
 
-use crate::owner::{Owner, mark, start_deleter, stratum, until_caught};
+use crate::owner::{Owner, mark, start_deleter, stratum, tenant, until_caught};
 
 /// A tenant of four real layers, `objects/t/1/1-0` to `1-3`.
 async fn real_tenant(bucket: &Arc<TestBucket>) -> Owner {
@@ -112,4 +112,32 @@ async fn stray_keys_are_not_lost_tenants_and_hide_none() {
     (0..250).for_each(|number| bucket.plant(&format!("objects/u/0-{number}.txt"), "stray"));
     bucket.plant("objects/u/1/1-0", "its index is lost");
     assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/u"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_finds_an_index_that_has_gone_back_until_that_is_accepted() {
+    let bucket = TestBucket::new(1);
+    let mut owner = real_tenant(&bucket).await;
+    let earlier = bucket.object("indexes/t").unwrap();
+    owner.flush(1).await;
+    bucket.plant("indexes/t", earlier);
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
+
+    owner.store.floors().expect(&tenant(), Generation(2), None);
+    Owner::attach(owner.store, 2).await;
+    assert!(audit(&bucket, true).await.is_sound());
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_takes_no_commit_beside_it_for_a_rollback() {
+    let (bucket, options) = (TestBucket::new(1), ScrubOptions::default());
+    let (mut owner, auditor) = (real_tenant(&bucket).await, bucket.client());
+    let listing = auditor.hold(|it| it.key == "floors/t/");
+    let commit = async {
+        listing.caught(1).await;
+        owner.flush(1).await;
+        listing.release();
+    };
+    let store = auditor.store();
+    assert!(tokio::join!(scrub(&store, &options, |_, _| {}), commit).0.unwrap().is_sound());
 }

@@ -1,0 +1,25 @@
+# `scrub` called a bucket sound whose index had gone back
+
+## How it showed
+
+After an old index had been put back, its tenant was `corrupt`, but `scrub` said "sound". It listed the layers of the lost log as orphans, which do no harm. An operator who
+checked a restore with `scrub` was told that nothing was missing.
+
+## The cause
+
+`scrub` is older than [the floor markers](bug-rollback-unnoticed-without-floors.md), and did not read them.
+
+## The fix
+
+It lists a name's markers before it reads the index, as an attach does, and reports a root that does not explain them as damaged. It has no other floor.
+It does not judge a tombstone, since one whose rollback has been accepted stays below the markers.
+
+The same review found that the announcement of a creation stayed in the bucket if its server ended just after the creation, even once the tenant was deleted, until the next leader's census. A purge now removes it.
+
+## The test
+
+`it_finds_an_index_that_has_gone_back…` and `it_takes_no_commit_beside_it…` in `remote/tests/remote/scrub.rs`, and `a_purge_removes_the_announcements…` in `deletion.rs`.
+
+## What it cost
+
+One more listing for each name in a scrub, and for each purge.
