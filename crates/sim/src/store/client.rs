@@ -110,6 +110,7 @@ impl Bucket for Client {
                 count("fault: store: an archived layer refused");
                 return Err(Failure::Denied("the object is archived".into()));
             }
+            contents.note_read(&key);
             Ok((contents.get(&key)?, contents.modified.get(&key).copied()))
         };
         let ((version, body), modified_seconds) = self.ask(Kind::Read, 0, read).await?;

@@ -26,11 +26,21 @@ pub struct Contents {
     needed: BTreeMap<String, BTreeSet<String>>,
     /// Every layer and chunk that was ever written.
     written: BTreeMap<String, Version>,
+    /// Those that were asked for before they had been written.
+    read_too_early: BTreeSet<String>,
 }
 
 impl Contents {
     pub fn get(&self, key: &str) -> Result<(Version, Bytes), Failure> {
         self.objects.get(key).cloned().ok_or(Failure::Missing)
+    }
+
+    /// A layer is read from memory until it is uploaded, so no fault of a disk sends its reader here.
+    /// Only the end of its attachment does, and then no index may come to name it.
+    pub fn note_read(&mut self, key: &str) {
+        if key.starts_with(keys::OBJECTS) && !self.written.contains_key(key) {
+            self.read_too_early.insert(key.to_owned());
+        }
     }
 
     /// As in S3, equal bytes have equal versions.
@@ -182,6 +192,9 @@ impl Contents {
             named.push(chunk);
         }
         named.iter().for_each(|object| _ = bytes_of(object));
+        if let Some(early) = named.iter().find(|it| self.read_too_early.contains(&it.key)) {
+            fail("Bucket", format!("{} was asked for before its upload", early.key));
+        }
         self.needed.insert(key.to_owned(), named.into_iter().map(|object| object.key).collect());
     }
 }
