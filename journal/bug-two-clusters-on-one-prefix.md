@@ -49,3 +49,13 @@ Take two histories. In the first, an unnamed cluster loses its records and its s
 with the same settings is started in another network. The processes that start have the same settings, the same empty directories and the same bucket in both. They must adopt the tenants in the first, with no
 operator, and must not in the second. The beacon that lost above would show a first cluster that is running, but not one that resumes later. `--cluster` makes the settings differ.
 `a_new_cluster_is_refused_although_neither_has_a_name…` in `promises/bucket.rs` is expected to fail for ever.
+
+That proof leaves out a first cluster that is running and reaches the store, as it does in the test. Such a cluster could be made to show itself, but we found no small and safe way.
+
+| Evidence | Why not |
+|---|---|
+| Its indexes or objects advance. | An idle cluster writes nothing, and with a leader it does not even read. And servers that are cut off from their own leader go on committing, so a cluster that had lost its records would refuse the very server that should replace them. |
+| Its attachments come back after they have been fenced. | By then the second cluster has served the tenants, and may have deleted them. Both clusters see the same, so neither knows that it is the one to stop. |
+| Its servers write a beacon for as long as they have a leader, and a leader without records waits to see whether that advances. | This would work while all is well. It takes a PUT every second or two for ever, a name for each leader's term, and a wait in every recovery from lost records. An election, a pause or a slow store during that wait lets the second cluster in for good. So the operator would still need `--cluster`, which settles every case and costs nothing. |
+
+The running case is therefore given up by choice, and the stopped one by necessity.
