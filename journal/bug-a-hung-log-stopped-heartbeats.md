@@ -24,4 +24,4 @@ One more thread in each process, and a switch of threads for each line. While th
 ## Attempts to break it
 
 An independent review found that a panic aborted a role without the lines that a slow log had yet to take, which are those that would explain it. A panic now waits up to 3 s for them
-(`a_panic_loses_no_line_of_a_log_that_is_behind`). A kill, a second signal or a failed allocation still loses them.
+(`a_panic_loses_no_line_of_a_log_that_is_behind`). A kill, a second signal or a failed allocation still loses them. A second review read that wait, and found that it releases no lock and stays within the 5 s after which a role aborts.

@@ -37,3 +37,4 @@ An independent review found three gaps, which are closed and have tests in `remo
 proposal, and so a confirmed commit could still be lost (`an_attach_whose_earlier_proposal…`). And a sweep of an idle tenant removed the seal, so that a paused owner's marker could land after all and make the tenant
 `corrupt`, although nothing confirmed was missing (`a_marker_that_lands_after_a_sweep…`). Random races of attaches, crashes, late writes, sweeps, deletions and a rollback (`no_race_of_attaches…`) found a third:
 an attach went on although it had met a later attach's seal, so that both succeeded on one root and only the lease kept them apart. It is now superseded (`an_attach_that_lands_on_a_root…`).
+A second review ran 39,000 further seeds of each of the two races, and found no lost commit and no false alarm.
