@@ -126,7 +126,7 @@ pub async fn delete_unreadable<E>(
     let found = key.read().await;
     let condition = found.condition();
     let has_gone_back = match &found {
-        Found::Whole(_, decoded) if decoded.floor() < floor => true,
+        Found::Whole(_, decoded) if decoded.floor() < markers.demand_of(floor) => true,
         Found::Whole(_, Decoded::Live(root)) => markers.unexplained(&root.head).next().is_some(),
         _ => false,
     };

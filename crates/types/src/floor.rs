@@ -17,6 +17,7 @@ pub struct Floor {
     pub sequence: u64,
     /// The name's origin, if this floor comes from a server's note. A restore may have taken the name
     /// out of the bucket since, and the floor says nothing of an index that has another origin.
+    /// So the name's markers must judge such a floor before it is compared with an index.
     pub origin: Option<u64>,
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewell_remote::testing::TestBucket;
-use tidewell_remote::{AttachError, delete_tenant, keys, purge};
+use tidewell_remote::{AttachError, DeleteError, delete_tenant, delete_unreadable, keys, purge};
 use tidewell_types::{Floor, Generation, Incarnation};
 
 use crate::owner::{Owner, tenant};
@@ -82,5 +82,18 @@ async fn an_origin_that_a_beaten_creation_writes_late_weakens_no_note() {
         bucket.keys().iter().filter(|key| !backup.contains(key)).for_each(|key| bucket.lose(key));
         bucket.plant("indexes/t", earlier);
         assert!(is_alarm(refusal(&bucket, 4, after).await));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn force_spares_a_sound_tenant_whether_a_noted_floor_is_its_own_or_not() {
+    let bucket = TestBucket::new(1);
+    let foreign = noted_by(&bucket, 7).await;
+    bucket.keys().iter().for_each(|key| bucket.lose(key));
+    for noted in [noted_by(&bucket, 1).await, foreign] {
+        let (store, name, permission) = (bucket.store(), tenant(), async { Ok::<_, ()>(()) });
+        store.floors().expect(&name, Generation(8), Some(noted));
+        let deleted = delete_unreadable(&store, &name, None, Generation(8), permission).await;
+        assert!(matches!(deleted, Ok(Err(DeleteError::Spared { .. }))), "{deleted:?}");
     }
 }
