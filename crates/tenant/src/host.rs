@@ -557,14 +557,20 @@ impl Host {
         }
     }
 
-    /// First those that free the most for what their flush costs.
+    /// First those that have held the most for longest, for what their flush costs.
+    ///
+    /// By size alone, thousands of slow tenants would keep all the memory, and the few fast ones would
+    /// be flushed ever smaller. Size times age gives the least total cost, as for an economic order quantity.
     fn freeze_largest(&self, target_bytes: u64, size: fn(&ActiveMemtable) -> u64) {
+        let now = Instant::now();
         let weigh = |tenant: Tenant| {
             let log = tenant.0.log.lock();
-            let (bytes, pages) =
-                log.open.as_ref().map(|open| (size(open), open.layer.page_count()))?;
+            let open = log.open.as_ref()?;
+            let (bytes, pages) = (size(open), open.layer.page_count());
+            let age = now.saturating_duration_since(open.opened_at) + BALANCE_PERIOD;
             drop(log);
-            Some((bytes / (pages + PAGES_PER_FLUSH), bytes, tenant))
+            let worth = bytes.saturating_mul(age.as_millis() as u64) / (pages + PAGES_PER_FLUSH);
+            Some((worth, bytes, tenant))
         };
         let mut open: Vec<_> = self.tenants().into_iter().filter_map(weigh).collect();
         open.sort_unstable_by_key(|&(worth, bytes, _)| (worth, bytes));

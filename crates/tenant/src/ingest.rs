@@ -312,6 +312,7 @@ fn open_stretch<'a>(
         attachment.wake.flush_timer.notify_one();
         ActiveMemtable {
             layer,
+            opened_at: Instant::now(),
             undurable: [context.undurable.charge(0), attachment.undurable.charge(0)],
             bookkeeping: attachment.charge_bookkeeping(MEMTABLE_BYTES),
         }

@@ -87,6 +87,8 @@ pub struct Read<'a> {
 /// What a read took.
 pub struct ReadStats {
     pub layers: usize,
+    /// How many of those are files.
+    pub files: usize,
     pub records: u32,
     pub waited_on_store: bool,
 }
@@ -229,7 +231,8 @@ impl<'a> RecentChains<'a> {
     fn stats(&self) -> ReadStats {
         let cached = usize::from(!self.0.first().is_some_and(|(_, chain)| chain.has_base));
         let records = cached + self.0.iter().map(|(_, chain)| chain.versions.len()).sum::<usize>();
-        ReadStats { layers: cached + self.0.len(), records: records as u32, waited_on_store: false }
+        let layers = cached + self.0.len();
+        ReadStats { layers, files: 0, records: records as u32, waited_on_store: false }
     }
 }
 
@@ -568,6 +571,7 @@ impl<'a> Read<'a> {
             }
         }
         let (layers, waited_on_store) = (self.steps.len(), self.waited_on_store);
-        Ok((ReadStats { layers, records, waited_on_store }, changed_at))
+        let (files, _) = self.files_and_blocks();
+        Ok((ReadStats { layers, files, records, waited_on_store }, changed_at))
     }
 }

@@ -386,6 +386,9 @@ impl Tenant {
             self.0
                 .traffic
                 .record_miss(view.page_cache.as_ref().is_some_and(|kept| kept.takes(lsn)));
+            if lsn > view.newest_image {
+                self.0.traffic.record_depth(stats.files);
+            }
         }
         self.0.context.metrics.reads.record_read(&stats, wait);
         *waited_on_store = stats.waited_on_store;

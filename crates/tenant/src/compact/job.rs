@@ -48,13 +48,49 @@ struct Job<'a> {
     patience: Duration,
     /// How many turns in a row have stalled.
     stalls: u32,
+    /// For the first turn, if it was admitted as it was planned.
+    permit: Option<JobPermit<'a>>,
 }
 
-/// Once it is `superseded`, a job that has not begun to commit ends without effect.
-pub async fn run(
+/// Waits for the first turn of the job that `next_plan` gives, unless it gives none. It plans again
+/// as it waits, so that one job covers the flushes that arrive meanwhile. Otherwise a long queue would
+/// fill with small jobs that each leave their tenant nearly as deep as they found it.
+pub async fn plan_first_turn(
     attachment: &Attachment,
+    mut next_plan: impl FnMut() -> Option<Plan>,
+) -> Option<(Plan, Option<JobPermit<'_>>)> {
+    let due_at = Instant::now();
+    loop {
+        let plan = next_plan()?;
+        if plan.inputs().next().is_none() {
+            return Some((plan, None));
+        }
+        if let Some(permit) = try_admit(attachment, &plan, Requester::Server, due_at).await {
+            return Some((plan, Some(permit)));
+        }
+    }
+}
+
+/// Gives up after a short time. Asking again with the same `due_at` keeps the job's place in the
+/// queue, or moves it up if its tenant's debt has grown.
+async fn try_admit<'a>(
+    attachment: &'a Attachment,
     plan: &Plan,
     requester: Requester,
+    due_at: Instant,
+) -> Option<JobPermit<'a>> {
+    let bytes = Buffers::wanted_bytes(plan.input_bytes());
+    let turn = attachment.context.compactions.admit(bytes, due_at, requester.urgency(attachment));
+    timeout(REVIEW_PERIOD, turn).await.ok()
+}
+
+/// `permit` is for its first turn. Once it is `superseded`, a job that has not begun to commit ends
+/// without effect.
+pub async fn run<'a>(
+    attachment: &'a Attachment,
+    plan: &Plan,
+    requester: Requester,
+    permit: Option<JobPermit<'a>>,
     superseded: BoxFuture<'_, ()>,
 ) -> Result<(), Error> {
     // Not the whole view, which would keep memtables in memory for as long as the job runs.
@@ -80,6 +116,7 @@ pub async fn run(
         refused: Vec::new(),
         patience: STALL,
         stalls: 0,
+        permit,
     };
     let failure = tokio::select! {
         biased;
@@ -157,6 +194,7 @@ impl<'a> Job<'a> {
         let is_patient = self.patience > STALL && permit.take_place_for_slow_job();
         let patience = if is_patient { self.patience } else { STALL };
         let turn = &Turn::begin(self.attachment, self.requester, &permit, self.plan.input_bytes());
+        self.output.stride = turn.stride.clone();
         self.output.hold_at_most(turn.buffers.output_bytes);
         let (output, from) = (&mut self.output, self.next_page);
         let work = Box::pin(async {
@@ -182,17 +220,15 @@ impl<'a> Job<'a> {
         }
     }
 
-    /// Waits for its turn, and moves up in the queue as its tenant's debt grows. Each stall in a
-    /// row doubles how far back it queues, so a job that stays stuck yields to all that can work.
-    async fn admit(&self) -> JobPermit<'a> {
-        let bytes = Buffers::wanted_bytes(self.plan.input_bytes());
+    /// Waits for its turn. Each stall in a row doubles how far back it queues, so a job that stays
+    /// stuck yields to all that can work.
+    async fn admit(&mut self) -> JobPermit<'a> {
         let due_at = Instant::now() + STALL * ((1 << self.stalls.min(MOST_DOUBLINGS)) - 1);
         loop {
-            let debt = self.requester.urgency(self.attachment);
-            let turn = self.attachment.context.compactions.admit(bytes, due_at, debt);
-            if let Ok(permit) = timeout(REVIEW_PERIOD, turn).await {
+            if let Some(permit) = self.permit.take() {
                 return permit;
             }
+            self.permit = try_admit(self.attachment, self.plan, self.requester, due_at).await;
         }
     }
 
@@ -234,6 +270,9 @@ async fn commit(
     attachment.commit(edit).await?;
     attachment.keep_copies(new_copies);
     context.metrics.compactions.inc();
+    if !is_past {
+        attachment.traffic.forget_excess_reads();
+    }
     to_cool.iter().for_each(|layer| context.cache.demote(layer));
     Ok(())
 }
@@ -256,7 +295,7 @@ mod tests {
     use super::*;
 
     fn future_bytes<'a, F>(
-        _: fn(&'a Attachment, &'a Plan, Requester, BoxFuture<'a, ()>) -> F,
+        _: fn(&'a Attachment, &'a Plan, Requester, Option<JobPermit<'a>>, BoxFuture<'a, ()>) -> F,
     ) -> usize {
         size_of::<F>()
     }

@@ -31,7 +31,7 @@ use futures::future::BoxFuture;
 use tidewell_layer::Stratum;
 use tidewell_types::{Error, Lsn};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::plan::{
@@ -39,7 +39,8 @@ use self::plan::{
     plan_thorough,
 };
 use self::policy::{Debt, may_defer};
-use self::turn::SHORTEST_TURN;
+use self::scheduler::JobPermit;
+use self::turn::{FINISHING_TURN, SHORTEST_TURN};
 use crate::state::attachment::Attachment;
 use crate::state::damage::Place;
 
@@ -91,9 +92,7 @@ pub async fn compact_when_woken(attachment: Arc<Attachment>) -> Result<(), Error
         }
         sleep_until(context.started + context.config.compaction_delay).await;
         let due_at = Instant::now();
-        while context.disk_pressure.is_burst()
-            && may_defer(attachment.view.load().deltas_on_top(MAX_DEPTH), due_at.elapsed())
-        {
+        while context.disk_pressure.is_burst() && may_defer(debt(&attachment), due_at.elapsed()) {
             sleep(REVIEW_PERIOD.mul_f64(1.0 + context.jitter())).await;
         }
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
@@ -127,7 +126,7 @@ async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) ->
         plan_thorough(index.map().iter(), horizon, tip, attachment.layer_bytes())
     };
     while let Some(plan) = next_step() {
-        job::run(attachment, &plan, Requester::Operator, pending().boxed()).await?;
+        job::run(attachment, &plan, Requester::Operator, None, pending().boxed()).await?;
     }
     Ok(())
 }
@@ -135,7 +134,8 @@ async fn take_thorough_steps(attachment: &Attachment, horizon: Lsn, tip: Lsn) ->
 /// Deltas that damage keeps compaction from covering do not count.
 fn debt(attachment: &Attachment) -> Debt {
     let index = &attachment.view.load().index;
-    Debt::by_depth(compactable(index.map().iter(), attachment.damage.highest()))
+    let sound = || compactable(index.map().iter(), attachment.damage.highest());
+    Debt::by_depth(sound()).max(Debt::by_reads(sound(), attachment.traffic.excess_reads()))
 }
 
 /// The debt that back-pressure goes by. While compaction is paused there is none.
@@ -144,7 +144,12 @@ pub fn debt_against_ingest(attachment: &Attachment) -> Debt {
     if view.deltas_on_top(least) < least || *attachment.context.compaction_paused.borrow() {
         return Debt::default();
     }
-    let sound = compactable(view.index.map().iter(), attachment.damage.highest());
+    debt_by_size(attachment)
+}
+
+fn debt_by_size(attachment: &Attachment) -> Debt {
+    let index = &attachment.view.load().index;
+    let sound = compactable(index.map().iter(), attachment.damage.highest());
     Debt::by_size(sound, attachment.context.config.layer_bytes, *attachment.backlog_end.lock())
 }
 
@@ -180,15 +185,21 @@ async fn compact_once(
     postponement: &mut Postponement,
 ) -> Result<(), Error> {
     let _alone = attachment.compacting.lock().await;
-    let damaged = attachment.damage.to_avoid().map(|(place, _)| place);
-    let Some(plan) = next_plan(attachment, damaged, postponement) else { return Ok(()) };
-    run_with_merges(attachment, plan, u64::MAX, None).await
+    let so_far = *postponement;
+    let plan = || {
+        // Only the plan that is carried out counts.
+        *postponement = so_far;
+        next_plan(attachment, attachment.damage.to_avoid().map(|(place, _)| place), postponement)
+    };
+    let Some((plan, permit)) = job::plan_first_turn(attachment, plan).await else { return Ok(()) };
+    run_with_merges(attachment, plan, permit, u64::MAX, None).await
 }
 
 /// Runs a job, and beside it merges of up to `most_bytes`.
 fn run_with_merges<'a>(
     attachment: &'a Attachment,
     plan: Plan,
+    permit: Option<JobPermit<'a>>,
     most_bytes: u64,
     first_ended: Option<&'a CancellationToken>,
 ) -> BoxFuture<'a, Result<(), Error>> {
@@ -198,7 +209,7 @@ fn run_with_merges<'a>(
             Some((first_ended, end)) => images_wait_for(attachment, first_ended, end).boxed(),
             None => pending().boxed(),
         };
-        let job = Box::pin(job::run(attachment, &plan, Requester::Server, superseded));
+        let job = Box::pin(job::run(attachment, &plan, Requester::Server, permit, superseded));
         let Some(floor) = end else { return job.await };
         let is_job_long = plan.is_long(attachment.layer_bytes());
         merge_beside(attachment, Beside { floor, most_bytes, is_job_long, first_ended }, job).await
@@ -233,12 +244,23 @@ async fn merge_beside<T>(
     };
     let merges = async {
         if !beside.is_job_long {
-            done.run_until_cancelled(sleep(SHORTEST_TURN)).await;
+            // Merges would take turns with it, and cut the chains that it may be about to cover.
+            let is_nearly_slowed = async {
+                sleep(SHORTEST_TURN).await;
+                while debt_by_size(attachment) < Debt::URGENT {
+                    sleep(REVIEW_PERIOD).await;
+                }
+            };
+            done.run_until_cancelled(Box::pin(timeout(FINISHING_TURN, is_nearly_slowed))).await;
         }
-        while let Some(plan) = done.run_until_cancelled(next_merge(attachment, beside)).await {
+        while let Some((plan, permit)) =
+            done.run_until_cancelled(next_merge(attachment, beside)).await
+        {
             let (most_bytes, first_ended) =
                 (plan.input_bytes() / 2, beside.first_ended.or(Some(&done)));
-            if let Err(error) = run_with_merges(attachment, plan, most_bytes, first_ended).await {
+            if let Err(error) =
+                run_with_merges(attachment, plan, permit, most_bytes, first_ended).await
+            {
                 done.run_until_cancelled(sleep(pause_after(attachment, &error))).await;
             }
         }
@@ -246,8 +268,11 @@ async fn merge_beside<T>(
     tokio::join!(biased; job, merges).0
 }
 
-/// Waits until a merge is due beside a job.
-async fn next_merge(attachment: &Attachment, beside: Beside<'_>) -> Plan {
+/// Waits until a merge is due beside a job, and for its first turn.
+async fn next_merge<'a>(
+    attachment: &'a Attachment,
+    beside: Beside<'_>,
+) -> (Plan, Option<JobPermit<'a>>) {
     let (context, mut commits) = (&attachment.context, attachment.commits());
     sleep_until(context.started + context.config.compaction_delay).await;
     let plan = || {
@@ -264,8 +289,8 @@ async fn next_merge(attachment: &Attachment, beside: Beside<'_>) -> Plan {
     };
     loop {
         drop(context.compaction_paused.subscribe().wait_for(|&paused| !paused).await);
-        if let Some(plan) = plan() {
-            return plan;
+        if let Some(admitted) = Box::pin(job::plan_first_turn(attachment, plan)).await {
+            return admitted;
         }
         drop(commits.changed().await);
     }

@@ -281,7 +281,15 @@ fn flatten_top<'a>(strata: impl Strata<'a>) -> Option<Plan> {
     if 2 * bytes(batch) >= top.base_bytes() {
         return top.image();
     }
-    top.merge_similar().or_else(|| top.image().filter(|_| top.deltas.len() >= MAX_DEPTH))
+    // Images would soon follow such a merge of a backlog, and its cuts can cost more than they do.
+    let is_futile = |merge: &Plan| {
+        merge.inputs().count() >= 2 * DEPTH && 3 * merge.input_bytes() >= top.base_bytes()
+    };
+    match top.merge_similar() {
+        Some(merge) if is_futile(&merge) => top.image(),
+        Some(merge) => Some(merge),
+        None => top.image().filter(|_| top.deltas.len() >= MAX_DEPTH),
+    }
 }
 
 fn fold<'a>(strata: impl Strata<'a>, horizon: Lsn) -> Option<Plan> {

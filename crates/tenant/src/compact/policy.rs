@@ -11,7 +11,8 @@
 //! | 36 | The job runs without rest, and the tenant's appends begin to be delayed. |
 //! | 60 | The tenant's appends are held. |
 //!
-//! For the tenant's appends, small deltas count as less than one: see [`Debt::by_size`].
+//! For the tenant's appends, small deltas count as less than one: see [`Debt::by_size`]. A job whose
+//! deltas are what keeps the disk busy is urgent at any depth: see [`Debt::by_reads`].
 
 use std::time::Duration;
 
@@ -31,6 +32,10 @@ const REST_UNDER_PRESSURE: f64 = 7.0;
 const LONGEST_REST: Duration = Duration::from_millis(200);
 /// The least that a delta counts for against ingest, which bounds the depth of tiny deltas at 240.
 const LEAST_WEIGHT: f64 = 0.25;
+/// One read of a file costs about as much as compacting this many bytes. LevelDB assumes the same.
+const BYTES_PER_READ: u64 = 16 << 10;
+/// A job's requests to the store cost about as much as this many reads of files.
+const READS_PER_JOB: u64 = 256;
 
 /// How many deltas lie above a tenant's newest image.
 #[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
@@ -64,6 +69,16 @@ impl Debt {
         Debt(deltas.take((Debt::STOPS_INGEST.0 / LEAST_WEIGHT) as usize).map(weight).sum())
     }
 
+    /// The debt of a tenant whose reads have needed `excess_reads` of files for want of compaction. Once
+    /// those have cost more than merging its deltas would, waiting or resting spares readers nothing.
+    pub fn by_reads<'a>(downward: impl Iterator<Item = &'a Stratum>, excess_reads: u64) -> Debt {
+        let deltas = downward.take_while(|stratum| stratum.kind() == StratumKind::Delta);
+        let (count, bytes) = (deltas.take(Debt::SLOWS_INGEST.0 as usize))
+            .fold((0, 0), |(count, bytes), delta| (count + 1, bytes + delta.bytes()));
+        let is_paid = count >= DEPTH && excess_reads >= READS_PER_JOB + bytes / BYTES_PER_READ;
+        if is_paid { Debt::SLOWS_INGEST } else { Debt(0.0) }
+    }
+
     pub fn max(self, other: Debt) -> Debt {
         Debt(self.0.max(other.0))
     }
@@ -76,9 +91,9 @@ impl Debt {
     }
 }
 
-/// Whether a job that would rather wait may do so, with `depth` deltas above the newest image.
-pub fn may_defer(depth: usize, waited: Duration) -> bool {
-    depth < MAX_DEPTH && waited < LONGEST_DEFERRAL
+/// Whether a job that would rather wait may do so.
+pub fn may_defer(debt: Debt, waited: Duration) -> bool {
+    debt < Debt::URGENT && waited < LONGEST_DEFERRAL
 }
 
 /// How long a job rests after a step that took `worked`. This paces compaction by the measured cost

@@ -143,13 +143,14 @@ impl<'a> Input<'a> {
             turn.note_progress();
             if let (Some(block), Some((layer, ..))) = (self.window.pop_front(), &self.open) {
                 let layer = layer.clone();
+                turn.note_read(block.frame().len());
                 self.decode(&block).map_err(|why| Unreadable::corrupt(&layer, why))?;
                 self.versions_this_turn += self.versions.len();
                 if self.window.len().is_multiple_of(BLOCKS_PER_TURN)
                     || self.versions_this_turn >= RECORDS_PER_SLICE
                 {
                     self.versions_this_turn = 0;
-                    context.give_way().await;
+                    turn.stride.give_way(context).await;
                 }
             } else if let (Some(Window { blocks, load }), Some((layer, table, _))) =
                 (self.next_window.take(), &self.open)

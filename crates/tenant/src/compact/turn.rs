@@ -2,12 +2,13 @@
 //!
 //! A turn ends between two layers of the output when another job should go first. It is cut short if
 //! it stalls while another job waits. So no job, however long or stuck, keeps another from running.
+//! Only a job that will soon be done keeps its turn, since its work helps nobody before its commit.
 //!
 //! A turn cannot end within a page, whose history may take minutes to read. One such turn at a time may
 //! keep another job waiting, in the scheduler's place for a slow job. Any other is cut short too.
 
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tidewell_cache::Error;
@@ -20,6 +21,7 @@ use super::duty_cycle::DutyCycle;
 use super::policy::Debt;
 use super::scheduler::JobPermit;
 use super::{REVIEW_PERIOD, Requester, debt};
+use crate::shared::stride::Stride;
 use crate::state::attachment::Attachment;
 use crate::write::run_writer::RunWriter;
 
@@ -27,6 +29,8 @@ use crate::write::run_writer::RunWriter;
 pub const SHORTEST_TURN: Duration = Duration::from_secs(2);
 /// A job may read for minutes to fill one layer, so after this long it ends the layer early.
 const LONGEST_TURN: Duration = Duration::from_secs(8);
+/// A job that will be done within this time does not give way.
+pub const FINISHING_TURN: Duration = Duration::from_secs(20);
 /// A turn ends when one load has failed this often.
 const MOST_FAILURES: u32 = 4;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -49,6 +53,7 @@ impl Unreadable {
 pub struct Turn<'a> {
     pub attachment: &'a Attachment,
     pub buffers: Buffers,
+    pub stride: Arc<Stride>,
     requester: Requester,
     memory_bytes: u64,
     duty_cycle: DutyCycle<'a>,
@@ -60,6 +65,9 @@ pub struct Turn<'a> {
     has_begun_page: AtomicBool,
     /// What it found then, so that no page has to ask the scheduler.
     is_long_over: AtomicBool,
+    /// Of the job's inputs, and how much of that this turn has read.
+    input_bytes: u64,
+    read_bytes: AtomicU64,
 }
 
 impl<'a> Turn<'a> {
@@ -73,6 +81,7 @@ impl<'a> Turn<'a> {
         Turn {
             attachment,
             buffers: Buffers::within(attachment.context.compactions.share_bytes(), input_bytes),
+            stride: Arc::default(),
             requester,
             memory_bytes: permit.bytes(),
             duty_cycle,
@@ -81,6 +90,8 @@ impl<'a> Turn<'a> {
             has_advanced: false.into(),
             has_begun_page: false.into(),
             is_long_over: false.into(),
+            input_bytes,
+            read_bytes: 0.into(),
         }
     }
 
@@ -95,8 +106,19 @@ impl<'a> Turn<'a> {
     /// Whether it should end here, when `output` has all the pages below `page`.
     pub fn ends_before(&self, output: &RunWriter, page: PageNo) -> bool {
         self.working_since.get_or_init(Instant::now);
-        self.is_long_over.load(Relaxed)
-            || output.may_pause_at(page) && self.has_worked(SHORTEST_TURN) && self.is_over()
+        let may_end = self.is_long_over.load(Relaxed)
+            || output.may_pause_at(page) && self.has_worked(SHORTEST_TURN) && self.is_over();
+        may_end && !self.is_finishing()
+    }
+
+    /// Whether it reads fast enough to get through all of the job's inputs in [`FINISHING_TURN`].
+    fn is_finishing(&self) -> bool {
+        let done = self.read_bytes.load(Relaxed) as f64 / self.input_bytes.max(1) as f64;
+        self.elapsed() < FINISHING_TURN.mul_f64(done.min(1.0))
+    }
+
+    pub fn note_read(&self, bytes: usize) {
+        self.read_bytes.fetch_add(bytes as u64, Relaxed);
     }
 
     fn has_worked(&self, time: Duration) -> bool {
@@ -139,6 +161,7 @@ impl<'a> Turn<'a> {
         // Since when it has been both in one page and in somebody's way, once its inputs are open.
         let mut overdue_since = None;
         while advanced_at.elapsed() < patience || context.compactions.waiting_jobs() == 0 {
+            self.stride.set_urgent(debt(self.attachment) >= Debt::URGENT);
             sleep(REVIEW_PERIOD).await;
             let (is_over, is_down) = (self.is_over(), context.store.seems_down());
             self.is_long_over.store(self.has_worked(LONGEST_TURN) && is_over, Relaxed);

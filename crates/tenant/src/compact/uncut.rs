@@ -68,7 +68,7 @@ async fn cut_oldest(attachment: &Attachment) -> Option<(Lsn, LayerId)> {
         stratum.filter(is_wanted).and_then(|stratum| Plan::merge(&[stratum]))
     };
     let Some(plan) = plan else { return Some(oldest) };
-    let Err(error) = run_with_merges(attachment, plan, u64::MAX, None).await else {
+    let Err(error) = run_with_merges(attachment, plan, None, u64::MAX, None).await else {
         return Some(oldest);
     };
     drop(alone);

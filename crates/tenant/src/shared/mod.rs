@@ -9,4 +9,5 @@ pub mod memory_split;
 pub mod metrics;
 pub mod pace;
 pub mod read_metrics;
+pub mod stride;
 pub mod time_slice;

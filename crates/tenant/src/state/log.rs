@@ -24,6 +24,7 @@ pub const MARK_BYTES: u64 = 3 * size_of::<Mark>() as u64;
 /// A memtable, with the account of the log in it.
 pub struct ActiveMemtable {
     pub layer: Arc<Memtable>,
+    pub opened_at: Instant,
     /// Its bytes of log, counted as undurable for the server and for the tenant.
     pub undurable: [Charge; 2],
     /// Its bookkeeping, likewise.

@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 const READS_PER_BATCH: u64 = 61;
 /// The store could answer this many between two flushes.
 const FEW_FILE_READS: usize = 128;
+/// A read may need this many files even just after a compaction.
+const SHALLOW_FILES: usize = 2;
 
 /// What a tenant has been asked to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +29,8 @@ pub struct TrafficCounter {
     misses: AtomicUsize,
     /// The same at any position.
     file_reads: AtomicUsize,
+    /// Reads of files that compaction would have spared, since the last one.
+    excess_reads: AtomicU64,
 }
 
 impl TrafficCounter {
@@ -47,6 +51,22 @@ impl TrafficCounter {
     pub fn record_miss(&self, is_near_tip: bool) {
         self.misses.fetch_add(is_near_tip.into(), Relaxed);
         self.file_reads.fetch_add(1, Relaxed);
+    }
+
+    /// Notes that a read above the newest images needed so many files.
+    pub fn record_depth(&self, files: usize) {
+        if files > SHALLOW_FILES {
+            self.excess_reads.fetch_add((files - SHALLOW_FILES) as u64, Relaxed);
+        }
+    }
+
+    /// How many reads of files a compaction would have spared.
+    pub fn excess_reads(&self) -> u64 {
+        self.excess_reads.load(Relaxed)
+    }
+
+    pub fn forget_excess_reads(&self) {
+        self.excess_reads.store(0, Relaxed);
     }
 
     /// Whether next to none of its reads have waited for a file lately.

@@ -152,7 +152,7 @@ async fn flush(
     stretch: ActiveMemtable,
     end: Lsn,
 ) -> Result<(), Error> {
-    let (ActiveMemtable { layer, undurable, mut bookkeeping }, context) =
+    let (ActiveMemtable { layer, undurable, mut bookkeeping, .. }, context) =
         (stretch, &attachment.context);
     // The cuts that are left need bytes from the disk, where they would queue behind the readers.
     if !context.disk_pressure.is_high() {

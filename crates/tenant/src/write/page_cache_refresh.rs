@@ -35,7 +35,11 @@ const MAX_RECENT: usize = 16;
 const READ_TIME: Duration = Duration::from_millis(50);
 const LARGE_BYTES: u64 = 4 << 20;
 const SAMPLE: usize = 128;
-const PAGES_PER_TURN: usize = 128;
+/// In pages that are not kept. On a busy thread each yield takes milliseconds, for which the
+/// memtable keeps its memory.
+const WORK_PER_TURN: usize = 2048;
+/// What a kept page counts for.
+const CACHED_PAGE_WORK: usize = 16;
 /// How many pages ahead a kept one is asked for.
 const PAGES_AHEAD: usize = 4;
 /// Records are cached if the tenant has had one miss for this many pages that a memtable changes.
@@ -124,19 +128,24 @@ pub async fn retire_oldest<Pause: Future<Output = ()>>(
     let (mut sorted, slice) = (layer.pages().await, TimeSlice::default());
     let item_of = |&(page, _): &(PageNo, _)| RecordCache::item_of(page);
     while let Some(changed) = sorted.next_batch() {
-        let mut at = 0;
+        let (mut at, mut uncached, mut work) = (0, 0, 0);
         for neighbours in changed.chunk_by(|a, b| item_of(a) == item_of(b)) {
             for &page in neighbours {
                 changed.get(at + PAGES_AHEAD).inspect(|&&(page, _)| {
                     pages.prefetch(page);
                     records.iter().for_each(|records| records.prefetch(page));
                 });
-                layer.prefetch_after(&changed[at..]);
-                slice
-                    .spend(advance(redo, &layer, &pages, page, &mut scratch.0, &mut scratch.1))
-                    .await;
+                // Records that nothing will look at are not worth fetching from memory.
+                if records.is_some() || uncached < PAGES_AHEAD {
+                    layer.prefetch_after(&changed[at..]);
+                }
+                let changes = advance(redo, &layer, &pages, page, &mut scratch.0, &mut scratch.1);
+                uncached = if changes == 0 { uncached + 1 } else { 0 };
+                slice.spend(changes).await;
                 at += 1;
-                if at % PAGES_PER_TURN == 0 {
+                work += if changes == 0 { 1 } else { CACHED_PAGE_WORK };
+                if work >= WORK_PER_TURN {
+                    work = 0;
                     give_way().await;
                 }
             }

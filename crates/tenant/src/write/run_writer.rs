@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::memtable::{Memtable, Slot};
 use crate::shared::context::Context;
+use crate::shared::stride::Stride;
 use crate::state::attachment::Attachment;
 use crate::write::page_cache_refresh::will_stay_cached;
 
@@ -71,6 +72,7 @@ pub struct RunWriter<'a> {
     /// Boxed, since the thousands of jobs that can wait for a turn have none.
     current: Option<Box<Current>>,
     bytes_this_turn: usize,
+    pub stride: Arc<Stride>,
     tiles: Vec<Tile>,
     /// The first page of each new layer. Their `uploaded` and `copies` are in the same order.
     begun: Vec<PageNo>,
@@ -94,6 +96,7 @@ impl<'a> RunWriter<'a> {
             memory_bytes: u64::MAX,
             current: None,
             bytes_this_turn: 0,
+            stride: Arc::default(),
             tiles: Vec::new(),
             begun: Vec::new(),
             finishing: None,
@@ -187,7 +190,7 @@ impl<'a> RunWriter<'a> {
                 staging.add(extent).await;
             }
         }
-        self.attachment.context.give_way().await;
+        self.stride.give_way(&self.attachment.context).await;
     }
 
     /// Covers the pages from `first_page` on with a layer that exists already.

@@ -29,6 +29,7 @@ mod read_churn;
 mod read_memory;
 mod reads;
 mod record_cache;
+mod recovery;
 mod server;
 mod sparing;
 mod stress;

@@ -182,6 +182,16 @@ fn a_deep_top_gets_images_if_they_are_cheap_and_a_merge_if_not() {
 }
 
 #[test]
+fn a_top_that_has_fallen_behind_gets_images_rather_than_a_merge_of_a_third_of_their_size() {
+    check(
+        routine,
+        "image([180] 5*12)
+         [181] merge(5*12)
+         [150] merge(5*11)",
+    );
+}
+
+#[test]
 fn a_very_deep_top_is_merged_where_that_is_cheapest_even_if_no_sizes_are_similar() {
     check(
         routine,
