@@ -50,5 +50,5 @@ with long outages, such as `bulk-outage.toml` and `memory-64000.toml`, have not 
 An independent review found no way to lose log or to report it durable too early. It judged the replaced tests to be as strict as the old ones, and halved
 what `a_spared_flush_leaves_no_file…` allows for bookkeeping.
 The new planted bug fails two tests of `tenant`, but the simulation missed it in its first 2,000 seeds, because it only causes refusals that may be retried.
-The simulated store now remembers each layer that was asked for before its upload, and no index may come to name one. That caught the bug in 3 of the first 263 seeds.
-The request alone is no fault, since a read that outlasts its attachment makes it too.
+The simulated store now remembers each layer that was asked for before its upload, and no index may come to name one. That caught the bug within the first few hundred seeds.
+The request alone is no fault, since a read that outlasts its attachment makes it too. So does an uploader whose parts were lost, so multipart uploads are exempt.

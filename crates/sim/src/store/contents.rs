@@ -28,6 +28,8 @@ pub struct Contents {
     written: BTreeMap<String, Version>,
     /// Those that were asked for before they had been written.
     read_too_early: BTreeSet<String>,
+    /// An uploader looks for one of these itself, if its parts have been lost.
+    sent_in_parts: BTreeSet<String>,
 }
 
 impl Contents {
@@ -38,7 +40,8 @@ impl Contents {
     /// A layer is read from memory until it is uploaded, so no fault of a disk sends its reader here.
     /// Only the end of its attachment does, and then no index may come to name it.
     pub fn note_read(&mut self, key: &str) {
-        if key.starts_with(keys::OBJECTS) && !self.written.contains_key(key) {
+        let may_be_there = self.written.contains_key(key) || self.sent_in_parts.contains(key);
+        if key.starts_with(keys::OBJECTS) && !may_be_there {
             self.read_too_early.insert(key.to_owned());
         }
     }
@@ -139,6 +142,7 @@ impl Contents {
         if key.starts_with(keys::OBJECTS) {
             count("reached: a multipart upload");
         }
+        self.sent_in_parts.insert(key.clone());
         self.uploads_begun += 1;
         let upload = UnfinishedUpload { key, id: self.uploads_begun.to_string() };
         self.uploads.insert(upload.clone(), BTreeMap::new());
