@@ -38,7 +38,7 @@ const SAMPLE: usize = 128;
 /// In pages that are not kept. On a busy thread each yield takes milliseconds, for which the
 /// memtable keeps its memory.
 const WORK_PER_TURN: usize = 2048;
-/// What a kept page counts for.
+/// What a kept page counts for, or an item of the record cache. Either may have to be packed again.
 const CACHED_PAGE_WORK: usize = 16;
 /// How many pages ahead a kept one is asked for.
 const PAGES_AHEAD: usize = 4;
@@ -153,6 +153,7 @@ pub async fn retire_oldest<Pause: Future<Output = ()>>(
             if let Some(records) = records.as_ref().filter(|it| caches_records || it.has(item)) {
                 slice.spend(collect_changes(&layer, end, neighbours, &mut scratch.2)).await;
                 records.add(item, layer.start()..end, &scratch.2, newest_image);
+                work += CACHED_PAGE_WORK;
             }
         }
     }
