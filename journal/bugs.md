@@ -102,6 +102,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Two clusters on one prefix adopted each other's tenants](bug-two-clusters-on-one-prefix.md)
 - [An index that had been rolled back was adopted](bug-rolled-back-index-adopted.md)
 - [A rollback went unnoticed when no floor had survived](bug-rollback-unnoticed-without-floors.md)
+- [A seal that was garbled in transit was believed](bug-garbled-seal-believed.md)
 - [A note that came back late refused a new tenant](bug-late-note-refused-a-new-tenant.md)
 - [`scrub` called a bucket sound whose index had gone back](bug-scrub-missed-a-rollback.md)
 - [A tenant was created over the layers of one whose index was lost](bug-created-over-a-lost-index.md)

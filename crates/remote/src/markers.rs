@@ -202,8 +202,11 @@ async fn claim(
         // An earlier try of the same PUT may be what has taken the key.
         match store.get(request(Operation::Get), MOST_SEAL_BYTES).await {
             Ok((_, stored, _)) if is_seal(stored.len() as u64) => {
-                let by = str::from_utf8(&stored).ok().and_then(|text| text.trim_end().parse().ok());
-                return Some(by.unwrap_or(floor.generation));
+                if let Ok(true) = store.arrived_intact(request(Operation::Get), &stored).await {
+                    let by = str::from_utf8(&stored).ok().and_then(|it| it.trim_end().parse().ok());
+                    return Some(by.unwrap_or(floor.generation));
+                }
+                store.pause(3).await;
             }
             Ok(_) => return None,
             Err(_) => store.pause(u32::MAX).await,

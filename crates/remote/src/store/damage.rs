@@ -143,6 +143,25 @@ impl Store {
         Ok(None)
     }
 
+    /// Whether `body`, which was read from an object that has no checksum of its own, is what the store
+    /// holds. If the store reports no checksum either, the same bytes must arrive several times in a row.
+    pub(crate) async fn arrived_intact(
+        &self,
+        request: Request<'_>,
+        body: &[u8],
+    ) -> Result<bool, Failure> {
+        let (stored, bytes) = (self.head(request).await?, body.len() as u64);
+        if let Some(reported) = stored.checksum.filter(|_| stored.bytes == bytes) {
+            return Ok(reported == checksum(body));
+        }
+        for _ in 1..EQUAL_BAD_REPLIES {
+            if self.get(request, bytes).await?.1 != body {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     async fn head(&self, request: Request<'_>) -> Result<ObjectInfo, Failure> {
         self.send(Request { bytes: 0, ..request }, || self.bucket().head(request.key)).await
     }

@@ -181,3 +181,29 @@ async fn an_attach_that_lands_on_a_root_which_a_later_one_had_replaced_is_supers
     let (first, _) = tokio::join!(overtaken, Owner::attach(later.store(), 3));
     assert_eq!(first.err(), Some(AttachError::Superseded { stored: Generation(3) }));
 }
+
+/// Generation 4 is held up after its seal, and its root is replaced by the one before. So 6 finds that
+/// seal where it would put its own, and has to follow it to keep 4 from marking.
+async fn attach_over_a_seal(seed: u64, faults: Faults) {
+    let bucket = TestBucket::new(seed);
+    Owner::attach(bucket.store(), 1).await;
+    bucket.plant("floors/t/1-1", "4\n");
+    bucket.set_faults(faults);
+    assert_eq!(Owner::try_attach(bucket.store(), 6).await.err(), None, "seed {seed}");
+    assert_eq!(bucket.object("floors/t/4-1").as_deref(), Some(&b"6\n"[..]), "seed {seed}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_that_is_garbled_in_transit_is_not_believed() {
+    for seed in 0..200 {
+        attach_over_a_seal(seed, Faults { corrupt: 0.5, ..Faults::default() }).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_garbled_seal_is_not_believed_from_a_store_without_checksums_either() {
+    for seed in 0..200 {
+        let faults = Faults { corrupt: 0.1, ignore_checksums: true, ..Faults::default() };
+        attach_over_a_seal(seed, faults).await;
+    }
+}
