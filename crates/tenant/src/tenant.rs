@@ -491,6 +491,8 @@ impl Tenant {
 
     /// Removes from the store what crashes and old generations have left of it.
     pub async fn sweep(&self) -> Result<Swept, Error> {
+        // The upload of a refused append would otherwise be kept for a copy, for up to hours.
+        self.0.log.lock().written_through.take_if(|pending| pending.is_idle());
         self.0.spawn(|attachment| async move { sweep::sweep(&attachment).await }).await
     }
 

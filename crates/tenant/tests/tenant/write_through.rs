@@ -143,6 +143,22 @@ fn once_its_commit_has_begun_its_outcome_is_open_and_no_other_append_passes_it()
 }
 
 #[test]
+fn a_sweep_that_is_asked_for_removes_the_upload_of_an_append_that_nobody_sends_again() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        let (entries, slow) = (oversize(&mut checked), server.bucket.hold(is_layer_write));
+        let refused = checked.try_append_at(entries.clone(), SECOND).await;
+        assert_eq!(refusal(refused), ErrorCode::Overloaded);
+        slow.release();
+        sleep(SECOND).await;
+        assert!(checked.tenant.sweep().await.unwrap().objects > 0, "the upload is kept");
+        checked.try_append_at(entries, MINUTE).await.unwrap();
+        checked.check_history().await;
+    });
+}
+
+#[test]
 fn of_two_copies_that_wait_together_one_is_acknowledged() {
     simulate(async {
         let server = server();
