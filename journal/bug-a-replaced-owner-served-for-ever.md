@@ -21,7 +21,7 @@ its successor waits out unless the old owner confirms that it has ended.
 `promises/replaced_owners.rs`, `tenant/tests/tenant/leases.rs`, `controller/tests/scripted/leases.rs`, `nobody_leads_beside_a_leader…` in
 `controller/tests/etcd.rs`, and the rule *Leases* of the simulation and the history check.
 
-`a_forced_move_says_nothing_to_the_old_owner` demanded the fault. Its replacement demands that the old owner is asked nothing before the
+`a_forced_move_says_nothing_to_the_old_owner` demanded the fault. Its replacement, `a_forced_move_asks_nothing_of_the_old_owner…`, demands that the old owner is asked nothing before the
 attach, is told afterwards, and is not waited for. The tests that used a forced move to get a stale owner now keep the detach from that
 server, and have it ignore its lease.
 

@@ -47,7 +47,7 @@ on real processes, with restarts and moves, expired nothing early, and no `lsn-a
 
 - **Format.** Roots are of version 2, which adds a few bytes for each stamp at the end. An earlier server cannot attach a tenant that a new one has attached.
 - **History is kept longer** by all time without an owner, and by the time since the last commit at each crash or move. An idle tenant whose attachments all last under 5 minutes
-  measures nothing. After the upgrade, nothing expires by time for one period.
+  measured nothing, until [a later fix](bug-short-attachments-expired-nothing.md). After the upgrade, nothing expires by time for one period.
 - **Requests.** An idle tenant with history makes up to 14 commits on the first day of an attachment, and then one or two a day. 4,000 that are attached together
   make about 14 a second from the fifth minute to the tenth, and fewer afterwards.
 

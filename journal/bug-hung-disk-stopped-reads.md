@@ -34,6 +34,11 @@ That showed that a flush spent the whole second which the simulation allows it o
 Each call to the disk takes one more lock, twice. That was not measured. While reads have stalled, each miss of a file that is on the disk is a ranged request, with no merged download.
 A freeze of the file system for more than about 35 s now causes a failover if the server writes meanwhile. Earlier controllers ignore the new fields, and earlier servers lack them.
 
+## What remains
+
+After `SIGTERM`, a server with a thread inside a call to a hung disk does not exit until the disk answers. No fix is possible in the process, since the kernel does not end such a thread.
+The server has saved its log, closed its ports and unlocked its directory by then. `known-issues/disk/no_exit_on_a_hung_disk.py` shows it.
+
 ## Attempts to break it
 
 An independent review found that [a log on the hung disk stopped the watchdog and the heartbeats](bug-a-hung-log-stopped-heartbeats.md). With every server's disk hung for a minute nothing was failed over, and reads, flushes and a drain worked.

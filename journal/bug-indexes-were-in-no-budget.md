@@ -40,4 +40,4 @@ Availability, where the process used to pass its memory. A tenant that fits on n
 A server whose indexes are full takes no log from its large tenants, and in the end from none. Nothing moves tenants off it by itself. A restart of a server above seven eighths serves its last
 tenants about 5 s later. The layers of wide strata count for about half as much again as they take. An image that is shared counts once for each use, which is what it takes during an attach.
 
-`throttled_by` has the new value `index_memory`. Each of a move's two prefetches reads the root once more.
+`throttled_by` has the new value `index_memory`, and an earlier Rust client cannot parse a state or a status that has it. Each of a move's two prefetches reads the root once more.

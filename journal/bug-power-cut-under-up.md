@@ -26,7 +26,7 @@ file store on a disk that keeps only what was synced, so they need no root. `its
 
 ## What it cost
 
-Under `up`, each PUT waits for two syncs, so a commit waits for four. A start syncs 512 directories. Tests and benchmarks
+Under `up`, each PUT waits for two syncs, so a commit waits for four, or six with its [floor marker](bug-rollback-unnoticed-without-floors.md). A start syncs 512 directories. Tests and benchmarks
 run the emulator without the flag, as before. No format changed.
 
 ## Attempts to break it

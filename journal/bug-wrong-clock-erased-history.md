@@ -44,7 +44,7 @@ believed. The test that a stamp from the future always gives way asserted the fa
 ## What it cost
 
 History is kept longer: by up to a day after each attach, and by the size of a step after the clock is corrected forwards or
-a machine wakes. A tenant that never stays attached for an hour expires nothing by time. Stamps that an earlier process left in
+a machine wakes. A tenant that never stays attached for an hour expired nothing by time, until that was replaced by [measured time](bug-clocks-ahead-from-a-start-erased-history.md). Stamps that an earlier process left in
 the future stall retention and `lsn-at` until an operator drops them.
 
 ## Attempts to break it

@@ -1,7 +1,8 @@
 # Bugs
 
 Real bugs that had been committed and that tests, checks or a later reading found, with the commit
-that fixed each. Bugs that were planted to try a test are not here.
+that fixed each. Bugs that were planted to try a test are not here. The tables name each test as it was when its bug was fixed,
+and a few have since been replaced, or removed with the code that they tested.
 
 ## One page for each bug
 
@@ -201,8 +202,6 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A chain that grew long during a burst of reads was never cut](bug-a-burst-left-chains-uncut.md)
 - A drain took 31 s while a detach waited for a hung disk's unlinks. The server already answers before them, and now no eviction waits for a disk that has stalled
   (`an_eviction_does_not_wait_for_a_disk_that_hangs_and_is_carried_out_later`).
-- After `SIGTERM`, a server with a thread inside a call to a hung disk does not exit until the disk answers. No fix is possible in the process, since the kernel does not end such a thread.
-  The server has saved its log, closed its ports and unlocked its directory by then. `known-issues/disk/no_exit_on_a_hung_disk.py` shows it.
 - [Uploads were read back from the local disk, so a bad disk stopped durability](bug-uploads-were-read-from-the-disk.md)
 - [Writes that waited for a slow or hung disk held every tenant's appends](bug-writes-to-the-disk-held-appends.md)
 
@@ -218,11 +217,6 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Compactions took more memory than they counted for](bug-compactions-took-more-than-they-counted-for.md)
 - [Huge deltas above a damaged layer held the log](bug-huge-deltas-above-damage-held-the-log.md)
 - [While the store refused all layers, depth had no bound](bug-a-refusal-of-all-layers-let-depth-grow.md)
-- Still open: an attached tenant's index takes [about 230 bytes for each layer](chunked-index.md), in no budget. The cache shrinks to make room, but
-  two million layers need all of a server of 500 MB. Refusing the attach would leave a tenant unserved after a failover, and holding its log would not
-  end by itself. The cure is to load chunks of the index on demand, which was not tried. `the_indexes_of_attached_tenants…` shows it.
-  In one run on a server of 500 MB, the cache shrank from 136 MB to 10 MB as the layers grew. Appends of 8 MB were often refused from 1.5 million layers on, and
-  at 1.84 million the process peaked at 548 MB.
 
 ## Wrong bytes or lost data
 
@@ -531,7 +525,7 @@ crate, and count work instead of timing it.
 
 | Bug | Now | Test |
 |---|---|---|
-| After a pause of over 2 s, the retry budget released the backlog newest first. The read watermark followed the newer reads, the page cache moved on, and the older reads of hot pages needed about five disk reads each. | Retries get their tokens oldest first. | `a_backlog_of_retries_goes_oldest_first` (`client`) |
+| After a pause of over 2 s, the retry budget released the backlog newest first. The read watermark followed the newer reads, the page cache moved on, and the older reads of hot pages needed about five disk reads each. | Retries get their tokens oldest first. | `a_backlog_of_retries_serves_its_oldest_read…` (`client`) |
 | A flush waited up to 1 s for cuts of long chains, whose disk reads were queued behind those of readers. | A flush does not wait for cuts while the disk is busy. | The rule *Isolation* of the simulation, first at seed 80,399, and `a_flush_does_not_wait_for_cuts…` |
 
 ## From the history check after the serving path was redesigned
