@@ -11,12 +11,21 @@ The `Date` of the latest reply was taken for the store's time at its arrival. Th
 
 ## The fix
 
-A reply that took a second or more does not set the clock back by what its delay explains (`remote/src/store/date.rs`).
+A reply that took a second or more does not set the clock back by what its delay explains (`remote/src/store/date.rs`). The store's lag, which
+dates the last commit after a crash, still goes by the last reply, since the clock may truly have been set back.
 
-## The test
+## The tests
 
-`a_late_reply_sets_the_stores_clock_back_only_if…`, in the same file.
+The two in the same file, and `nor_is_one_of_a_store_whose_slow_replies_hide…` in `remote/tests/remote/retention/dating.rs`.
 
 ## What it cost
 
 A step back of the store's clock that is smaller than the delay of a reply is seen only with the next prompt one.
+
+Late replies can still cause refusals with right clocks, because they look like a store that is behind. That happens if every reply since the server's start has been about
+4 s late or more. It also happens to an owner's last commit if the reply before it, or the one before the next owner's attach, was that late. The refusal passes when the time is ten times as old as the delay.
+
+## Attempts to break it
+
+An independent review found two gaps, which are closed. Replies that grew later by degrees each took a fraction of a second off the clock, so that it followed them all the way.
+And slow replies hid a true step back from the stored lag, so that a slow commit whose owner crashed was found too early.

@@ -1,7 +1,8 @@
 # `lsn-at` cannot know a time that every clock gets wrong
 
-This is given up, because no fix exists. Each case below has two histories in which every server gets the same inputs, so it must give the same answer. Where one
-of them has right clocks, the promise demands its answer, so a refusal is no way out either.
+This is given up. Each case below has two histories in which every server gets the same inputs, so it must give the same answer. No position is right in both. A refusal is never
+wrong, but in most cases one of the histories is everyday life with right clocks, so `lsn-at` would have to refuse nearly always. In two cases a refusal is possible, and was tried and
+rejected for its cost: an index that is copied back within a minute, and clocks that were far ahead.
 
 ## Both clocks are wrong from a start
 
@@ -63,8 +64,12 @@ The old position is too old in one history and the new position too new in the o
 the owner writes can part them: in an outage it can write nothing before the commit lands, and it can end at the moment of the landing. A missing floor marker
 proves nothing either, since a backup that takes the markers before the index lacks it too. The marker's own date is renewed by a copy of both.
 
-Under a minute, the same two histories get the old position and no refusal. Commits that take some seconds are common, and a copy that soon after a commit is not. No limit serves
-both, since every delay has both histories.
+Under a minute, the same two histories get the old position and no refusal. So after such a copy, a time within that minute gets a position that is too old, until it is ten minutes old
+and the promise allows that. This is a choice. Every delay has both histories, so some limit must remain, but it could be lower.
+
+A limit of 5 s was tried, and it does make `an_index_that_is_copied_back_within…` pass. With right clocks, it refuses recent times whenever an owner ends just after a commit of 5 s, which is how owners
+commonly end when the store or the machine is in trouble. And to keep a later move from doing the same, an owner must follow every commit of over 3 s with another. That can double the commits just when the store is
+overloaded, and a flush must wait behind each. It was judged worse than an answer that errs on the safe side, for ten minutes, after a backup has been both taken and restored within a minute of the last commit.
 
 ## Clocks that were far ahead, and have been put right
 
@@ -74,6 +79,10 @@ put right, and in that history the date is exact.
 
 The doubt could be stored in both histories, and it is for steps of up to 15 minutes. It is not for larger ones, because a stored doubt covers all the time that the clocks went back over.
 One commit under clocks that were a year behind would have `lsn-at` refuse every time in the tenant's history, for good.
+
+A milder rule was tried: to store the doubt unless the clocks are behind what an earlier owner's had reached. It makes `clocks_that_were_an_hour_ahead…` pass. But a single commit under clocks
+that were 10 days behind then had `lsn-at` refuse 8 days whose stamps were exact, and still do so 10 days after the clocks were right again. Most of those refusals outlast the history that they cover, so restoring to those times is lost
+for good. Three tests that demand those answers failed. What stays instead is an answer that is too old, and only until the time is ten times as old as the error.
 
 ## What was done
 
@@ -91,3 +100,5 @@ Those in `remote/tests/remote/retention/known_issues.rs` are expected to fail, a
 
 An independent review checked the tables. The first holds when every clock is wrong together, as with one bad source of time. If the controllers' or the
 clients' clocks were right they could serve as a further witness, but servers do not ask them.
+
+A second review found that the proof for the needless refusal holds, and made the two attempts that are described above.

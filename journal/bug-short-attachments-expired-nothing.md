@@ -25,3 +25,7 @@ Saving early in every attachment was rejected, since each restart would then cos
 
 At most one more commit for every two attachments, and none unless an attachment ended without one. After several restarts in quick succession, a server's idle tenants make their first commits closer together.
 Such a tenant still keeps its history for several times its period, since most of its attachments save nothing.
+
+## Attempts to break it
+
+An independent review, by reading, found no way from the count to the measured time or the horizon. A tenant with no history left to expire still makes no commit.

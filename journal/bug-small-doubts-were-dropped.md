@@ -39,3 +39,8 @@ In `no_position_is_too_old_after_clocks_that_were_ahead…`, the doubt begins in
 
 Availability of `lsn-at` for recent times. While the clocks differ by 5 s or more, the times just after each commit are refused until they are ten times as old as that difference. After a clock
 has been set back by that much, the same holds for the commits of the next hour. The format is unchanged.
+
+## Attempts to break it
+
+An independent review gave busy tenants a steady skew. With 10 s, times were refused up to an age of 129 s, and with 60 s up to 681 s, since a stamp inherits the doubts of those that are dropped before it.
+Older times were answered, and 9,000 more histories of `skewed.rs` gave no position that was too new. With right clocks, it found refusals only [after late replies](bug-late-reply-set-the-clock-back.md).

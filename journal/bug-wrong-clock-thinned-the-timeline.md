@@ -26,3 +26,7 @@ Going by measured age alone was rejected. The stamps of an index from before mea
 ## What it cost
 
 A few bytes for each such stamp in the root. The format is unchanged.
+
+## Attempts to break it
+
+An independent review filled the timeline under right clocks, with up to 14 hours without an owner between runs of commits. No time was refused. Doubts add no stamps, so the root stays bounded.

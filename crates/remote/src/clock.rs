@@ -116,7 +116,7 @@ pub(crate) struct WallTime {
     pub(crate) seconds: u64,
     /// The same, less the difference between the two clocks if that is more than a little skew.
     pub(crate) reached_seconds: u64,
-    /// How far the store's clock is behind `seconds`, if that is more than the second that an attach adds.
+    /// How far the store's clock may be behind `seconds`, if that is more than the second that an attach adds.
     pub(crate) store_lag_seconds: u64,
 }
 
@@ -285,9 +285,9 @@ impl Store {
         (self.options().wall_clock)().max(self.bucket().clock_seconds().unwrap_or(0))
     }
 
-    /// How far the store's clock is behind the local one, if that is more than jitter and they still agree.
+    /// How far the store's clock may be behind the local one, if that is more than jitter and they still agree.
     pub(crate) fn lag_seconds(&self) -> u64 {
-        let (local, remote) = ((self.options().wall_clock)(), self.bucket().clock_seconds());
+        let (local, remote) = ((self.options().wall_clock)(), self.bucket().least_clock_seconds());
         let lag_seconds = local.saturating_sub(remote.unwrap_or(local));
         if (JITTER_MS / 1000..=MOST_SKEW_SECONDS).contains(&lag_seconds) { lag_seconds } else { 0 }
     }
@@ -299,6 +299,7 @@ impl Store {
         // In this order, a delay between the readings cannot pass for a step forward.
         let (local, remote) = ((self.options().wall_clock)(), self.bucket().clock_seconds());
         let (remote, uptime) = (remote.unwrap_or(local), clock.origin.elapsed());
+        let least_remote = self.bucket().least_clock_seconds().unwrap_or(remote).min(remote);
         let uptime_ms = uptime.as_millis() as i64;
         let seconds_at = |offset: i64| (offset + uptime_ms).max(0) as u64 / 1000;
         let (earliest, latest) = (local.min(remote), local.max(remote));
@@ -311,7 +312,7 @@ impl Store {
             // An offset lacks the fraction of its second, which matters once the wall clock is behind it.
             let counted = seconds_at(steps.highest);
             let seconds = (counted + u64::from(counted > local)).max(latest);
-            let lag_seconds = Some(seconds - remote).filter(|&lag| lag >= JITTER_MS / 1000);
+            let lag_seconds = Some(seconds - least_remote).filter(|&lag| lag >= JITTER_MS / 1000);
             // A little skew must not let the next owner move stamps back, which could make answers too new.
             let doubt_seconds = Some(latest - earliest).filter(|&apart| apart > TOLERANCE_SECONDS);
             WallTime {

@@ -4,29 +4,39 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// A `Date` in Unix seconds, and when it arrived.
+type Dated = (u64, Instant);
+
+/// The reply that tells the time best, and the last one.
 #[derive(Debug, Default)]
-pub(super) struct StoreClock(Mutex<Option<(u64, Instant)>>);
+pub(super) struct StoreClock(Mutex<Option<(Dated, Dated)>>);
 
 impl StoreClock {
     /// The store's time now, or `None` before its first reply.
     pub(super) fn seconds(&self) -> Option<u64> {
-        self.0.lock().map(now_by)
+        self.0.lock().map(|(best, _)| now_by(best))
+    }
+
+    /// The same, if the last reply only seemed late, because the store's clock had been set back.
+    pub(super) fn least_seconds(&self) -> Option<u64> {
+        self.0.lock().map(|(best, last)| now_by(best).min(now_by(last)))
     }
 
     /// Takes the `Date` of a reply that has just arrived.
     ///
     /// The store may have dated it at any time since `sent`. So a slow reply, or one that waited for a
-    /// paused process, does not set the clock back by what its delay explains.
+    /// paused process, does not set the clock back by what its delay explains. That includes a fraction
+    /// of a second, or replies that grow later by degrees would take the clock with them.
     pub(super) fn note_reply(&self, date_seconds: u64, sent: Instant) {
-        let (mut known, delay_seconds) = (self.0.lock(), sent.elapsed().as_secs());
-        let behind_seconds = known.map_or(0, now_by).saturating_sub(date_seconds);
-        if delay_seconds == 0 || !(1..=delay_seconds + 1).contains(&behind_seconds) {
-            *known = Some((date_seconds, Instant::now()));
-        }
+        let mut known = self.0.lock();
+        let (last, delay_seconds) = ((date_seconds, Instant::now()), sent.elapsed().as_secs());
+        let explained = date_seconds..=date_seconds + delay_seconds + 1;
+        let kept =
+            known.filter(|&(best, _)| delay_seconds > 0 && explained.contains(&now_by(best)));
+        *known = Some((kept.map_or(last, |(best, _)| best), last));
     }
 }
 
-fn now_by((date_seconds, arrived): (u64, Instant)) -> u64 {
+fn now_by((date_seconds, arrived): Dated) -> u64 {
     date_seconds + arrived.elapsed().as_secs()
 }
 
@@ -43,9 +53,21 @@ mod tests {
             clock.note_reply(1000, sent);
             tokio::time::sleep(Duration::from_secs(30)).await;
             clock.note_reply(date, sent);
-            assert_eq!(clock.seconds(), Some(expected));
+            assert_eq!((clock.seconds(), clock.least_seconds()), (Some(expected), Some(date)));
             clock.note_reply(expected - 1, Instant::now());
             assert_eq!(clock.seconds(), Some(expected - 1), "a prompt reply is always believed");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn replies_that_grow_later_by_degrees_do_not_set_the_stores_clock_back() {
+        let (clock, origin) = (StoreClock::default(), Instant::now());
+        for delay in (0..20_000).step_by(10).map(Duration::from_millis) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            let sent = Instant::now() - delay;
+            clock.note_reply((sent - origin).as_secs(), sent);
+            let behind = origin.elapsed().as_secs() - clock.seconds().unwrap();
+            assert!(behind <= 3, "{behind} s behind with replies that are {delay:?} late");
         }
     }
 }

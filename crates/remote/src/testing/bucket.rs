@@ -42,6 +42,7 @@ struct View {
     faults: Faults,
     down: bool,
     signs_payloads: bool,
+    hidden_lag_seconds: u64,
     requests_before_crash: Option<usize>,
     traps: Vec<Arc<Trap>>,
     log: Vec<Logged>,
@@ -135,6 +136,11 @@ impl TestBucket {
     /// Sets the store's clock, which then runs with `tokio::time`.
     pub fn set_clock(&self, unix_seconds: u64) {
         *self.shared.clock.lock() = (unix_seconds, Instant::now());
+    }
+
+    /// Lets the store's clock seem so much later than it is, as slow replies do after it was set back.
+    pub fn hide_clock_lag(&self, seconds: u64) {
+        self.view.lock().hidden_lag_seconds = seconds;
     }
 
     /// The store's clock.
@@ -488,6 +494,10 @@ impl Bucket for TestBucket {
     }
 
     fn clock_seconds(&self) -> Option<u64> {
+        Some(self.seconds() + self.view.lock().hidden_lag_seconds)
+    }
+
+    fn least_clock_seconds(&self) -> Option<u64> {
         Some(self.seconds())
     }
 }

@@ -28,6 +28,31 @@ async fn nor_is_one_that_the_store_dated_just_two_seconds_too_early() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_is_one_of_a_store_whose_slow_replies_hide_that_its_clock_was_set_back() {
+    // Either the owner that makes the commit has such replies, or only the next one has.
+    for is_before_the_commit in [true, false] {
+        let mut tenant = Clocked::written_for(1).await;
+        pass(HOUR).await;
+        let clocks = tenant.clocks.clone();
+        let set_back = |seconds| {
+            clocks.bucket.set_clock(clocks.now() - seconds);
+            clocks.bucket.hide_clock_lag(seconds);
+        };
+        let step = async {
+            pass(u64::from(!is_before_the_commit)).await;
+            set_back(8);
+        };
+        set_back(if is_before_the_commit { 8 } else { 0 });
+        let (landed, ()) = tokio::join!(tenant.flush_slowly(), step);
+        set_back(if is_before_the_commit { 0 } else { 8 });
+        tenant.restart().await;
+        assert_ne!(tenant.ask(landed - 1), Ok(Some(20)), "lsn-at is too late");
+        pass(100).await;
+        assert_eq!([landed - 1, landed + 1].map(|at| tenant.lsn_at(at)), [10, 20].map(Some));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn nor_is_one_that_the_store_dated_before_it_was_sent() {
     let mut tenant = Clocked::written_for(1).await;
     pass(HOUR).await;
