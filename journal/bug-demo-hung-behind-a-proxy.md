@@ -19,3 +19,8 @@ The client ignores those variables if the store is on loopback, with plain HTTP 
 ## What it cost
 
 Whoever sent a loopback store's traffic through `http_proxy` on purpose must now say `AWS_PROXY_URL`.
+
+## Attempts to break it
+
+An independent review ran `up --secure`, `scrub` and SQLite with every proxy variable set, and they worked. The Python client did not: it sent its requests to the controller, with its token, through the proxy.
+It now ignores those variables too (`it_reaches_the_controller_without…`, in `crates/tidewell/tests/python.rs`), so it needs a direct way to the controller, as it does to the servers.

@@ -31,3 +31,5 @@ entry whose refusal was lost stayed at the head of the log, so every later appen
 
 A second review found that if an append's answer was lost, and its repeat was garbled into `invalid`, the writer dropped an entry that the server had taken. It reported
 that entry as not applied, and then took it for a second writer's. It now reads the marks first (`an_append_that_arrived_is_not_dropped…`).
+
+A third review found that the marks do not show a first copy that is still on its way, which was then applied after the refusal. The writer now sends the entry once more before it reads them (`an_append_that_is_still_on_its_way…`).

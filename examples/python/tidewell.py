@@ -187,7 +187,9 @@ class Tenant:
         try:
             headers = {"Authorization": f"Bearer {self.token}"} if self.token else {}
             request = urllib.request.Request(url, method=method, headers=headers)
-            with urllib.request.urlopen(request, timeout=30, context=self.tls) as response:
+            # As in the binary protocol, no proxy stands between.
+            direct = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls)
+            with urllib.request.build_opener(*direct).open(request, timeout=30) as response:
                 return json.load(response)
         except urllib.error.HTTPError as error:
             if error.code == 307:  # urllib follows only a GET.
@@ -249,8 +251,7 @@ class Writer:
                 self._send()
             except Refused as error:
                 if error.code == "invalid" and may_have_arrived:  # Only this copy may be garbled.
-                    self._ask(WATCH, bytes(8), wait_ms=0)
-                    if self.sent == self._last():
+                    if self._send_again():
                         return
                 if error.code == "invalid" or error.code == "unauthorized" and not may_have_arrived:
                     self.unsaved.pop()  # It was not applied, and must not go with the next.
@@ -297,6 +298,16 @@ class Writer:
         while self.sent != self._last():
             end, entry = next(it for it in self.unsaved if it[0].lsn > self.sent.lsn)
             self._ask(CHECKED_APPEND, struct.pack("<QQQ", *self.sent, end.digest) + entry)
+
+    def _send_again(self):
+        """Whether the server has the log after one more try. An earlier copy may be on its way yet."""
+        try:
+            self._send()
+        except Refused as error:
+            if error.code != "invalid":
+                raise
+            self._ask(WATCH, bytes(8), wait_ms=0)
+        return self.sent == self._last()
 
     def _ask(self, kind, rest, wait_ms=WAIT_MS):
         """Makes a request, and believes the marks that come back only if they are ours (rule 5)."""

@@ -280,6 +280,42 @@ assert reader.read(2, 0)[0][0] == 3
 }
 
 #[tokio::test]
+async fn an_append_that_is_still_on_its_way_is_not_dropped_because_its_repeat_was_malformed() {
+    let script = r#"
+held = []
+def hold(kind, body):
+    held.extend([kind, body])
+    writer.tenant._exchange = cut_short
+    raise ConnectionError()
+
+def cut_short(kind, body):
+    del writer.tenant._exchange
+    return writer.tenant._exchange(kind, body[:-1])
+
+writer.tenant._exchange = hold
+try:
+    was_confirmed = writer.append(add(0, 0, 1)) == 1
+except Refused:
+    was_confirmed = False
+writer.tenant.retry(lambda: writer.tenant._exchange(*held))
+assert reader.read(1, 0)[0][0] == 1 and was_confirmed
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn it_reaches_the_controller_without_the_machines_proxy() {
+    let script = r#"
+import os, urllib.request
+nowhere = "http://127.0.0.1:1"
+os.environ.update(http_proxy=nowhere, https_proxy=nowhere, no_proxy="")
+urllib.request.install_opener(None)  # As in a new process, which has yet to read them.
+reader._look_up()
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn it_takes_up_an_authority_that_is_added_to_its_file() {
     let script = r#"
 import shutil, sys
