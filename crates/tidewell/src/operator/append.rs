@@ -53,7 +53,8 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let tenant = args.connect.client().await?.tenant(&args.tenant);
     let writer = tenant.open_writer(WriterOptions::default()).await?;
-    let entries = args.entries(writer.progress().ingested.lsn)?;
+    let start = writer.progress().appended;
+    let entries = args.entries(start.lsn)?;
     let saving = async {
         writer.append_all(&entries).await?;
         writer.flush().await
@@ -66,7 +67,7 @@ pub async fn run(args: Args) -> Result<()> {
     match saved {
         Ok(_) => {}
         Err(rival) if rival.code == ErrorCode::Conflict => {
-            let first = entries.first().map_or(end.lsn, |entry| entry.lsn);
+            let first = entries.first().map_or(Ok(end), |entry| mark_after(start, entry))?;
             settle(&tenant, first, end, rival).await?;
         }
         // The writer would have gone on, and the server saves what it has taken unasked.
@@ -90,18 +91,26 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 /// Succeeds if the rival that has stopped the writer built on the log through `end`.
-async fn settle(tenant: &Tenant, first: Lsn, end: Mark, rival: Error) -> Result<()> {
+async fn settle(tenant: &Tenant, first: Mark, end: Mark, rival: Error) -> Result<()> {
     match tenant.save(end).await {
         Ok(_) => return Ok(()),
         Err(error) if error.code != ErrorCode::Conflict => return Err(in_doubt(error)),
         Err(_) => {}
     }
     // A server remembers only its recent marks, so a log that is longer may yet hold these entries.
-    // They may take several appends, so one that passes the `first` of them may hold some.
+    // They may take several appends, so one that has or passes the `first` of them may hold some.
     match tenant.marks().await {
-        Ok(marks) if marks.ingested.lsn <= first && marks.ingested != end => Err(rival.into()),
+        Ok(marks) if marks.ingested.lsn <= first.lsn && marks.ingested != first => {
+            Err(rival.into())
+        }
         _ => Err(in_doubt(rival)),
     }
+}
+
+fn mark_after(previous: Mark, entry: &Entry) -> Result<Mark> {
+    let mut bytes = Vec::new();
+    entry.encode(&mut bytes)?;
+    Ok(Mark { lsn: entry.lsn, digest: previous.digest.then(&bytes) })
 }
 
 fn in_doubt(why: impl Display) -> anyhow::Error {

@@ -146,6 +146,25 @@ async fn a_file_whose_start_a_rival_built_on_is_not_said_to_have_simply_failed()
     assert!(told.contains("may or may not be saved"), "{told}");
 }
 
+/// A conflict also leaves the log so if the rival's entry, which followed the first, is then lost.
+#[tokio::test]
+async fn a_file_whose_first_entry_ends_the_log_is_not_said_to_have_simply_failed() {
+    let Site { shell, dir, .. } = &Site::new(1).await;
+    shell.text("tenant create a").await;
+    let pipe = dir.path().join("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe).status().await.unwrap().success());
+    let change = json!({"page": 7, "kind": "add", "offset": 0, "value": 1});
+    let [first, second] = [10, 20].map(|lsn| json!({"lsn": lsn, "changes": [change]}).to_string());
+    let slow = shell.spawn(&format!("append a --file {}", pipe.display()));
+    let mut input = spawn_blocking(|| File::create(pipe).unwrap()).await.unwrap();
+    assert!(shell.run("append a --file -", first.as_bytes()).await.status.success());
+    input.write_all((first + &second).as_bytes()).unwrap();
+    drop(input);
+
+    let told = String::from_utf8(slow.wait_with_output().await.unwrap().stderr).unwrap();
+    assert!(told.contains("may or may not be saved"), "{told}");
+}
+
 #[tokio::test]
 async fn an_append_that_is_refused_after_its_entry_was_taken_does_not_say_that_it_was_not_saved() {
     let site = Site::new(1).await;
