@@ -13,8 +13,8 @@ made a commit beside a file in WAL mode ask for the lock again, where no later t
 
 ## The fix
 
-The extension does not ask for the mode if SQLite has unlocked since it was last busy, which shows that it is not exclusive. A commit that is overtaken at that last request returns
-`SQLITE_BUSY_SNAPSHOT`, for which SQLite calls no handler and rolls back.
+The extension does not ask for the mode if SQLite has unlocked since it was last busy, which shows that it is not exclusive. A commit that is overtaken at that last request
+asks only once.
 
 ## The test
 
@@ -23,3 +23,8 @@ The extension does not ask for the mode if SQLite has unlocked since it was last
 ## What it cost
 
 Nothing.
+
+## Attempts to break it
+
+An independent review timed writers that waited for an attached tenant, in both locking modes, and each gave up after its timeout. The commit had at first been spared its wait by `SQLITE_BUSY_SNAPSHOT`, which
+[misled programs](bug-repeated-busy-commit-succeeded-with-nothing.md).

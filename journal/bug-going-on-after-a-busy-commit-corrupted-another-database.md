@@ -13,17 +13,18 @@ at its sync. By then each earlier database has closed its journal and, with `aut
 
 ## The fix
 
-A tenant that is busy at its sync, after another database that the transaction has written, returns `SQLITE_BUSY_SNAPSHOT`. The message and the primary code are the same, but
-SQLite rolls the whole transaction back at once. A tenant that is synced first needs no such care, because its own cache is dropped after the failure.
-
-We also tried renewing the lock when SQLite takes its exclusive locks, to keep the transaction open. SQLite does not ask for a lock that it has already, so that
-missed large transactions. It also cost every commit a round trip, and made a busy one wait in vain for all of its `busy_timeout`.
+A tenant that follows another database which the transaction has written never says "busy" at its sync. It renews its lock when SQLite takes its exclusive locks, and can be busy there.
+At its sync it gives an I/O error, at which SQLite rolls the whole transaction back. A tenant that is synced first needs no such care, because its own cache is dropped after the failure.
 
 ## The test
 
-`attached::a_program_that_goes_on_after_a_busy_commit…`, in `crates/tidewell/tests/sqlite`. `a_busy_commit_has_happened_in_no_tenant…` had expected the transaction to stay open,
-and now demands that it has ended in that case.
+`attached::a_program_that_goes_on_after_a_busy_commit…`, in `crates/tidewell/tests/sqlite`.
 
 ## What it cost
 
-The `ROLLBACK` after such a `COMMIT` fails harmlessly with "no transaction is active", as it does after an I/O error. Before SQLite 3.39 that holds for every attached tenant.
+[A round trip, and an I/O error for some commits that were busy](bug-repeated-busy-commit-succeeded-with-nothing.md#what-it-cost). Before SQLite 3.39 that holds for every attached tenant.
+
+## Attempts to break it
+
+The first fix returned `SQLITE_BUSY_SNAPSHOT` from the sync. An independent review found that [a program which repeated its commit was then told that it had succeeded](bug-repeated-busy-commit-succeeded-with-nothing.md).
+The present one bore 184 random runs of faults on a build of SQLite with assertions.

@@ -31,3 +31,8 @@ whose read of the *schema* has expired goes on failing, until the program says `
 ## What it cost
 
 A read of an expired snapshot takes two more round trips to fail, and saves the connection's own commits first. An exclusive connection that was left behind is exclusive no longer, so it pays a round trip for each transaction.
+
+## Attempts to break it
+
+An independent review let the snapshot expire under a blob, a backup, a restore, `serialize`, `VACUUM`, `integrity_check`, changes of the schema and large transactions, with and without an open cursor, on a build
+of SQLite with assertions. The pragma within a read tripped none, no row was wrong, and each connection went on from the newest commit.

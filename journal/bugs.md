@@ -74,6 +74,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A SQLite writer that slept past the horizon failed every read of the present](bug-sqlite-writer-stuck-below-the-horizon.md)
 - [`tidewell_lsn` just after BEGIN was not the position that the transaction read](bug-position-after-begin-was-not-the-one-read.md)
 - [A program that went on after a busy COMMIT corrupted another of its databases](bug-going-on-after-a-busy-commit-corrupted-another-database.md)
+- [A busy SQLite commit that was repeated succeeded with nothing](bug-repeated-busy-commit-succeeded-with-nothing.md)
+- [An exclusive SQLite connection keeps the write lock after a ROLLBACK](bug-exclusive-rollback-keeps-the-lock.md) (given up)
 - [A SQLite connection that was overtaken waited past its `busy_timeout`, or for ever](bug-busy-timeout-never-ended.md)
 - [A SQLite connection that outlived an accepted rollback corrupted the database](bug-sqlite-built-on-a-commit-that-was-given-up.md)
 - [An exclusive SQLite connection failed every read once the horizon had passed its snapshot](bug-sqlite-snapshot-expired-for-good.md) (partly given up)

@@ -85,6 +85,12 @@ impl From<ReadError> for Error {
 }
 
 impl Tenant {
+    /// The highest generation that an answer or a position has named. No lower one answers from
+    /// now on, so if this is the same before and after a read, it is the one that answered.
+    pub fn generation(&self) -> Generation {
+        self.whereabouts.proved_generation()
+    }
+
     /// Reads one page at an [`Lsn`] or a [`Position`].
     pub async fn read_page(
         &self,

@@ -160,7 +160,7 @@ impl Whereabouts {
     }
 
     /// A route's generation may never reach the index, so it proves nothing.
-    fn proved_generation(&self) -> Generation {
+    pub fn proved_generation(&self) -> Generation {
         Generation(self.generation.load(SeqCst))
     }
 

@@ -139,7 +139,7 @@ impl Connection {
 
     /// The length of the file without the draft.
     pub fn committed_file_bytes(&mut self) -> Result<u64, Failure> {
-        Ok(self.runtime.block_on(self.database.snapshot.file_bytes())?)
+        self.runtime.block_on(self.database.snapshot.file_bytes())
     }
 
     pub fn file_bytes(&mut self) -> Result<u64, Failure> {

@@ -78,7 +78,7 @@ impl Database {
         let mut marks = self.link.tenant.marks().await?;
         if let Some(pen) = &self.pen {
             if self.in_doubt.is_none() && marks.ingested == pen.progress().appended {
-                self.snapshot.note_saved(pen.durable());
+                self.note_saved_by_pen();
                 return Ok(false);
             }
             self.put_down_pen().await?;
@@ -103,7 +103,7 @@ impl Database {
             // A rival's commit may have the position of ours, so only the pen can tell what is saved.
             Some(pen) => {
                 _ = pen.save().await;
-                self.snapshot.note_saved(pen.durable());
+                self.note_saved_by_pen();
             }
             None if self.is_past => {}
             None => {
@@ -180,6 +180,7 @@ impl Database {
         }
         self.snapshot.apply(lsn, draft.into_pages());
         self.snapshot.note_saved(saved);
+        self.note_saved_by_pen();
         Ok(())
     }
 
@@ -196,6 +197,14 @@ impl Database {
             self.put_down_pen().await?;
         }
         Ok(())
+    }
+
+    fn note_saved_by_pen(&mut self) {
+        if let Some(pen) = &self.pen {
+            let saved = pen.durable();
+            self.snapshot.note_saved(saved);
+            self.snapshot.note_witness(pen.witness(saved.lsn));
+        }
     }
 
     /// Whether a log that ends at `mark` has the snapshot's pages. After an accepted rollback, a later
@@ -282,6 +291,8 @@ impl Database {
         };
         let Progress { generation, durable, .. } = pen.progress();
         self.seen = (generation, durable);
+        let last_commit = self.in_doubt.filter(|_| fate == Some(Fate::Saved)).or(self.confirmed);
+        self.snapshot.note_witness(pen.witness(durable.lsn.max(last_commit.unwrap_or_default())));
         (self.pen, self.confirmed, self.in_doubt) = (None, None, None);
         Ok(fate)
     }

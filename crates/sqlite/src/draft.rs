@@ -33,7 +33,7 @@ impl Draft {
     pub async fn file_bytes(&self, snapshot: &mut Snapshot) -> Result<u64, Failure> {
         match self.file_bytes {
             Some(bytes) => Ok(bytes),
-            None => Ok(snapshot.file_bytes().await?),
+            None => snapshot.file_bytes().await,
         }
     }
 

@@ -23,6 +23,8 @@ pub enum Failure {
          with others before it; open the database again"
     )]
     Lost(Lsn),
+    #[error("a rollback of the tenant has given up the history that was being read")]
+    Replaced,
     #[error("the transaction may have happened in other databases, but in this one: {0}")]
     AfterOthers(Box<Failure>),
     #[error("the transaction has been committed in this database, and cannot be undone")]

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::layout::{STAMP_PAGE, Stamp, next_commit};
+use crate::snapshot::Witness;
 
 /// A fifth of the lease.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -66,6 +67,11 @@ impl Pen {
     pub fn durable(&self) -> Position {
         let Progress { generation, durable, .. } = self.progress();
         Position { lsn: durable.lsn, generation }
+    }
+
+    /// Its entry at `saved`, unless that is where it began.
+    pub fn witness(&self, saved: Lsn) -> Option<Witness> {
+        (saved > self.start).then_some(Witness { at: saved, entry: Some((self.nib.id, saved)) })
     }
 
     pub fn is_locked(&self) -> bool {

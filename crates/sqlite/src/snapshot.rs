@@ -3,21 +3,28 @@
 //! They are those at a durable position, overlaid with what this connection has committed above
 //! it. Nothing that a server holds above durable is ever read, so a snapshot cannot mix two
 //! histories, whatever is lost. The cache holds only pages of this very snapshot.
+//!
+//! An accepted rollback replaces even durable log, and begins a new generation. So pages from a new
+//! generation are taken only once it has shown that it has the snapshot's [`Witness`].
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
-use tidewell_client::{Position, Tenant};
-use tidewell_types::{Error, Lsn, Page, PageNo};
+use tidewell_client::{PageRead, Position, Tenant};
+use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
 
-use crate::layout::{HEADER_PAGE, file_bytes, last_page};
+use crate::failure::Failure;
+use crate::layout::{HEADER_PAGE, STAMP_PAGE, Stamp, file_bytes, last_page};
 use crate::read_ahead::ReadAhead;
 
 pub struct Snapshot {
     tenant: Tenant,
+    /// Its generation is the last that is known to have this snapshot's history.
     durable: Position,
+    /// No commit lies above it and at or below `durable`. `None` while no page is held.
+    witness: Option<Witness>,
     /// The newest commit of this connection's own, or else `durable`.
     lsn: Lsn,
     /// Each with the position of its last change, which is above `durable`.
@@ -26,6 +33,21 @@ pub struct Snapshot {
     file_bytes: Option<u64>,
     read_ahead: ReadAhead,
     pub fetched: Fetched,
+}
+
+/// The last entry at a saved position. A pen continues only one history, and writes each position
+/// once, so a log that has this entry is the same up to there.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Witness {
+    pub at: Lsn,
+    /// Its pen and its position, unless the log is empty.
+    pub entry: Option<(u64, Lsn)>,
+}
+
+impl Witness {
+    fn new(at: Lsn, stamp: &PageRead) -> Witness {
+        Witness { at, entry: Stamp::decode(&stamp.bytes).map(|stamp| (stamp.pen, stamp.lsn)) }
+    }
 }
 
 /// What has been asked of the cluster since the database was opened.
@@ -40,6 +62,7 @@ impl Snapshot {
         Snapshot {
             tenant,
             durable,
+            witness: None,
             lsn: durable.lsn,
             unsaved: HashMap::new(),
             cache: new_cache(cache_pages),
@@ -62,7 +85,7 @@ impl Snapshot {
     pub fn move_to(&mut self, durable: Position, has_changed: bool) {
         if has_changed {
             self.cache.clear();
-            self.file_bytes = None;
+            (self.file_bytes, self.witness) = (None, None);
         }
         self.unsaved.clear();
         (self.durable, self.lsn) = (durable, durable.lsn);
@@ -70,10 +93,15 @@ impl Snapshot {
 
     /// Notes how far the log is saved, when nobody else has written since this snapshot.
     pub fn note_saved(&mut self, durable: Position) {
-        if durable.lsn > self.durable.lsn {
+        if (durable.lsn, durable.generation) > (self.durable.lsn, self.durable.generation) {
             self.unsaved.retain(|_, (lsn, _)| *lsn > durable.lsn);
             self.durable = durable;
         }
+    }
+
+    /// Notes a saved entry of this connection's own, if there is one.
+    pub fn note_witness(&mut self, witness: Option<Witness>) {
+        self.witness = witness.or(self.witness);
     }
 
     /// Moves past a commit of this connection's own.
@@ -90,7 +118,7 @@ impl Snapshot {
         self.unsaved.get(&number).map(|(_, page)| page).or_else(|| self.cache.get(&number))
     }
 
-    pub async fn page(&mut self, number: PageNo) -> Result<Arc<Page>, Error> {
+    pub async fn page(&mut self, number: PageNo) -> Result<Arc<Page>, Failure> {
         if let Some(page) = self.at_hand(number) {
             return Ok(page.clone());
         }
@@ -98,23 +126,54 @@ impl Snapshot {
         let ahead = (number.0 + 1..number.0 + self.read_ahead.on_miss(number)).map(PageNo);
         let ahead = ahead.filter(|&other| other <= last && !self.is_in_memory(other));
         let wanted: Vec<_> = ahead.chain([number]).collect();
-        let batch = self.tenant.read(self.durable, &wanted).await?;
+        let pages = self.fetch(&wanted).await?;
         self.fetched.pages += wanted.len() as u64;
         self.fetched.requests += 1;
         let mut page = None;
-        for (number, read) in wanted.into_iter().zip(batch.pages) {
+        for (number, read) in wanted.into_iter().zip(pages) {
             page = Arc::<[u8]>::from(&read.bytes[..]).try_into().ok();
             page.iter().for_each(|page| self.cache.insert(number, Arc::clone(page)));
         }
-        page.ok_or_else(|| Error::unavailable(format!("page {number} came back incomplete")))
+        page.ok_or_else(|| Error::unavailable(format!("page {number} came back incomplete")).into())
     }
 
-    pub async fn file_bytes(&mut self) -> Result<u64, Error> {
+    pub async fn file_bytes(&mut self) -> Result<u64, Failure> {
         let bytes = match self.file_bytes {
             Some(bytes) => bytes,
             None => file_bytes(&*self.page(HEADER_PAGE).await?),
         };
         Ok(*self.file_bytes.insert(bytes))
+    }
+
+    /// Reads pages of this snapshot's history. The first read at a position brings its witness.
+    async fn fetch(&mut self, wanted: &[PageNo]) -> Result<Vec<PageRead>, Failure> {
+        let lacks_witness = self.witness.is_none_or(|witness| witness.at < self.durable.lsn);
+        let wanted = [wanted, if lacks_witness { &[STAMP_PAGE] } else { &[] }].concat();
+        loop {
+            let generation = self.tenant.generation();
+            if let Some(witness) = self.witness
+                && generation != self.durable.generation
+                && Witness::new(witness.at, &self.read(witness.at, &[STAMP_PAGE]).await?[0])
+                    != witness
+            {
+                return Err(Failure::Replaced);
+            }
+            self.durable.generation = generation;
+            let mut pages = self.read(self.durable.lsn, &wanted).await?;
+            if self.tenant.generation() == generation {
+                let stamp = pages.pop_if(|_| lacks_witness);
+                self.note_witness(stamp.map(|stamp| Witness::new(self.durable.lsn, &stamp)));
+                return Ok(pages);
+            }
+        }
+    }
+
+    /// Reads at a position that was durable.
+    async fn read(&self, lsn: Lsn, pages: &[PageNo]) -> Result<Vec<PageRead>, Failure> {
+        match self.tenant.read(Position { lsn, ..self.durable }, pages).await.map_err(Error::from) {
+            Err(error) if error.code == ErrorCode::NotYetIngested => Err(Failure::Replaced),
+            read => Ok(read?.pages),
+        }
     }
 
     /// Unlike [`Snapshot::at_hand`], this does not count as a use.

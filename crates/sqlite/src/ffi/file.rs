@@ -17,9 +17,6 @@ use crate::connection::{Connection, Lock, Turn};
 use crate::failure::Failure;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode};
 
-/// At a commit, SQLite calls no busy handler for this kind of "busy", and rolls everything back.
-const BUSY_FOR_GOOD: c_int = SQLITE_BUSY_SNAPSHOT;
-
 #[repr(C)]
 pub struct File {
     base: sqlite3_file,
@@ -36,8 +33,8 @@ pub struct File {
 enum Try {
     NotBusy,
     Busy,
-    /// It has unlocked since, as it does before it calls a busy handler, and never in exclusive mode.
-    BusyAndUnlocked,
+    /// It has said so, or it has unlocked since, as it does before it calls a busy handler.
+    BusyAndNotExclusive,
 }
 
 /// Version 1 has no shared memory, and so no write-ahead log.
@@ -93,19 +90,19 @@ unsafe fn with(
 }
 
 /// As [`with`], for a call that reads. After a failed read an exclusive connection keeps its lock and
-/// its cache. So one whose snapshot has expired must leave that mode, or it would never move on.
+/// its cache. So one whose snapshot is gone must leave that mode, or it would never move on.
 unsafe fn reading(
     file: *mut sqlite3_file,
     otherwise: c_int,
     call: impl FnOnce(&mut Connection) -> Result<c_int, Failure>,
 ) -> c_int {
-    let mut has_expired = false;
+    let mut is_gone = false;
     // SAFETY: see the top. The pragma touches no database, and runs once the file is not borrowed.
     unsafe {
         let code = with(file, otherwise, |connection| {
-            call(connection).inspect_err(|failure| has_expired = failure.is_expiry())
+            call(connection).inspect_err(|it| is_gone = it.is_expiry() || *it == Failure::Replaced)
         });
-        if has_expired && let Some(schema) = schema(file) {
+        if is_gone && let Some(schema) = schema(file) {
             _ = schema.run_pragma("locking_mode=normal");
         }
         code
@@ -252,9 +249,10 @@ unsafe extern "C" fn file_size(file: *mut sqlite3_file, bytes: *mut sqlite3_int6
 unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: see the top.
     unsafe {
-        // A commit asks for this level in every database before it syncs any.
+        // A commit asks for this level in every database before it syncs any. Once it has synced
+        // one, it is too late to say "busy".
         let is_last_chance = level == SQLITE_LOCK_EXCLUSIVE
-            && schema(file).is_some_and(|schema| schema.is_committing_after_wal());
+            && schema(file).is_some_and(|it| it.is_between_transactions() && it.follows_another());
         let mut is_overtaken = false;
         let code = with(file, SQLITE_IOERR_LOCK, |connection| {
             let mut outcome = connection.lock(lock_of(level));
@@ -272,7 +270,7 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
         // Only a commit that fails makes an exclusive connection drop its cache and move on. Asking
         // for the mode at each try would keep a busy handler from ever giving up.
         if is_overtaken
-            && last_try != Try::BusyAndUnlocked
+            && last_try != Try::BusyAndNotExclusive
             && schema(file).is_some_and(|schema| schema.is_exclusive())
         {
             return with(file, SQLITE_IOERR_LOCK, |connection| {
@@ -280,7 +278,10 @@ unsafe extern "C" fn lock(file: *mut sqlite3_file, level: c_int) -> c_int {
                 Ok(SQLITE_OK)
             });
         }
-        if is_overtaken && is_last_chance { BUSY_FOR_GOOD } else { code }
+        if is_overtaken && is_last_chance {
+            (*file.cast::<File>()).last_try = Try::BusyAndNotExclusive;
+        }
+        code
     }
 }
 
@@ -289,7 +290,7 @@ unsafe extern "C" fn unlock(file: *mut sqlite3_file, level: c_int) -> c_int {
     unsafe {
         let last_try = &mut (*file.cast::<File>()).last_try;
         if level == SQLITE_LOCK_NONE && *last_try == Try::Busy {
-            *last_try = Try::BusyAndUnlocked;
+            *last_try = Try::BusyAndNotExclusive;
         }
         with(file, SQLITE_IOERR_UNLOCK, |connection| {
             connection.unlock(lock_of(level));
@@ -336,9 +337,15 @@ unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_in
         super_journal::withdraw(file);
         let Some(schema) = schema(file) else { return SQLITE_IOERR_FSYNC };
         let turn = if super_journal.is_null() { schema.turn() } else { Turn::UnderSuperJournal };
-        let has_journal = schema.has_journal();
+        let (has_journal, is_late) = (schema.has_journal(), schema.follows_another());
         let code = with(file, SQLITE_IOERR_FSYNC, |connection| {
-            connection.sync(turn, has_journal).map_err(|it| explain(Some(&schema), it))?;
+            connection.sync(turn, has_journal).map_err(|failure| match failure {
+                // After "busy" SQLite would leave the transaction open, although a database that it
+                // has synced can no longer undo a further change. And if that is a kind of "busy" at
+                // which it rolls back, a program that repeats its commit is told that it succeeded.
+                Failure::Locked | Failure::Overtaken if is_late => failure.after_others(),
+                _ => explain(Some(&schema), failure),
+            })?;
             if turn == Turn::UnderSuperJournal {
                 super_journal::enlist(file, schema.main_vfs(), CStr::from_ptr(super_journal))?;
             }
@@ -346,9 +353,7 @@ unsafe fn on_sync(file: *mut sqlite3_file, super_journal: *const c_char) -> c_in
         });
         (*file.cast::<File>()).is_failure_unheeded =
             !matches!(code, SQLITE_OK | SQLITE_IOERR_FSYNC | SQLITE_FULL);
-        // After plain "busy" SQLite leaves the transaction open, although a database that it has
-        // synced can no longer undo a further change.
-        if code == SQLITE_BUSY && schema.follows_another() { BUSY_FOR_GOOD } else { code }
+        code
     }
 }
 

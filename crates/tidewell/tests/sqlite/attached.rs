@@ -67,11 +67,7 @@ async fn a_busy_commit_has_happened_in_no_tenant_whichever_lost_its_lock() {
         let counts =
             async || (sound_orders(&rig, "shop").await, sound_orders(&rig, "archive").await);
         assert_eq!(counts().await, (2000, 0), "{overtaken}");
-        // SQLite itself rolls back a transaction of which it has synced a part.
-        match overtaken {
-            "archive" => mover.fails("ROLLBACK;", "no transaction is active").await,
-            _ => _ = mover.ok("ROLLBACK;").await,
-        }
+        mover.ok("ROLLBACK;").await;
         assert_eq!(counts().await, (2000, 0), "{overtaken}");
         mover.ok(&format!("BEGIN IMMEDIATE; {MOVE} COMMIT;")).await;
         assert_eq!(counts().await, (1000, 1000), "{overtaken}");
@@ -79,10 +75,27 @@ async fn a_busy_commit_has_happened_in_no_tenant_whichever_lost_its_lock() {
 }
 
 #[tokio::test]
+async fn a_busy_commit_that_is_repeated_does_not_succeed_with_nothing() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut mover = shop_with_archive(&rig).await;
+    mover.ok(&format!(".timeout 200\nSAVEPOINT move; {MOVE}")).await;
+    overtake(&rig, &mover, "archive").await;
+    for end in ["RELEASE move;", "RELEASE move;", "COMMIT;"] {
+        mover.fails(end, BUSY).await;
+    }
+    mover.ok(&format!("ROLLBACK; BEGIN; {MOVE} COMMIT;")).await;
+    assert_eq!(sound_orders(&rig, "archive").await, 1000);
+}
+
+#[tokio::test]
 async fn a_program_that_goes_on_after_a_busy_commit_corrupts_no_earlier_database() {
     let rig = Rig::for_sqlite(1).await;
-    for kind in ["file", "tenant"] {
-        let (name, archive) = (kind.to_owned(), format!("archive_of_{kind}"));
+    // A tenant that has been written before the commit is not asked for its lock again.
+    let caches = [(2000, BUSY), (1, "disk I/O error")];
+    for (kind, (cache, error)) in
+        ["file", "tenant"].into_iter().flat_map(|it| [it; 2].into_iter().zip(caches))
+    {
+        let (name, archive) = (format!("{kind}_{cache}"), format!("archive_of_{kind}_{cache}"));
         let path = rig.dir.path().join(&name);
         let open = async || match kind {
             "file" => Shell::local_with_extension(&rig.cluster.url(), &path).await,
@@ -94,9 +107,10 @@ async fn a_program_that_goes_on_after_a_busy_commit_corrupts_no_earlier_database
         mover.ok(&format!("PRAGMA auto_vacuum=FULL; {ORDERS} INSERT INTO orders {rows};")).await;
         mover.ok("CREATE TABLE notes AS SELECT item FROM orders;").await;
         mover.ok(&format!("ATTACH 'file:{archive}?vfs=tidewell' AS archive;")).await;
+        mover.ok(&format!("PRAGMA archive.cache_size={cache};")).await;
         mover.ok(&format!("PRAGMA main.locking_mode=EXCLUSIVE; BEGIN; {MOVE}")).await;
         overtake(&rig, &mover, &archive).await;
-        mover.fails("COMMIT;", BUSY).await;
+        mover.fails("COMMIT;", error).await;
 
         // This begins a transaction unless SQLite has left the first one open.
         let is_open = mover.run("BEGIN;").await.is_err();
@@ -342,7 +356,7 @@ async fn a_commit_that_has_happened_in_a_file_in_wal_mode_is_called_neither_busy
 }
 
 #[tokio::test]
-async fn a_commit_beside_a_file_in_wal_mode_does_not_wait_for_a_tenant_that_was_overtaken() {
+async fn a_commit_beside_a_file_in_wal_mode_does_not_wait_for_ever_for_an_overtaken_tenant() {
     let rig = Rig::for_sqlite(1).await;
     let mut payer = rig.attach_to_file("shop").await;
     payer.ok("PRAGMA main.journal_mode=WAL; CREATE TABLE paid(x); CREATE TABLE shop.t(x);").await;

@@ -1,7 +1,9 @@
 //! Connections whose snapshot the horizon passes, or whose history is replaced.
 
+use bytes::Bytes;
 use rustix::process::Signal;
 use tidewell_local::Node;
+use tidewell_types::PageNo;
 
 use crate::rig::Rig;
 use crate::shell::{BUSY, Shell, extension};
@@ -94,6 +96,66 @@ async fn an_exclusive_connection_that_must_read_its_expired_schema_goes_on() {
     sleeper.ok(ROWS).await;
 }
 
+async fn roll_back(rig: &Rig, index: Bytes) {
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().put("indexes/shop", index).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    rig.client.accept_rollback(rig.tenant("shop").name()).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_snapshot_has_pages_from_both_sides_of_an_accepted_rollback() {
+    let (rig, mut kept) = start().await;
+    let earlier = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    kept.ok(&format!("BEGIN; {ROWS}")).await;
+    let mut author = rig.open("shop").await;
+    author.ok("PRAGMA locking_mode=EXCLUSIVE; INSERT INTO t VALUES ('given up');").await;
+    let (mut amid, mut exclusive) = (rig.open("shop").await, rig.open("shop").await);
+    let mut past = rig.open("shop?lsn=300").await;
+    amid.ok(&format!("BEGIN; {ROWS}")).await;
+    exclusive.ok(&format!("PRAGMA locking_mode=EXCLUSIVE; {ROWS}")).await;
+    assert_eq!(past.ok(ROWS).await, "1 given up");
+    roll_back(&rig, earlier).await;
+    // This gets the position of the commit that was given up.
+    rig.open("shop").await.ok("UPDATE stock SET value = value + 1;").await;
+
+    let both = "SELECT (SELECT count(*) FROM t), sum(value) FROM stock;";
+    assert_eq!(kept.ok(both).await, "1|4950");
+    for shell in [&mut amid, &mut author, &mut exclusive, &mut past] {
+        shell.fails(both, "disk I/O error").await;
+    }
+    past.fails(both, "disk I/O error").await;
+    for shell in [&mut amid, &mut author, &mut exclusive] {
+        assert_eq!(shell.ok(both).await, "1|5049");
+    }
+}
+
+#[tokio::test]
+async fn every_kind_of_snapshot_reads_on_after_a_restart_of_the_server() {
+    let (rig, mut author) = start().await;
+    author.ok("PRAGMA locking_mode=EXCLUSIVE; INSERT INTO t VALUES (2);").await;
+    let (mut amid, mut past) = (rig.open("shop").await, rig.open("shop?lsn=250").await);
+    amid.ok(&format!("BEGIN; {ROWS}")).await;
+    past.ok(ROWS).await;
+    rig.open("shop").await.ok("UPDATE stock SET value = value + 1;").await;
+    rig.restart(Node::Server(0)).await;
+    for shell in [&mut author, &mut amid, &mut past] {
+        assert_eq!(shell.ok(SUM).await, "4950");
+    }
+}
+
+/// Given up: SQLite makes no call on the file for such a rollback.
+#[tokio::test]
+#[should_panic(expected = "the lock is still held")]
+async fn an_exclusive_connection_that_rolls_back_gives_up_the_write_lock() {
+    let (rig, mut shell) = start().await;
+    shell.ok("PRAGMA locking_mode=EXCLUSIVE; BEGIN; INSERT INTO t VALUES (2); ROLLBACK;").await;
+    let end = rig.tenant("shop").marks().await.unwrap().ingested.lsn;
+    let stamp = rig.tenant("shop").read_page(end, PageNo(0)).await.unwrap().bytes;
+    // These bytes have the time of the lock, or 0 if it is free.
+    assert_eq!(stamp[24..32], [0; 8], "the lock is still held");
+}
+
 #[tokio::test]
 async fn a_connection_that_outlives_an_accepted_rollback_builds_on_nothing_that_was_given_up() {
     let (rig, mut survivor) = start().await;
@@ -102,10 +164,7 @@ async fn a_connection_that_outlives_an_accepted_rollback_builds_on_nothing_that_
     let (mut idle, mut amid) = (rig.open("shop").await, rig.open("shop").await);
     idle.ok(ROWS).await;
     amid.ok(&format!("BEGIN; {ROWS}")).await;
-    rig.cluster.kill(Node::Server(0)).await;
-    rig.store().put("indexes/shop", earlier).await.unwrap();
-    rig.restart(Node::Server(0)).await;
-    rig.client.accept_rollback(rig.tenant("shop").name()).await.unwrap();
+    roll_back(&rig, earlier).await;
     // This gets the position of the commit that was given up.
     rig.open("shop").await.ok("INSERT INTO t VALUES (2), (3), (4);").await;
 
