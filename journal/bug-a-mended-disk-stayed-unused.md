@@ -27,3 +27,9 @@ and only then lets writes through. The cache began with no files, so its account
 
 The files that an earlier run left are downloaded again. The floors of the old note count only from the moment of the lock, and a note of another bucket no longer stops a server that has been admitted.
 Until it has its disk, the server is given tenants like one whose disk refuses writes.
+
+## Attempts to break it
+
+An independent review started a server on a frozen ext4 file system. It served after 66 s, and took the disk up once that was thawed. One gap was found, and is closed.
+If such a disk hung again, the server kept its directory locked after `SIGTERM`, so that no other could be started there. The stand-in held the lock, and a hung thread held the stand-in.
+It now holds only a weak reference (`a_server_that_stops_unlocks_a_directory_that_it_took_late…`, in `server`).

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io;
 use std::io::ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -57,16 +57,19 @@ pub async fn take(
         }
         Err(why) => {
             warn_of(&config.dir, &why);
-            Ok(take_later(config, held.clone(), pool.clone()))
+            Ok(take_later(config, Arc::downgrade(held), pool.clone()))
         }
     }
 }
 
-fn take_later(config: &Config, held: Lock, pool: Handle) -> Arc<LateFiles> {
+/// It must not keep the lock, since a thread inside a call to a disk that hangs outlasts the server's stop.
+fn take_later(config: &Config, held: Weak<SetOnce<File>>, pool: Handle) -> Arc<LateFiles> {
     let (directory, layers, own) = (config.dir.clone(), config.layers_directory(), pool.clone());
     let open = move || {
-        if !held.initialized() {
-            let _ = held.set(lock(&directory)?);
+        let held = || held.upgrade().ok_or_else(|| io::Error::other("the server has stopped"));
+        if !held()?.initialized() {
+            let lock = lock(&directory)?;
+            let _ = held()?.set(lock);
         }
         Ok(LocalFiles::with_pool(&layers, Some(own.clone())) as _)
     };
@@ -127,4 +130,35 @@ fn lock(directory: &Path) -> io::Result<File> {
     })?;
     lock.try_lock()?;
     Ok(lock)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+    use tempfile::TempDir;
+
+    use super::*;
+
+    /// A thread inside a call to a disk that hangs keeps the file system, and keeps the process from ending.
+    #[tokio::test]
+    async fn a_server_that_stops_unlocks_a_directory_that_it_took_late_although_the_disk_is_in_use()
+    {
+        let (directory, held, pool) = (TempDir::new().unwrap(), Lock::default(), Handle::current());
+        let line = "--id 0 --store s3://none --controller http://none --dir".split(' ');
+        let matches = Config::augment_args(Command::new("").no_binary_name(true))
+            .get_matches_from(line.chain(directory.path().to_str()));
+        let config = Config::from_arg_matches(&matches).unwrap();
+        fs::create_dir(config.dir.join("lock")).unwrap();
+        let files = take(&config, &held, &pool).await.unwrap();
+        fs::remove_dir(config.dir.join("lock")).unwrap();
+        files.run(&pool, Box::new(|| ()));
+        held.wait().await;
+        assert!(lock(&config.dir).is_err());
+
+        drop(held);
+        let is_in_use = |why: &io::Error| why.kind() == io::ErrorKind::WouldBlock;
+        let successor = acquire_when_released(|| async { lock(&config.dir) }, is_in_use).await;
+        assert!(successor.is_ok(), "the directory is still locked");
+        drop(files);
+    }
 }
