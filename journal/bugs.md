@@ -544,8 +544,8 @@ Both were found by reading, before the queue was merged. Neither changes an answ
 
 | Bug | Now | Test |
 |---|---|---|
-| **A hang.** A read in a tenant's queue for the disk expired only in that queue's turn, and a disk that had stopped answering gave no turns. | The wait for a turn ends after 1 s. | None in the suite, since stopping a disk needs root. By hand, the `blkio` controller stopped a server's disk under 200 reads of 15 pages. Before the fix 173 had no answer for 30 s, until the disk came back. With the fix all 200 were refused within 15 s. |
-| Refusing an expired read used up a turn, and expired reads go first. A tenant with two connections on one read thread could then get only refusals, for as long as other tenants kept the disk busy. | A refusal keeps the turn. | None. It was not reproduced. |
+| **A hang.** A read in a tenant's queue for the disk expired only in that queue's turn, and a disk that had stopped answering gave no turns. | The wait for a turn ends after 1 s, and [now after 250 ms](bug-queued-reads-were-refused-late.md). | `all_the_reads_that_have_expired_in_the_queue…` and `reads_that_are_queued_for_a_disk_that_hangs_are_refused…` (`server`), on a ring whose files are pipes. By hand, the `blkio` controller stopped a server's disk under 200 reads of 15 pages. Before the fix 173 had no answer for 30 s, until the disk came back. With the fix all 200 were refused within 15 s. |
+| Refusing an expired read used up a turn, and expired reads go first. A tenant with two connections on one read thread could then get only refusals, for as long as other tenants kept the disk busy. | A refusal keeps the turn. | `all_the_reads_that_have_expired_in_the_queue…` (`server`), for the rule. The starvation itself was not reproduced. |
 
 ## In the benchmark tool
 
