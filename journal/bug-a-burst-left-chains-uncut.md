@@ -31,3 +31,8 @@ Each flush that was left uncut is read and uploaded once more, at the pace of a 
 
 The notes are only in memory, and a tenant keeps the newest 1,024. A new owner does not know of them, so those chains stay long until an ordinary merge takes them
 (`a_chain_that_was_flushed_uncut_is_cut_although_its_owner_ends_first`). To hand them on would take a new field in the index.
+
+## Attempts to break it
+
+An independent review ran late cuts [beside abandoned merges and faults of the store](bug-merges-kept-a-tenant-from-its-images.md#attempts-to-break-it), and found no wrong byte and no work that was repeated for ever.
+By reading, it noted that a late cut is tried once: as in any merge, it is done without if the start of its chain cannot be read within 5 s.

@@ -26,3 +26,7 @@ A tenant whose newest flush is on the disk can go on merging from there. So the 
 
 Availability: during such a fault, a tenant whose flushes do not stay on the disk has its appends held at 60 large deltas or 240 tiny ones. Each job that gives up on a refused layer
 costs one PUT and one GET more, and leaves a tiny orphan for the sweep.
+
+## Attempts to break it
+
+An independent review mixed refusals of one layer and of all [with other faults](bug-merges-kept-a-tenant-from-its-images.md#attempts-to-break-it). Every tenant caught up afterwards, and no orphan stayed.

@@ -20,3 +20,7 @@ like the damage, it and all below it no longer count against appends. Any two de
 ## What the fix cost
 
 Until the layer is restored, such a tenant's depth grows with each full delta. The other deltas below a full one are merged only if six neighbours fit one upload.
+
+## Attempts to break it
+
+An independent review read the planner, and found no debt for which it gives no job. It wrote no such layer either.

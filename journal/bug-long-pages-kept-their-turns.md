@@ -21,3 +21,8 @@ If that place is taken, the turn is cut short as a stalled one is. Its job queue
 
 While other jobs wait, jobs on such pages run one after another, and a turn that is cut short loses what it has read of the page and at most two layers.
 A job whose link is so slow that it needs the same place waits for the end of that page.
+
+## Attempts to break it
+
+An independent review timed the jobs of `jobs_on_one_pages_long_history_end…`. One takes 466 simulated seconds alone, and all three take 1,369 s while others keep coming, so little work is repeated.
+With windows of full size they take 82 s and 203 s. The test's server has [the smallest windows](bug-compactions-took-more-than-they-counted-for.md), which is why its limit is an hour.

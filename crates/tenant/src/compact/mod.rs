@@ -35,8 +35,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use self::plan::{
-    MAX_DEPTH, Plan, Postponement, are_images_due, compactable, plan_above, plan_around,
-    plan_thorough,
+    MAX_DEPTH, Plan, Postponement, are_images_due, compactable, leave_room, plan_above,
+    plan_around, plan_thorough,
 };
 use self::policy::{Debt, may_defer};
 use self::scheduler::JobPermit;
@@ -176,7 +176,12 @@ fn next_plan(
         (index.map().iter(), index.horizon(), attachment.layer_bytes());
     match damaged {
         Some(damaged) => plan_around(strata, horizon, layer_bytes, damaged),
-        None => postponement.plan(strata, horizon, layer_bytes),
+        None => {
+            let plan = postponement.plan(strata.clone(), horizon, layer_bytes)?;
+            // Without a writer no room is needed, and images at the tip let more history expire.
+            let has_writer = attachment.progress().ingested.lsn > *attachment.backlog_end.lock();
+            Some(if has_writer { leave_room(plan, strata, layer_bytes) } else { plan })
+        }
     }
 }
 

@@ -20,6 +20,7 @@ use std::ops::Range;
 use tidewell_layer::{Stratum, StratumKind};
 use tidewell_types::Lsn;
 
+use super::policy::Debt;
 use crate::state::damage::Place;
 
 /// This many deltas above the newest image are too many.
@@ -122,6 +123,22 @@ impl Postponement {
         self.merged_bytes = 0;
         Some(urgent)
     }
+}
+
+/// Leaves the newest deltas of a nearly full top out of a long job. Its inputs count against the tenant
+/// until it ends, and a merge beside it is sure to be found only among `MAX_DEPTH / 2` deltas above them.
+/// A top that is over the limit is left whole, since merging so many beside the job would take as long.
+pub fn leave_room<'a>(mut plan: Plan, strata: impl Strata<'a>, layer_bytes: u64) -> Plan {
+    let (top, limit) = (Interval::top(strata.rev()).deltas, Debt::STOPS_INGEST.0 as usize);
+    if let Some(last) = top.get(limit - MAX_DEPTH / 2 - 1)
+        && top.len() <= limit
+        && plan.is_long(layer_bytes)
+        && let Plan::Image { deltas, .. } | Plan::Merge(deltas) = &mut plan
+        && let kept @ DEPTH.. = deltas.partition_point(|it| it.end() <= last.end())
+    {
+        deltas.truncate(kept);
+    }
+    plan
 }
 
 /// Whether the images that are due would cover the deltas up to `end`.
