@@ -33,8 +33,13 @@ hold so much that it does not fit beside the first in line: over 40 MiB, with tw
 ## What was given up
 
 Two JSON bodies of the largest size do not fit in the budget together. Either the fast one waits for the slow one, for up to three hours, or the slow one is cut off. It is now the slow one, and that can happen at every attempt.
-The wait was the worse bug, since it hit senders of any speed and needed nothing but a trickle. A body of up to 64 MiB, or a frame, fits beside any other request.
-`a_slow_body_of_the_largest_size_gets_through_beside_fast_ones` is expected to fail.
+The wait was the worse bug, since it hit senders of any speed and needed nothing but a trickle. A body of up to 64 MiB, or a frame, fits beside any other request, unless the budgets are cut.
+`a_slow_body_of_the_largest_size_gets_through_beside_fast_ones` and `a_slow_frame_gets_through_beside_fast_ones_while…` are expected to fail.
 
 A writer well below 256 KiB a second still loses its place while it sends a refused frame, and so stays out while two other tenants keep the budget full. To keep its place for that long would let a trickle hold up the whole line.
 `a_very_slow_writer_gets_its_turn_beside_two_that_keep_the_budget_full` is expected to fail.
+
+## Attempts to break it
+
+An independent review found that two slow writers whose requests did not fit together, as with two frames of the largest size while the budgets are cut by 30%, cut each other off for ever, so that neither arrived.
+Only a caller that has kept its place in line, and so is not slow itself, may now displace the oldest request (`slow_writers_that_do_not_fit_together…`). That can cost a fast caller one more attempt.

@@ -221,6 +221,47 @@ async fn the_oldest_slow_frame_is_never_displaced_for_a_request_that_fits_beside
     assert!(slow.arrived == 1 && others.iter().all(|other| other.arrived > 10));
 }
 
+#[tokio::test(start_paused = true)]
+async fn slow_writers_that_do_not_fit_together_do_not_cut_each_other_off_for_ever() {
+    for (frame_mib, cut_percent) in [(64, 30), (96, 0)] {
+        let budget = Budget::new(BUDGET_BYTES);
+        budget.cut_by(cut_percent);
+        let new = |(tenant, pace)| Sender::new(tenant, frame_mib, [pace; 2]);
+        let mut slow = Vec::from([("first", 100_000), ("second", 110_000)].map(new));
+        for _ in 0..4 * (frame_mib << 20) / 100_000 {
+            slow.iter_mut().for_each(|writer| writer.send(&budget));
+            slow.retain(|writer| writer.arrived == 0);
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(slow.len(), 0, "{frame_mib} MiB with a cut of {cut_percent}%");
+    }
+}
+
+/// Given up: the slow frame may be the cause of the cut, and the other would have to wait for hours.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the slow one never arrives")]
+async fn a_slow_frame_gets_through_beside_fast_ones_while_the_budgets_are_cut() {
+    let budget = Budget::new(BUDGET_BYTES);
+    let mut slow = Sender::new("slow", 64, [100_000; 2]);
+    let mut large = Sender::new("large", 64, FAST);
+    budget.cut_by(30);
+    for _ in 0..3600 {
+        slow.send(&budget);
+        large.send(&budget);
+        tokio::time::advance(Duration::from_secs(1)).await;
+    }
+    assert!(slow.arrived > 0, "the slow one never arrives");
+}
+
+/// A known issue: what has caused the cut does not give way.
+#[test]
+#[should_panic(expected = "it was never taken")]
+fn the_largest_frame_gets_in_although_the_budgets_stay_cut() {
+    let budget = Budget::new(BUDGET_BYTES);
+    budget.cut_by(65);
+    assert!((0..TRIES).any(|_| receive(&budget, "large", 1, 64).is_some()), "it was never taken");
+}
+
 /// Given up: the two do not fit together, so the other would have to wait for hours.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the slow one never arrives")]

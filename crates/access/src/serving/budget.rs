@@ -130,9 +130,11 @@ impl Accounts {
             return 0;
         };
         let (mut room, mut slow_bytes) = (room.saturating_sub(self.cut), 0);
+        // A caller that has not kept a place may be slow itself, and two such would cut each other off for ever.
+        let mut spares_oldest = !self.line.is_first(first);
         for (serial, (scope, bytes, turn)) in oldest_first {
-            if bytes <= room {
-                room -= bytes;
+            if std::mem::take(&mut spares_oldest) || bytes <= room {
+                room = room.saturating_sub(bytes);
                 slow_bytes += if turn.is_over() { bytes } else { 0 };
             } else if turn.is_over() {
                 self.displace(&scope, serial);
