@@ -35,6 +35,17 @@ their limit is small. Without the raised floor, they return wrong pages. On a re
 ## What it cost
 
 Such an append is acknowledged only after an upload and a commit, and so not in an outage, in which it also keeps the loan. Its tenant loses its kept pages, reads the new layers from the store at first, and has its long chains
-cut only by a later merge. If a wait ends during the commit, the answer comes up to 2 s late, and if the commit takes longer the append is refused as `unavailable` and may still be applied, which before could happen only when an answer was lost. No format or frame has changed.
+cut only afterwards, by a merge. If a wait ends during the commit, the append is refused as `unavailable` and may still be applied, which before could happen only when an answer was lost. No format or frame has changed.
 
-A server that has no room even for the entries and those 50 MB still refuses the append until it has. So does one whose budgets are cut by over half without it.
+## What remains
+
+A server that has no room even for the entries and those 50 MB still refuses the append until it has. So does one whose budgets are cut by over half without it. To take it would pass `--memory-mb`, and what
+other tenants keep within their shares does not give way. `a_large_append_gets_in_without_room_even…` and `the_largest_frame_gets_in_although…` are expected to fail.
+
+## Attempts to break it
+
+An independent review found no wrong page and no lost log, also with sweeps and compactions beside an upload that waits for its copy, and with a move after a commit whose reply never came. It found and fixed three lesser faults.
+
+- The answer came up to 3 s after `wait_ms`. It now comes in time, and a copy that finds the upload ready begins the commit even if it cannot wait (`it_is_answered_within_its_wait…`). Two tests that had such an append acknowledged with a wait of 0 now ask for the 1 s that they were given.
+- An append that had lacked room for 2 s in an outage stayed with its upload, and kept the loan, until the outage ended. A copy now ends an upload that began 10 s ago or more, if a memtable has room by then (`a_large_append_that_lacked_room_only_for_a_while…`).
+- Its long chains stayed uncut until some merge happened to take them. They are now cut like those that a burst of reads leaves (`its_long_chains_are_cut_soon_afterwards`), which writes such a stratum once more.

@@ -170,6 +170,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Large appends took undurable log past its limit](bug-large-appends-passed-the-undurable-limit.md)
 - [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md)
 - [A sweep spared the upload of a refused append](bug-a-sweep-spared-a-refused-appends-upload.md)
+- [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md) (partly open)
 - [The cuts of many tenants took a server past its memory](bug-cuts-passed-the-memory-budget.md)
 - [Small commits that outran the disk took a server past its memory](bug-small-commits-outran-the-disk.md)
 - [Memory grew without bound in an outage of the store](bug-memory-grew-in-an-outage.md)

@@ -26,7 +26,7 @@ use crate::shared::context::Context;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::{Attachment, Progress};
 use crate::state::log::{ActiveMemtable, Log, MARK_BYTES, MEMTABLE_BYTES};
-use crate::write::admission::{Admission, Need, try_admit, try_write_through};
+use crate::write::admission::{Admission, Need, fits_memtable, try_admit, try_write_through};
 use crate::write::backpressure::{Decision, WritePressure, decide};
 use crate::write::overdraft::Wanted;
 use crate::write::write_through::Waiter;
@@ -41,8 +41,6 @@ const BATCH_BYTES: usize = 256 << 10;
 const HELD_POLL: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
 /// Timers are no finer than this, so a shorter delay is not worth a sleep.
 const SHORTEST_DELAY: Duration = Duration::from_millis(1);
-/// An append that is written through is waited for this long, even if it asked not to be held.
-const SHORTEST_SAVING_WAIT: Duration = Duration::from_secs(1);
 
 /// Appends encoded `entries` after the position `after`, whose digest is checked if it is given.
 /// The progress that it returns has this append's end as its ingested mark.
@@ -87,8 +85,7 @@ pub async fn append(
         Some(Ok(admission)) => admission,
         _ => {
             only_batch = None;
-            let (marks, deadline) =
-                ([previous, reached], Instant::now() + wait.max(SHORTEST_SAVING_WAIT));
+            let (marks, deadline) = ([previous, reached], Instant::now() + wait);
             match Box::pin(wait_for_admission(attachment, marks, &entries, need, wait)).await? {
                 Route::Memtable(admission) => admission,
                 Route::Store(waiter) => {
@@ -359,12 +356,12 @@ async fn wait_for_admission(
     loop {
         check_continues(attachment, previous, attachment.progress().ingested)
             .inspect_err(|_| attachment.context.overdraft.withdraw(&attachment.namespace.tenant))?;
-        let pending = attachment.log.lock().written_through.as_ref().map(|it| it.join(marks));
-        let admitted = match (pending, decide(&WritePressure::on(attachment), need.log_bytes)) {
+        let decision = decide(&WritePressure::on(attachment), need.log_bytes);
+        let fits = !matches!(decision, Decision::Hold(_)) && fits_memtable(attachment, need);
+        let pending = attachment.log.lock().written_through.as_mut().map(|it| it.join(marks, fits));
+        let admitted = match (pending, decision) {
             (Some(Some(waiter)), _) => return Ok(Route::Store(waiter)),
-            (_, decision @ Decision::Hold(cause))
-                if !may_go_round(attachment, decision, need.log_bytes) =>
-            {
+            (_, Decision::Hold(cause)) if !may_go_round(attachment, decision, need.log_bytes) => {
                 Err(cause)
             }
             // An upload that nobody waits for must end now, since it has the loan.

@@ -1,4 +1,5 @@
-//! Cuts the chains of flushes that a burst of reads made leave their memtables uncut.
+//! Cuts the chains of flushes that a burst of reads made leave their memtables uncut, and of appends
+//! that were [written through](crate::write::write_through).
 //!
 //! A merge cuts the long chains of its inputs, so each such stratum is merged with nothing else. This
 //! is the least urgent work there is: it waits until the burst is over and no other job waits, and is

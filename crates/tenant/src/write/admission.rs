@@ -61,6 +61,13 @@ pub fn try_admit(attachment: &Attachment, need: Need) -> Result<Admission, Throt
     Ok(Admission { undurable: undurable.ok_or(ThrottleCause::UndurableLog)?, memory, loan })
 }
 
+/// Whether there is room for an append in a memtable, at worst when its turn for a loan comes.
+pub fn fits_memtable(attachment: &Attachment, need: Need) -> bool {
+    let Context { undurable, config, overdraft, .. } = &*attachment.context;
+    undurable.bytes() + need.log_bytes <= config.max_undurable_bytes
+        && overdraft.has_room_for_memtable(need.log_bytes, need.memory_bytes)
+}
+
 /// Admits an append to be written through, which takes nothing of the budgets for log.
 pub fn try_write_through(attachment: &Attachment, need: Need, wanted: Wanted) -> Option<Admission> {
     let (memory, loan) = borrow(attachment, need, wanted)?;

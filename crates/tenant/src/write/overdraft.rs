@@ -91,6 +91,12 @@ impl Overdraft {
         *self.room_bytes.lock() = (aim_bytes >= LEAST_AIM_BYTES).then_some(room_bytes);
     }
 
+    /// Whether the process has room for an append of `log_bytes` to take `memory_bytes` as a memtable.
+    pub fn has_room_for_memtable(&self, log_bytes: u64, memory_bytes: u64) -> bool {
+        // Its entries are among what the process keeps already.
+        self.room_bytes.lock().is_none_or(|room| memory_bytes.saturating_sub(log_bytes) <= room)
+    }
+
     /// Gives `tenant` the loan for an append of `log_bytes`, if it is its turn and there is room, and
     /// otherwise a place.
     pub fn ask(&self, tenant: &TenantName, log_bytes: u64, wanted: Wanted) -> Option<Loan> {
@@ -107,8 +113,7 @@ impl Overdraft {
             return None;
         }
         let room_bytes = self.room_bytes.lock().unwrap_or(u64::MAX);
-        // Its entries are among what the process keeps already.
-        let fits = matches!(wanted, Wanted::Memtable(bytes) if bytes.saturating_sub(log_bytes) <= room_bytes);
+        let fits = matches!(wanted, Wanted::Memtable(bytes) if self.has_room_for_memtable(log_bytes, bytes));
         if !fits {
             let has_waited = now - *queue[first].turn_began.get_or_insert(now) >= ROOM_AWAITED_FOR;
             let may_write_through = has_waited || matches!(wanted, Wanted::WriteThrough);

@@ -7,7 +7,7 @@
 //! - The upload outlasts a request that is refused meanwhile, so that a copy can take its place.
 //! - The commit begins only while a request waits for it. So `overloaded` still means that nothing changed.
 //! - Any other append ends an upload that nobody waits for. While somebody does, and during the
-//!   commit, the tenant takes no other.
+//!   commit, the tenant takes no other. A copy ends a stalled upload too, if a memtable now has room for it.
 //!
 //! The caches of pages and records [follow the log through memtables](crate::write::page_cache_refresh).
 //! So all earlier memtables are retired first, and the caches are emptied before the commit.
@@ -23,6 +23,8 @@ use tidewell_types::{Error, LogRecord, Mark, PACKABLE_BYTES, PageNo, Record, pac
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::compact::uncut;
+use crate::memtable::LONG_CHAIN;
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 use crate::state::attachment::{Attachment, Progress};
 use crate::state::log::Log;
@@ -31,8 +33,8 @@ use crate::write::flush;
 use crate::write::run_writer::{Destination, RunWriter, Written};
 use crate::write::sorted_log::{BYTES_PER_SLICE, SortedLog};
 
-/// A request waits this much longer for a commit that has begun, so that its outcome is seldom left open.
-const COMMIT_WAIT: Duration = Duration::from_secs(2);
+/// The store may be down if an append has not begun its commit after this long.
+const STALLED_AFTER: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(10);
 /// An upload is kept this long for a copy of its append, beside the time that this may take to arrive.
 const KEPT_FOR: Duration = Duration::from_secs(30);
@@ -44,6 +46,9 @@ pub struct Pending {
     pub end: Mark,
     /// The request that waits for it has a clone.
     waiter: Arc<()>,
+    began: Instant,
+    /// Whether it lacks only a request that waits for it.
+    is_ready: bool,
     pub is_committing: bool,
     _upload: DropGuard,
 }
@@ -57,14 +62,20 @@ impl Pending {
         !self.is_committing && Arc::strong_count(&self.waiter) == 1
     }
 
-    /// Lets a copy of its append, which lies between these `marks`, wait for it.
-    pub fn join(&self, marks: [Mark; 2]) -> Option<Waiter> {
-        ([self.start, self.end] == marks && self.is_idle()).then(|| Waiter(self.waiter.clone()))
+    /// Lets a copy of its append, which lies between these `marks`, wait for it, unless it has stalled
+    /// and the copy `fits_memtable`. If it is ready, even a copy that cannot wait begins the commit.
+    pub fn join(&mut self, marks: [Mark; 2], fits_memtable: bool) -> Option<Waiter> {
+        let is_stalled = self.began.elapsed() >= STALLED_AFTER;
+        if [self.start, self.end] != marks || !self.is_idle() || is_stalled && fits_memtable {
+            return None;
+        }
+        self.is_committing = self.is_ready;
+        Some(Waiter(self.waiter.clone()))
     }
 }
 
 impl Waiter {
-    /// Answers the append that leads from `previous` to `reached`, unless its commit begins only after `deadline`.
+    /// Answers the append that leads from `previous` to `reached` by `deadline`.
     pub async fn wait(
         self,
         attachment: &Attachment,
@@ -83,8 +94,7 @@ impl Waiter {
                 ));
             }
         }
-        let Progress { durable, horizon, .. } =
-            attachment.wait_for_commit(Instant::now() + COMMIT_WAIT, previous.lsn).await?;
+        let Progress { durable, horizon, .. } = attachment.progress();
         if durable.lsn <= previous.lsn {
             return Err(Error::unavailable("the store has not confirmed the append's commit yet"));
         }
@@ -113,6 +123,8 @@ pub fn begin(
         start: marks[0],
         end: reached,
         waiter: waiter.clone(),
+        began: Instant::now(),
+        is_ready: false,
         is_committing: false,
         _upload,
     });
@@ -121,12 +133,17 @@ pub fn begin(
     drop(attachment.spawn(|attachment| async move {
         let log_bytes = entries.len();
         let ready = async {
-            let written = upload(&attachment, marks, entries, admission).await?;
+            let uploaded = upload(&attachment, marks, entries, admission).await?;
             let is_wanted = wait_until_wanted(&attachment, &given_up, marks[0], log_bytes).await?;
-            Ok::<_, Error>(is_wanted.then_some(written))
+            Ok::<_, Error>(is_wanted.then_some(uploaded))
         };
         match given_up.run_until_cancelled(ready).await.transpose()?.flatten() {
-            Some(written) => commit(&attachment, written, reached, log_bytes).await?,
+            Some((written, is_uncut)) => {
+                if is_uncut {
+                    uncut::cut_later(&attachment, &written.stratum);
+                }
+                commit(&attachment, written, reached, log_bytes).await?
+            }
             None => attachment.wake.sweeper.notify_one(),
         }
         Ok(())
@@ -134,18 +151,19 @@ pub fn begin(
     Waiter(waiter)
 }
 
+/// Also tells whether the stratum has a long chain.
 async fn upload(
     attachment: &Attachment,
     marks: [Mark; 2],
     entries: Bytes,
     mut admission: Admission,
-) -> Result<Written, Error> {
+) -> Result<(Written, bool), Error> {
     let sorted = SortedLog::of(&attachment.context, marks[0], &entries).await;
     admission.memory.release(entries.len() as u64 / 3);
     loop {
-        let written = write(attachment, &sorted, marks).await;
+        let (written, is_uncut) = write(attachment, &sorted, marks).await;
         match written.uploaded.iter().find_map(|uploaded| uploaded.as_ref().err()) {
-            None => return Ok(written),
+            None => return Ok((written, is_uncut)),
             // Its bytes are gone, so the stratum is written again. A sweep removes the other layers.
             Some(UploadError::PartsLost(_)) => {}
             Some(error) => return Err(attachment.abandon(error)),
@@ -176,6 +194,7 @@ async fn wait_until_wanted(
             let mut log = attachment.log.lock();
             let own = log.written_through.as_mut().filter(|_| !given_up.is_cancelled());
             let Some(pending) = own else { return Ok(false) };
+            pending.is_ready = true;
             if !pending.is_idle() {
                 pending.is_committing = true;
                 return Ok(true);
@@ -210,11 +229,12 @@ async fn write(
     attachment: &Attachment,
     sorted: &SortedLog<'_>,
     [start, end]: [Mark; 2],
-) -> Written {
+) -> (Written, bool) {
     let (context, mut packed) = (&attachment.context, Vec::new());
     let mut output = RunWriter::new(attachment, Destination::Store, sorted.entries.len() as u64);
     output.reach(PageNo(0)).await;
     let (mut reached, mut turn_records, mut turn_bytes) = (PageNo(0), 0, 0);
+    let (mut chain, mut is_uncut) = (0u8, false);
     for LogRecord { lsn, page, record } in sorted.records() {
         // The writer counts only what is left of a record once it is packed.
         (turn_records, turn_bytes) = (turn_records + 1, turn_bytes + record.len());
@@ -224,8 +244,12 @@ async fn write(
         }
         if std::mem::replace(&mut reached, page) != page {
             output.reach(page).await;
+            chain = 0;
         }
-        let record = if PACKABLE_BYTES.contains(&record.len()) && context.redo.is_base(record) {
+        let is_base = context.redo.is_base(record);
+        chain = if is_base { 0 } else { chain.saturating_add(1) };
+        is_uncut |= chain >= LONG_CHAIN;
+        let record = if is_base && PACKABLE_BYTES.contains(&record.len()) {
             packed.clear();
             pack(record, &mut packed);
             Record::PackedBase(&packed)
@@ -235,5 +259,5 @@ async fn write(
         output.add(Version { page, lsn, record });
         output.drain().await;
     }
-    output.finish(start.lsn, end.lsn).await
+    (output.finish(start.lsn, end.lsn).await, is_uncut)
 }

@@ -238,6 +238,36 @@ fn a_large_append_that_the_process_has_no_room_for_keeps_no_smaller_one_out() {
 }
 
 #[test]
+fn a_large_append_that_lacked_room_only_for_a_while_does_not_wait_out_an_outage() {
+    simulate(async {
+        let server = server_with_log_memory(MB);
+        let mut checked = Checked::create(&server, "a").await;
+        let _outage = server.bucket.hold(is_layer_write);
+        let changes = tiny_patches(RECORDS, RECORDS).remove(0);
+        let entries = vec![Entry { lsn: Lsn(1), changes }];
+        server.host.fit_process(462_000_000, 437_000_000);
+        let refused = checked.try_append_at(entries.clone(), 20 * SECOND).await;
+        assert_eq!(refusal(refused), ErrorCode::Overloaded);
+        server.host.fit_process(300_000_000, 437_000_000);
+        checked.try_append_at(entries, 2 * SECOND).await.expect("it waits for the store");
+        checked.try_check(PageNo(0), checked.tip()).await.unwrap();
+    });
+}
+
+/// A known issue: what other tenants keep does not give way.
+#[test]
+#[should_panic(expected = "a valid append is never taken")]
+fn a_large_append_gets_in_without_room_even_to_write_it_through() {
+    simulate(async {
+        let server = server_with_log_memory(MB);
+        let mut checked = Checked::create(&server, "a").await;
+        server.host.fit_process(463_500_000, 437_000_000);
+        let outcome = checked.try_append(tiny_patches(RECORDS, RECORDS), WAIT).await;
+        outcome.expect("a valid append is never taken");
+    });
+}
+
+#[test]
 fn a_large_append_gets_in_although_other_tenants_keep_the_process_nearly_full() {
     simulate(async {
         let server = server_with_log_memory(MB);

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidewell_remote::Expect;
 use tidewell_remote::testing::{Faults, Logged};
-use tidewell_types::{Entry, ErrorCode, Lsn, PageNo};
-use tokio::time::sleep;
+use tidewell_types::{Entry, ErrorCode, Generation, Lsn, PageNo};
+use tokio::time::{Instant, sleep};
 
 use crate::checked::{Checked, WAIT, refusal};
 use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_write, simulate};
@@ -250,5 +251,100 @@ fn a_very_large_append_gets_in_although_another_tenants_log_has_overdrawn_the_me
         let entries = oversize(&mut large);
         large.try_append_at(entries, 5 * SECOND).await.unwrap();
         large.check_at(large.tip()).await;
+    });
+}
+
+#[test]
+fn it_is_answered_within_its_wait_at_every_step_and_gets_in_even_with_none() {
+    for wait in [Duration::ZERO, SECOND / 10, 5 * SECOND] {
+        simulate(async {
+            let server = server();
+            let mut checked = Checked::create(&server, "a").await;
+            let entries = oversize(&mut checked);
+            let (uploads, commits) =
+                (server.bucket.hold(is_layer_write), server.bucket.hold(is_commit));
+            let mut send = async || {
+                sleep(10 * SECOND).await;
+                let began = Instant::now();
+                let code = refusal(checked.try_append_at(entries.clone(), wait).await);
+                assert!(began.elapsed() <= wait, "it was held for {:?}", began.elapsed());
+                code
+            };
+            assert_eq!(send().await, ErrorCode::Overloaded);
+            uploads.release();
+            assert_eq!(send().await, ErrorCode::Unavailable);
+            commits.release();
+            assert_eq!(send().await, ErrorCode::Conflict);
+            assert_eq!(checked.tenant.progress().durable.lsn, entries[159].lsn);
+        });
+    }
+}
+
+#[test]
+fn its_upload_outlasts_a_compaction_before_its_commit_and_a_sweep_during_it() {
+    simulate(async {
+        let mut server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..10).await;
+        let (entries, slow) = (oversize(&mut checked), server.bucket.hold(is_layer_write));
+        let refused = checked.try_append_at(entries.clone(), SECOND).await;
+        assert_eq!(refusal(refused), ErrorCode::Overloaded);
+        slow.release();
+        sleep(MINUTE).await;
+        checked.compact().await;
+        checked.check_history().await;
+        let _no_further_upload = server.bucket.hold(is_layer_write);
+        let (tenant, commits) = (checked.tenant.clone(), server.bucket.hold(is_commit));
+        let sweep = async {
+            commits.caught(1).await;
+            let release = async {
+                sleep(SECOND).await;
+                commits.release();
+            };
+            tokio::join!(tenant.sweep(), release).0.unwrap();
+        };
+        tokio::join!(checked.try_append_at(entries, WAIT), sweep).0.unwrap();
+        checked.check_history().await;
+        server.wipe();
+        checked.reattach(&server).await;
+        checked.check_history().await;
+    });
+}
+
+#[test]
+fn a_successor_finds_it_whole_if_the_reply_to_its_commit_never_came() {
+    simulate(async {
+        let server = server();
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..10).await;
+        checked.flush().await;
+        let (entries, _replies) = (oversize(&mut checked), server.bucket.hold_replies(is_commit));
+        let refused = checked.try_append_at(entries.clone(), SECOND).await;
+        assert_eq!(refusal(refused), ErrorCode::Unavailable);
+        checked.check_at(checked.tip()).await;
+
+        let (other, namespace) = (server.neighbour(), checked.tenant.namespace().clone());
+        let expect = Expect::Existing(namespace.incarnation);
+        checked.tenant = other.host.attach(namespace.tenant, Generation(2), expect).await.unwrap();
+        let copy = checked.try_append_at(entries.clone(), WAIT).await;
+        assert_eq!(refusal(copy), ErrorCode::Conflict);
+        let end = entries[159].lsn;
+        entries.into_iter().for_each(|entry| checked.model.push(entry));
+        checked.check_at(end).await;
+    });
+}
+
+#[test]
+fn its_long_chains_are_cut_soon_afterwards() {
+    simulate(async {
+        let setup = Setup::roomy().without_cache();
+        let server = Server::new(setup.with(|config| config.max_undurable_bytes = 1000));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.touch([7; 1000]).await;
+        sleep(10 * MINUTE).await;
+        let calls = server.redo.calls();
+        checked.try_check(PageNo(7), checked.tip()).await.unwrap();
+        assert!(server.redo.calls() - calls < 300, "the chain is still uncut");
+        checked.check_history().await;
     });
 }
