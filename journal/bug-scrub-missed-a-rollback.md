@@ -12,7 +12,7 @@ checked a restore with `scrub` was told that nothing was missing.
 ## The fix
 
 It lists a name's markers before it reads the index, as an attach does, and reports a root that does not explain them as damaged. It has no other floor.
-It does not judge a tombstone, since one whose rollback has been accepted stays below the markers.
+It does not judge a tombstone by the markers alone, since one whose rollback has been accepted stays below them.
 
 The same review found that the announcement of a creation stayed in the bucket if its server ended just after the creation, even once the tenant was deleted, until the next leader's census. A purge now removes it.
 
@@ -23,3 +23,8 @@ The same review found that the announcement of a creation stayed in the bucket i
 ## What it cost
 
 One more listing for each name in a scrub, and for each purge.
+
+## Attempts to break it
+
+An independent review found that a tombstone which had been put back over a later tenant was still called sound, with all of that tenant's layers as orphans. It is now reported if both the markers
+and the objects are of a later tenant (`it_finds_a_tombstone_that_has_been_put_back…`). Accepting that rollback writes nothing, so the report stays until the name is created again.

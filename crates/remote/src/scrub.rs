@@ -180,6 +180,15 @@ impl Audit<'_> {
             }
             Err(IndexError::Deleted { stored, .. }) => {
                 report.tombstones = 1;
+                // Later objects alone may be those of a tenant that was created after the read.
+                let is_later = |object: &Listed| {
+                    keys::parse_object(&object.key)
+                        .is_some_and(|name| name.namespace.incarnation.0 > stored.0)
+                };
+                if markers.is_ok_and(|it| it.generation() > stored) && listed.iter().any(is_later) {
+                    let why = "it has gone back to the tombstone of an earlier tenant";
+                    report.damaged.push(finding(keys::index(self.tenant), why));
+                }
                 report.orphans = listed.into_iter().map(|object| orphan(object, stored)).collect();
             }
             Err(IndexError::Missing(_)) => {

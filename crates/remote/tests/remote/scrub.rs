@@ -141,3 +141,14 @@ async fn it_takes_no_commit_beside_it_for_a_rollback() {
     let store = auditor.store();
     assert!(tokio::join!(scrub(&store, &options, |_, _| {}), commit).0.unwrap().is_sound());
 }
+
+#[tokio::test(start_paused = true)]
+async fn it_finds_a_tombstone_that_has_been_put_back_over_a_later_tenant() {
+    let bucket = TestBucket::new(1);
+    tidewell_remote::fence_creations(&bucket.store(), &tenant(), Generation(1)).await;
+    let tombstone = bucket.object("indexes/t").unwrap();
+    assert!(audit(&bucket, false).await.is_sound());
+    Owner::attach(bucket.store(), 2).await.flush(1).await;
+    bucket.plant("indexes/t", tombstone);
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
+}
