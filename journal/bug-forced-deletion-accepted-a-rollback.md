@@ -24,3 +24,7 @@ tenant than the one that was named is spared. Only `accept-rollback` waives a fl
 
 The order has a new field, and a forced deletion lists the markers. An earlier server still spares such an index, so the deletion needs an upgraded one. The
 name's generation jumps to the Unix time in milliseconds, as after the loss of a root.
+
+## Attempts to break it
+
+An independent review sent forced deletions without pause at a sound tenant that was committing, changing owners and sweeping on a faulty store. None replaced its index (`force_spares_a_sound_tenant_through…`).

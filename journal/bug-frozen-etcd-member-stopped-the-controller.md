@@ -24,3 +24,7 @@ The longest gap in the same run is now 3.3 s.
 
 An etcd that takes longer than `--lease-seconds` over one transaction now ends the term. The gap that remains, and the change of leader, are a cost of keeping floors:
 a save is never sent twice, since the first might land after a newer one.
+
+## Attempts to break it
+
+An independent review followed, by reading, a save that lands after its shorter limit. It is still on condition of the lease of the term that it ended, so it cannot overwrite a later leader's records.

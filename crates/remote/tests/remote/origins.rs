@@ -97,3 +97,31 @@ async fn force_spares_a_sound_tenant_whether_a_noted_floor_is_its_own_or_not() {
         assert!(matches!(deleted, Ok(Err(DeleteError::Spared { .. }))), "{deleted:?}");
     }
 }
+
+/// Still open: an attach cannot tell which of two origins came before the root, and notes neither.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the new tenant is refused")]
+async fn a_note_of_a_name_whose_first_creations_raced_does_not_refuse_a_new_tenant() {
+    let bucket = TestBucket::new(1);
+    noted_by(&bucket, 1).await;
+    bucket.plant(&keys::origin(&tenant(), 1), "\n");
+    let noted = noted_by(&bucket, 7).await;
+    bucket.keys().iter().for_each(|key| bucket.lose(key));
+    noted_by(&bucket, 1).await;
+    assert!(!is_alarm(refusal(&bucket, 8, noted).await), "the new tenant is refused");
+}
+
+/// Given up: the bucket and the note are just as they are when a late note meets a new tenant.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the earlier tenant is served")]
+async fn a_note_shows_a_second_restore_that_brings_an_earlier_tenant_back() {
+    let bucket = TestBucket::new(1);
+    noted_by(&bucket, 1).await;
+    let backup = Vec::from_iter(bucket.keys().into_iter().map(|key| (bucket.object(&key), key)));
+    bucket.keys().iter().for_each(|key| bucket.lose(key));
+    noted_by(&bucket, 1).await;
+    let noted = noted_by(&bucket, 2).await;
+    bucket.keys().iter().for_each(|key| bucket.lose(key));
+    backup.into_iter().for_each(|(body, key)| bucket.plant(&key, body.unwrap()));
+    assert!(is_alarm(refusal(&bucket, 3, noted).await), "the earlier tenant is served");
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tidewell_remote::testing::{Faults, Hold, Kind, Logged, TestBucket};
-use tidewell_remote::{AttachError, Edit, delete_tenant, purge};
+use tidewell_remote::{AttachError, Edit, delete_tenant, delete_unreadable, purge};
 use tidewell_types::Generation;
 use tokio::time::{sleep, timeout};
 
@@ -205,5 +205,41 @@ async fn a_garbled_seal_is_not_believed_from_a_store_without_checksums_either() 
     for seed in 0..200 {
         let faults = Faults { corrupt: 0.1, ignore_checksums: true, ..Faults::default() };
         attach_over_a_seal(seed, faults).await;
+    }
+}
+
+/// The orders come from a server that knows the floor, as late as they like and for any incarnation.
+#[tokio::test(start_paused = true)]
+async fn force_spares_a_sound_tenant_through_commits_takeovers_and_sweeps() {
+    for seed in 0..200 {
+        let (bucket, mut random) = (TestBucket::new(seed), fastrand::Rng::with_seed(seed));
+        let (owners, forcer, name) = (bucket.client(), bucket.client(), tenant());
+        for client in [&owners, &forcer] {
+            let latency = Duration::from_millis(2 << random.u32(..7));
+            client.set_faults(Faults { latency, corrupt: 0.1, ..Faults::each(0.1) });
+        }
+        let (store, forcer) = (owners.store(), forcer.store());
+        Owner::attach(store.clone(), 1).await;
+        let work = async {
+            for generation in 2..6 {
+                let mut owner = Owner::attach(store.clone(), generation).await;
+                owner.flush(1).await;
+                _ = owner.committer.sweeper().sweep().await;
+            }
+        };
+        let force = async {
+            loop {
+                forcer.floors().expect(
+                    &name,
+                    Generation(0),
+                    Some(store.floors().to_hand_on()[0].1),
+                );
+                let permission = async { Ok::<_, ()>(()) };
+                let done = delete_unreadable(&forcer, &name, None, Generation(9), permission).await;
+                assert!(!matches!(done, Ok(Ok(_))), "seed {seed}");
+            }
+        };
+        tokio::select! { biased; () = work => {}, _ = force => {} }
+        assert_eq!(Owner::attach(bucket.store(), 6).await.strata().len(), 4, "seed {seed}");
     }
 }

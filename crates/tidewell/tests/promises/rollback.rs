@@ -317,11 +317,8 @@ async fn roll_back_all_but_the_directory(has_origin: bool) {
     client.tenant(name).state().await.unwrap();
 }
 
-/// The former owner comes back with its note, before or after the name has been created again.
-async fn create_a_name_that_a_restore_has_removed(comes_back_late: bool) {
-    let (rig, _shop, _) = scene(2).await;
-    let markers = rig.store().list("floors/").await.unwrap();
-    await_note(&rig.cluster, Node::Server(0), &markers.last().unwrap().key).await;
+/// Of the two servers, only server 1 is started again.
+async fn remove_the_name_and_the_records(rig: &Rig) {
     rig.cluster.kill(Node::Server(0)).await;
     rig.cluster.kill(Node::Server(1)).await;
     rig.wipe(Node::Controller).await;
@@ -329,6 +326,14 @@ async fn create_a_name_that_a_restore_has_removed(comes_back_late: bool) {
         rig.store().delete(&object.key).await.unwrap();
     }
     rig.restart(Node::Server(1)).await;
+}
+
+/// The former owner comes back with its note, before or after the name has been created again.
+async fn create_a_name_that_a_restore_has_removed(comes_back_late: bool) {
+    let (rig, _shop, _) = scene(2).await;
+    let markers = rig.store().list("floors/").await.unwrap();
+    await_note(&rig.cluster, Node::Server(0), &markers.last().unwrap().key).await;
+    remove_the_name_and_the_records(&rig).await;
     if comes_back_late {
         rig.create("shop", 1).await;
     }
@@ -348,6 +353,36 @@ async fn a_note_does_not_refuse_a_new_tenant_under_a_name_that_a_restore_has_rem
 #[tokio::test]
 async fn a_note_that_comes_back_late_does_not_refuse_a_new_tenant_either() {
     create_a_name_that_a_restore_has_removed(true).await;
+}
+
+/// The leader keeps only the highest floor of a name, and the note's says nothing of the new tenant.
+#[tokio::test]
+async fn a_late_note_does_not_hide_a_rollback_of_the_new_tenant() {
+    let (rig, shop, _) = scene(2).await;
+    rig.migrate(&shop, 1, false).await;
+    rig.migrate(&shop, 0, false).await;
+    let note = || fs::read_to_string(rig.cluster.dir_of(Node::Server(0)).join("note"));
+    eventually("the move was noted", async || note().is_ok_and(|it| it.contains("shop/3-"))).await;
+    remove_the_name_and_the_records(&rig).await;
+    let mut new = rig.create("shop", 1).await;
+    new.save(20).await;
+    let earlier = index(&rig).await;
+    rig.restart(Node::Server(0)).await;
+    await_floors(&rig, Node::Server(0)).await;
+    let (client, name) = (rig.new_client(), shop.tenant.name());
+    client.tenant(name).state().await.unwrap();
+    new.save(20).await;
+    await_floors(&rig, Node::Server(1)).await;
+
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.cluster.kill(Node::Server(1)).await;
+    rig.store().put(INDEX, earlier).await.unwrap();
+    let markers = rig.store().list("floors/").await.unwrap();
+    for marker in markers.iter().filter(|it| !it.key.contains("origin")) {
+        rig.store().delete(&marker.key).await.unwrap();
+    }
+    rig.restart(Node::Server(1)).await;
+    assert_refused(rig.new_client().tenant(name).state().await, "has gone back");
 }
 
 #[tokio::test]

@@ -68,3 +68,19 @@ fn a_forced_deletion_attaches_an_index_that_has_gone_back_only_above_its_floor()
     let route = world.placement.served_route(&names[0]).unwrap().unwrap();
     assert!(route.generation > Generation(9), "{route:?}");
 }
+
+#[test]
+fn a_tenant_is_attached_above_a_noted_floor_that_would_hide_its_own() {
+    for (noted_in, expected) in [(1, 2), (2, 3), (7, 8)] {
+        let (mut world, names) = (World::new(1), [name("a")]);
+        world.create(&names[0], None);
+        world.attach(&names[0]);
+        world.placement.accept_rollback(&names[0]).unwrap();
+        world.attach(&names[0]);
+        let noted = Floor { generation: Generation(noted_in), sequence: 5, origin: Some(9) };
+        for _ in 0..2 {
+            world.placement.note_floors(&report(&names, noted), world.now);
+            assert_eq!(world.placement.route(&names[0]).unwrap().generation, Generation(expected));
+        }
+    }
+}
