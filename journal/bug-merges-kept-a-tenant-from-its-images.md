@@ -38,7 +38,7 @@ can be slowed for the length of that job. One that is still over the limit of 60
 An independent review found that the limit on merges could get a tenant held, and not only slowed. Of 58 large deltas, over 50 were left under the long job, and too few fitted above them to be merged.
 A writer of one page every 5 s was then held for 456 simulated seconds, which it was not without the limit. A long job now takes only the oldest 48 deltas of a top of up to 60,
 so that a merge beside it is always found (`a_tenant_that_is_nearly_held_when_its_long_job_begins…`).
-That is done only if the tenant has taken log since compaction began to run, because images at the tip let more history expire. So a writer that comes only during the job can still be held by it.
+Neither that nor the limit applies to a tenant that has taken no log since compaction began to run. It is merged until it is shallow, as before, and then gets images at its tip (`a_writer_that_comes_late…`).
 What those further merges cost a writer with a backlog has not been measured.
 
 It also mixed abandoned merges, late cuts, refused layers and held uploads at random (`compaction_comes_to_rest_and_leaves_no_orphan…`). Every answer was exact, and compaction came to rest.

@@ -176,12 +176,12 @@ fn next_plan(
         (index.map().iter(), index.horizon(), attachment.layer_bytes());
     match damaged {
         Some(damaged) => plan_around(strata, horizon, layer_bytes, damaged),
-        None => {
-            let plan = postponement.plan(strata.clone(), horizon, layer_bytes)?;
-            // Without a writer no room is needed, and images at the tip let more history expire.
-            let has_writer = attachment.progress().ingested.lsn > *attachment.backlog_end.lock();
-            Some(if has_writer { leave_room(plan, strata, layer_bytes) } else { plan })
+        // Without a writer, each merge before a long job brings it nearer and makes room above it.
+        None if attachment.progress().ingested.lsn <= *attachment.backlog_end.lock() => {
+            plan::plan(strata, horizon, layer_bytes)
         }
+        None => (postponement.plan(strata.clone(), horizon, layer_bytes))
+            .map(|plan| leave_room(plan, strata, layer_bytes)),
     }
 }
 

@@ -109,15 +109,32 @@ fn a_tenant_that_is_nearly_held_when_its_long_job_begins_takes_a_trickle_of_log(
         pile_up(&mut checked, 58, 30).await;
         delay_requests(&server, 500);
         server.host.pause_compaction(false);
-        for _ in 0..200 {
-            let entries = checked.images([1 << 20]);
-            let appended = checked.try_append(entries, 2 * MINUTE).await;
-            appended.expect("it is held for the length of the job");
-            checked.flush().await;
-            sleep(5 * SECOND).await;
-        }
-        assert!(depth(&checked) < 24, "it has got no images");
-        delay_requests(&server, 0);
-        checked.check_at(checked.tip()).await;
+        write_a_trickle(&server, &mut checked).await;
     });
+}
+
+#[test]
+fn a_writer_that_comes_late_to_a_deep_tenant_is_not_held_for_the_length_of_its_long_job() {
+    simulate(async {
+        let server = Server::new(cold());
+        let mut checked = Checked::create(&server, "a").await;
+        pile_up(&mut checked, 70, 30).await;
+        delay_requests(&server, 500);
+        server.host.pause_compaction(false);
+        sleep(4 * MINUTE).await;
+        write_a_trickle(&server, &mut checked).await;
+    });
+}
+
+async fn write_a_trickle(server: &Server, checked: &mut Checked) {
+    for _ in 0..200 {
+        let entries = checked.images([1 << 20]);
+        let appended = checked.try_append(entries, 2 * MINUTE).await;
+        appended.expect("it is held for the length of the job");
+        checked.flush().await;
+        sleep(5 * SECOND).await;
+    }
+    assert!(depth(checked) < 24, "it has got no images");
+    delay_requests(server, 0);
+    checked.check_at(checked.tip()).await;
 }
