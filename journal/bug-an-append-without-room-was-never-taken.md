@@ -49,3 +49,6 @@ An independent review found no wrong page and no lost log, also with sweeps and 
 - The answer came up to 3 s after `wait_ms`. It now comes in time, and a copy that finds the upload ready begins the commit even if it cannot wait (`it_is_answered_within_its_wait…`). Two tests that had such an append acknowledged with a wait of 0 now ask for the 1 s that they were given.
 - An append that had lacked room for 2 s in an outage stayed with its upload, and kept the loan, until the outage ended. A copy now ends an upload that began 10 s ago or more, if a memtable has room by then (`a_large_append_that_lacked_room_only_for_a_while…`).
 - Its long chains stayed uncut until some merge happened to take them. They are now cut like those that a burst of reads leaves (`its_long_chains_are_cut_soon_afterwards`), which writes such a stratum once more.
+
+Another review sent the largest appends of scattered records on several connections, cut some off, and added reads and a flood of connections. A server of 500 MB peaked at 452 MB, and one of 2,000 MB,
+with an outage of the store as well, at 1,662 MB. A small tenant beside them was never refused.

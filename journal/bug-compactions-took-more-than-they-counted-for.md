@@ -31,3 +31,8 @@ From 420 to 3,100 MB the budget is larger than it was, so more jobs of middling 
 
 A job also holds one table for each of its inputs. Those count as cache, but cannot be evicted. With 72 deltas of 120,000 scattered pages each they took 66 MB,
 beside the 50 MB that the job counted for (`the_tables_of_a_jobs_inputs…`). The cure is for a plan to take no more inputs than their tables allow, which was not tried.
+The index does not tell what a table takes, since it has only its compressed size.
+
+## Attempts to break it
+
+An independent review had one writer flush deltas of 131,000 scattered pages for two minutes, beside a flood of connections. The server of 500 MB peaked at 372 MB, and no more than 39 MB of tables were seen.

@@ -41,3 +41,17 @@ A server whose indexes are full takes no log from its large tenants, and in the 
 tenants about 5 s later. The layers of wide strata count for about half as much again as they take. An image that is shared counts once for each use, which is what it takes during an attach.
 
 `throttled_by` has the new value `index_memory`, and an earlier Rust client cannot parse a state or a status that has it. Each of a move's two prefetches reads the root once more.
+
+## What remains
+
+A tenant's second attempt may take a server above fifteen sixteenths. After a failover had brought a server of 500 MB to 241 MB, every append there was held, also those of a tenant with a few layers.
+That went on after the failed server had returned (`a_failover_to_a_nearly_full_server…`). To refuse that attempt instead would leave tenants unserved after a restart.
+The cure is for the controller to move tenants off such a server, which was not tried.
+
+Only an owner deletes a sound index, so a tenant that fits nowhere cannot be deleted (`a_tenant_that_fits_nowhere_can_be_deleted`). A server with a larger `--memory-mb` ends that.
+
+## Attempts to break it
+
+An independent review filled real servers of 500 and 2,000 MB to four fifths of the limit, and then flooded, drained and failed them over. It found the two cases above, that
+[the log did not give way in time](bug-log-and-indexes-shared-no-budget.md), and that [ended indexes were kept](bug-ended-indexes-stayed-in-memory.md). A writer cannot set `layer_bytes`, and
+a flush after each tiny append left it about 20 layers. An index of over half the limit that is attached again on its own server is often refused once, since the old one still counts, and is served 5 s later.

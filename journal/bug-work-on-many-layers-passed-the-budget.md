@@ -26,3 +26,8 @@ The same list of 900,000 layers now adds 1 MB.
 
 A long list has no `content-length`. It keeps its layers from being deleted while it is sent, so it is cut off after 60 s and 1 ms for each layer.
 A server of 500 MB keeps at most 250,000 files. It still lists all that an earlier version left, once, before it evicts the excess.
+
+## Attempts to break it
+
+An independent review asked for 3,000 lists of 1.2 million layers and took none, beside large appends and a flood. The server of 500 MB peaked at 447 MB.
+But a list that was being taken [outlived its attachment](bug-ended-indexes-stayed-in-memory.md).

@@ -19,7 +19,6 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tidewell_cache::LayerCache;
 use tidewell_layer::Namespace;
-use tidewell_memory::PROCESS_MEMORY;
 use tidewell_remote::{AttachError, Expect, Store, attach_within};
 use tidewell_types::{Error, Generation, Incarnation, Redo, TenantName, ThrottleCause};
 use tokio::runtime::Handle;
@@ -534,7 +533,7 @@ impl Host {
             self.context.cache.set_disk_saturated(is_saturated);
             self.context.limit_write_behind();
             last = Instant::now();
-            let memory_target = PROCESS_MEMORY.allow(config.open_memory_target());
+            let memory_target = self.context.allow_for_log(config.open_memory_target());
             if self.context.layer_memory.bytes() > memory_target {
                 self.freeze_largest(memory_target, |open| open.layer.memory_bytes());
             }

@@ -533,6 +533,12 @@ impl Tenant {
         LayerList::current(&self.0)
     }
 
+    /// Resolves when this attachment has ended. Its index then counts against no budget, so whoever
+    /// keeps that for long must let go.
+    pub fn ended(&self) -> impl Future<Output = ()> + use<> {
+        self.0.ended.clone().cancelled_owned()
+    }
+
     /// The layers that it has dropped and that have not been deleted yet.
     pub fn leaving_layers(&self) -> LayerList {
         LayerList::leaving(&self.0)

@@ -50,7 +50,7 @@ async fn list(asked: Asked, uri: Uri, of: fn(&Tenant) -> LayerList) -> Result<Re
     let count = list.count();
     let skipped = newest.map_or(0, |newest| count.saturating_sub(newest));
     if count - skipped > MOST_LAYERS_AT_ONCE {
-        let body = in_pieces(list, skipped, count - skipped);
+        let body = in_pieces(list, skipped, count - skipped, tenant.ended());
         return Ok(([(CONTENT_TYPE, "application/json")], body).into_response());
     }
     let encode =
@@ -58,8 +58,14 @@ async fn list(asked: Asked, uri: Uri, of: fn(&Tenant) -> LayerList) -> Result<Re
     Ok(run_json_work((count - skipped) * LAYER_JSON_BYTES, encode).await?)
 }
 
-/// A JSON array that is made as the client takes it. If that takes too long, the body fails.
-fn in_pieces(list: LayerList, skipped: usize, count: usize) -> Body {
+/// A JSON array that is made as the client takes it. If that takes too long, or the attachment has
+/// `ended` first, the body fails.
+fn in_pieces(
+    list: LayerList,
+    skipped: usize,
+    count: usize,
+    ended: impl Future<Output = ()> + Send + 'static,
+) -> Body {
     let (sender, mut pieces) = mpsc::channel(1);
     let send = async move {
         let mut piece = b"[".to_vec();
@@ -71,6 +77,13 @@ fn in_pieces(list: LayerList, skipped: usize, count: usize) -> Body {
             }
         }
         Some(())
+    };
+    let send = async move {
+        tokio::select! {
+            biased;
+            () = ended => None,
+            sent = send => sent,
+        }
     };
     let limit = LEAST_LISTING_TIME + LISTING_TIME_PER_LAYER.mul_f64(count as f64);
     let sending = AbortOnDropHandle::new(tokio::spawn(timeout(limit, send)));

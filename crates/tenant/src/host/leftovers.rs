@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use tidewell_cache::Location;
 use tidewell_layer::{Layer, LayerId};
 use tidewell_types::TenantName;
 use tokio::task::yield_now;
@@ -50,14 +51,22 @@ impl Host {
             reads.close();
             reads.wait().await;
             let cache = &host.context.cache;
-            for some in layers.chunks(EVICTED_AT_ONCE) {
+            // The layers no longer count as an index, so only those with copies wait for a successor.
+            let has_copy = |layer: &Arc<Layer>| {
+                cache.local_bytes(layer) > 0 || cache.locate_table(layer) != Location::Store
+            };
+            let (mut layers, mut local) = (layers.into_iter(), Vec::new());
+            while layers.len() > 0 {
+                let some = Vec::from_iter(layers.by_ref().take(EVICTED_AT_ONCE));
                 while some.iter().any(|layer| cache.is_in_transit(layer)) {
                     sleep(ARRIVAL_POLL).await;
                 }
+                local.extend(some.into_iter().filter(has_copy));
                 yield_now().await;
             }
+            drop(layers);
             let wanted = host.layers_in_use(&name).await;
-            for some in layers.chunks(EVICTED_AT_ONCE) {
+            for some in local.chunks(EVICTED_AT_ONCE) {
                 let unwanted = some.iter().filter(|layer| !wanted.contains(&layer.id));
                 join_all(Vec::from_iter(unwanted.map(|layer| cache.evict(layer)))).await;
                 yield_now().await;

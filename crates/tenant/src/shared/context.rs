@@ -152,14 +152,14 @@ impl Context {
         self.cache.limit_write_behind(unused_bytes, self.disk_pressure.is_high());
     }
 
-    /// The limit on that, which is lower while the process is out of memory.
+    /// The limit on that, which is lower while the process is out of memory, or indexes are large.
     pub fn log_limit_bytes(&self) -> u64 {
-        PROCESS_MEMORY.allow(self.config.log_memory_bytes + self.config.retained_memory_bytes)
+        self.allow_for_log(self.config.log_memory_bytes + self.config.retained_memory_bytes)
     }
 
     /// The same for the part that cannot be given up.
     pub fn needed_log_limit_bytes(&self) -> u64 {
-        PROCESS_MEMORY.allow(self.config.log_memory_bytes)
+        self.allow_for_log(self.config.log_memory_bytes)
     }
 
     /// Whether flushes in progress have used up a quarter of the room that is kept for them. This

@@ -1,8 +1,10 @@
 //! The indexes of attached tenants stay within their memory, and nothing that fits is refused for good.
 
+use std::sync::Arc;
+
 use tidewell_remote::Expect;
 use tidewell_remote::testing::Logged;
-use tidewell_tenant::{AttachFailure, Tenant};
+use tidewell_tenant::{AttachFailure, Tenant, Usage};
 use tidewell_types::{Error, ErrorCode, Generation, NO_ROOM_FOR_TENANT, ThrottleCause};
 
 use crate::checked::{Checked, WAIT};
@@ -165,5 +167,82 @@ fn tiny_layers_take_no_more_files_than_the_memory_allows_although_the_disk_has_r
         checked.check_at(checked.tip()).await;
         settle().await;
         assert!((80..=100).contains(&local()), "{} layers are local", local());
+    });
+}
+
+/// The old index no longer counts, so the new one may have all of its room.
+#[test]
+fn an_index_that_is_replaced_is_not_kept_while_its_successor_is_read() {
+    simulate(async {
+        let server = Server::new(with_memory(MEMORY_BYTES).without_cache());
+        let mut checked = Checked::create(&server, "a").await;
+        grow(&mut checked, 20).await;
+        let Checked { tenant, .. } = checked;
+        let (index, namespace) = (tenant.index(), tenant.namespace().clone());
+        let tiles = index.map().iter().flat_map(|stratum| stratum.tiles());
+        let layers = Vec::from_iter(tiles.map(|tile| Arc::downgrade(&tile.layer)));
+        drop((index, tenant));
+        crate::long_jobs::delay_requests(&server, 10);
+        let _chunks = server.bucket.hold(|request| request.key.ends_with(".chunk"));
+        let expect = Expect::Existing(namespace.incarnation);
+        drop(server.host.attach(namespace.tenant, Generation(2), expect));
+        settle().await;
+        assert_eq!(server.metric("refused_attaches_total"), 0);
+        let kept = layers.iter().filter(|layer| layer.strong_count() > 0).count();
+        assert_eq!(kept, 0, "of {} layers", layers.len());
+    });
+}
+
+#[test]
+#[should_panic(expected = "the newcomer has stopped a small tenant")]
+fn a_failover_to_a_nearly_full_server_leaves_its_small_tenants_writing() {
+    simulate(async {
+        let server = Server::new(with_memory(MEMORY_BYTES));
+        let mut small = Checked::create(&server, "small").await;
+        let mut large = Checked::create(&server, "large").await;
+        grow(&mut large, 20).await;
+        let failed = server.neighbour_with(with_memory(MEMORY_BYTES));
+        let mut newcomer = Checked::create(&failed, "newcomer").await;
+        let free_bytes = MEMORY_BYTES / 16 * 15 - server.host.usage().index_memory_bytes;
+        while newcomer.tenant.index().memory_bytes() <= free_bytes {
+            newcomer.fill(0..20).await;
+            newcomer.flush().await;
+        }
+        assert!(is_lack_of_room(attach(&server, &newcomer, 2).await));
+        attach(&server, &newcomer, 3).await.unwrap();
+        let entries = small.images(0..1);
+        small.try_append(entries, SECOND).await.expect("the newcomer has stopped a small tenant");
+    });
+}
+
+/// The cut of a process that is out of memory comes too late for log that has been admitted.
+#[test]
+fn the_log_is_not_admitted_to_memory_that_indexes_have_taken() {
+    const SHARED_BYTES: u64 = 1_000_000;
+    const INDEX_BYTES: u64 = 900_000;
+    simulate(async {
+        let server = Server::new(with_memory(INDEX_BYTES).with(|config| {
+            config.shared_memory_bytes = SHARED_BYTES;
+            config.log_memory_bytes = SHARED_BYTES / 5 * 3;
+        }));
+        let mut writers = Vec::new();
+        for number in 0..8 {
+            writers.push(Checked::create(&server, &format!("t{number}")).await);
+        }
+        grow(&mut Checked::create(&server, "large").await, 2).await;
+        settle().await;
+        server.bucket.set_down(true);
+        for _ in 0..20 {
+            for writer in &mut writers {
+                let entries = writer.images(0..1);
+                drop(writer.try_append(entries, SECOND).await);
+            }
+        }
+        let Usage { index_memory_bytes, log_memory_bytes, .. } = server.host.usage();
+        assert!(index_memory_bytes > INDEX_BYTES / 4 * 3 && log_memory_bytes > 0);
+        assert!(
+            index_memory_bytes + log_memory_bytes <= SHARED_BYTES,
+            "{log_memory_bytes} bytes of log beside {index_memory_bytes} of indexes"
+        );
     });
 }

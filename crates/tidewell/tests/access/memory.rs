@@ -42,10 +42,14 @@ pub fn padding(bytes: usize) -> Vec<u8> {
 
 /// An append of so many random pages to the end of a tenant's log.
 pub async fn next_append(rig: &Rig, tenant: &str, pages: u64) -> Request {
-    let state = rig.client.tenant(&name(tenant)).state().await.unwrap();
     let mut data = vec![0; PAGE_BYTES];
     fastrand::Rng::with_seed(1).fill(&mut data);
-    let changes = (1..=pages).map(|page| (PageNo(page), Change::Image { data: data.clone() }));
+    next_append_of(rig, tenant, pages, Change::Image { data }).await
+}
+
+async fn next_append_of(rig: &Rig, tenant: &str, pages: u64, change: Change<Vec<u8>>) -> Request {
+    let state = rig.client.tenant(&name(tenant)).state().await.unwrap();
+    let changes = (1..=pages).map(|page| (PageNo(page), change.clone()));
     let (lsn, mut entries) = (Lsn(state.ingested_lsn.0 + 1), Vec::new());
     Entry { lsn, changes: changes.collect() }.encode(&mut entries).unwrap();
     let previous = Mark { lsn: state.ingested_lsn, digest: state.digest };
@@ -199,17 +203,15 @@ async fn a_controller_keeps_no_more_connections_than_fit_in_a_gigabyte_when_they
     assert!(open * HTTP_CONNECTION_BYTES <= 1_000_000_000, "it keeps {open}");
 }
 
-#[tokio::test]
-async fn a_long_list_of_layers_is_made_only_as_it_is_taken() {
-    let rig = start_small().await;
+/// Gives `shop` a layer for every two pages of `append`, and then six images of as many.
+async fn make_many_layers(rig: &Rig, append: &Request) {
     let (admin, token) = (rig.token(Scope::Admin), rig.token(Scope::Write(name("shop"))));
     let pause = (&Method::PUT, "/v1/compaction", r#"{"paused": true}"#);
     let settings = (&Method::POST, "/v1/tenants/shop/settings", r#"{"layer_bytes": 1}"#);
     for request in [pause, settings] {
         assert_eq!(rig.ask(SERVER, request, Some(&admin)).await.status(), 200);
     }
-    let append = next_append(&rig, "shop", 2000).await;
-    assert_eq!(code(&Wire::with(&rig, &token).await.ask(&append).await), None);
+    assert_eq!(code(&Wire::with(rig, &token).await.ask(append).await), None);
     // Each image names all the layers of the one before, and writes only one.
     let shop = rig.client.tenant(&name("shop"));
     for lsn in 3..9 {
@@ -217,6 +219,13 @@ async fn a_long_list_of_layers_is_made_only_as_it_is_taken() {
         let compact = (&Method::POST, "/v1/tenants/shop/compact", "");
         assert_eq!(rig.ask(SERVER, compact, Some(&admin)).await.status(), 200);
     }
+}
+
+#[tokio::test]
+async fn a_long_list_of_layers_is_made_only_as_it_is_taken() {
+    let rig = start_small().await;
+    make_many_layers(&rig, &next_append(&rig, "shop", 2000).await).await;
+    let token = rig.token(Scope::Write(name("shop")));
     let list = async |path: &str| {
         let answer = rig.ask(SERVER, (&Method::GET, path, ""), Some(&token)).await;
         let is_whole = answer.content_length().is_some();
@@ -230,4 +239,19 @@ async fn a_long_list_of_layers_is_made_only_as_it_is_taken() {
         let path = format!("/v1/tenants/shop/layers?newest={count}");
         assert!(list(&path).await.1 == all[all.len() - count..]);
     }
+}
+
+/// The list keeps a whole index in memory, which no longer counts once its attachment has ended.
+#[tokio::test]
+async fn a_long_list_of_layers_ends_with_its_attachment() {
+    let rig = start_small().await;
+    // The list has over 6 MB, and the sockets take about 4.
+    let change = Change::Patch { offset: 0, data: vec![1] };
+    make_many_layers(&rig, &next_append_of(&rig, "shop", 8192, change).await).await;
+    let (admin, token) = (rig.token(Scope::Admin), rig.token(Scope::Read(name("shop"))));
+    let list = rig.ask(SERVER, (&Method::GET, "/v1/tenants/shop/layers", ""), Some(&token)).await;
+    assert_eq!(list.status(), 200);
+    let attach_again = (&Method::POST, "/v1/tenants/shop/accept-rollback", "");
+    assert_eq!(rig.ask(Node::Controller, attach_again, Some(&admin)).await.status(), 200);
+    assert!(list.bytes().await.is_err(), "the list has outlived its attachment");
 }

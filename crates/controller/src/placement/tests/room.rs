@@ -57,3 +57,17 @@ fn a_drain_passes_over_servers_without_room_and_leaves_a_tenant_that_fits_nowher
     let moves = Balancer::ordered_moves(&mut world.placement, world.now);
     assert_eq!(Vec::from_iter(moves.iter().map(|it| &it.tenant)), [&small]);
 }
+
+#[test]
+#[should_panic(expected = "the deletion waits for an attach")]
+fn a_tenant_that_fits_nowhere_can_be_deleted() {
+    let (mut world, shop) = (World::new(1), name("shop"));
+    world.create(&shop, None);
+    world.attach(&shop);
+    let lost = Lost { tenant: shop.clone(), generation: Generation(1), stored: Generation(1) };
+    world.heartbeat(0, 100, vec![lost]);
+    world.refuse(&shop);
+    world.placement.delete(&shop, &mut Deletion::new(Some(Incarnation(1)), true)).unwrap();
+    let action = world.next_call(&shop).unwrap().action;
+    assert!(!matches!(action, Action::Attach(_)), "the deletion waits for an attach");
+}
