@@ -13,8 +13,8 @@ would have repaired the mode.
 ## The fix
 
 Any `journal_mode` that a tenant is shown now sets the mode to `MEMORY`, and answers with the mode that there is. The
-extension cannot stop the pragma that it is not shown. But from SQLite 3.39 it can see that a transaction has no
-journal, and refuses to commit it.
+extension cannot stop the pragma that it is not shown. But it can see that a transaction has no
+journal, and refuses to commit it. A SQLite that would not show this [is refused](bug-old-sqlite-gave-wrong-outcomes.md).
 
 Under `locking_mode=EXCLUSIVE`, such a pragma for `WAL`, or restoring a file in that mode, made every later statement fail. The
 extension cleared the header's WAL flags in what it committed, but SQLite never read its own copy again. They are now cleared in that copy.

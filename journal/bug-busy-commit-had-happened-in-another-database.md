@@ -24,18 +24,13 @@ the second phase. If the file comes after the tenant, SQLite calls the tenant's 
 committed wraps that journal's next write or truncation, and the sync after it, and turns "full" into an I/O error. Each method of the
 wrapper puts the file's own table back before it calls the VFS, so an application's own VFS never sees the wrapper.
 
-## What was given up
-
-The extension can reach another database's journal only by that database's name, and SQLite before 3.39 has no call that lists the names.
-`PRAGMA database_list` does, but may first load a schema with a statement of its own, which must not run within a commit. A list that was
-taken earlier would miss a file that was attached since, because SQLite does not tell a VFS of another's `ATTACH`. Nor can the tenant commit later:
-the file's last write comes after SQLite's last call to the tenant that can fail. So the cure on 3.37 and 3.38 is a newer SQLite, or to attach the file first.
+All of this needs the names of a connection's databases, so [a SQLite that cannot list them is refused](bug-old-sqlite-gave-wrong-outcomes.md).
 
 ## The test
 
 `attached::a_busy_commit_has_happened_in_no_tenant…`, `a_commit_that_is_too_large_for_one_tenant…`,
 `a_commit_that_has_happened_in…` and `a_commit_that_cannot_clear…`, in `crates/tidewell/tests/sqlite`. `a_later_file_of_a_foreign_vfs…` has a VFS
-that knows its files by their table. `a_later_file_does_not_call_a_tenants_commit_full_before_sqlite_3_39` is expected to fail.
+that knows its files by their table.
 
 ## What it cost
 

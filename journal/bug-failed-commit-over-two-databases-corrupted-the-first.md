@@ -30,8 +30,7 @@ its lock at its sync, and commits just before the deletion (`ffi/super_journal.r
 ## What it cost
 
 One more round trip for each tenant of a transaction, except the last if all its databases are tenants. A temporary table that the transaction wrote, and the
-scratch database of `VACUUM`, count as later databases. Before 3.39 SQLite cannot list a connection's databases, so
-there every commit pays it.
+scratch database of `VACUUM`, count as later databases.
 
 SQLite asks only the main database's VFS to delete a super-journal, so the extension replaces that VFS's `xDelete` with a
 wrapper, the first time that it is needed. SQLite's documents ask programs not to change a VFS that is registered, and offer no

@@ -22,7 +22,7 @@ At its sync it gives an I/O error, at which SQLite rolls the whole transaction b
 
 ## What it cost
 
-[A round trip, and an I/O error for some commits that were busy](bug-repeated-busy-commit-succeeded-with-nothing.md#what-it-cost). Before SQLite 3.39 that holds for every attached tenant.
+[A round trip, and an I/O error for some commits that were busy](bug-repeated-busy-commit-succeeded-with-nothing.md#what-it-cost).
 
 ## Attempts to break it
 

@@ -10,7 +10,7 @@ SQLite takes no lock at `BEGIN`, so the transaction had no snapshot yet.
 
 ## The fix
 
-Within a transaction the pragma first has SQLite read the database, which fixes the snapshot. That needs SQLite 3.39.
+Within a transaction the pragma first has SQLite read the database, which fixes the snapshot. That needs SQLite 3.39, and [an earlier one is refused](bug-old-sqlite-gave-wrong-outcomes.md).
 
 ## The test
 

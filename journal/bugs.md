@@ -75,6 +75,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`tidewell_lsn` just after BEGIN was not the position that the transaction read](bug-position-after-begin-was-not-the-one-read.md)
 - [A program that went on after a busy COMMIT corrupted another of its databases](bug-going-on-after-a-busy-commit-corrupted-another-database.md)
 - [A busy SQLite commit that was repeated succeeded with nothing](bug-repeated-busy-commit-succeeded-with-nothing.md)
+- [SQLite 3.37 and 3.38 could save what was rolled back, and misreport a commit](bug-old-sqlite-gave-wrong-outcomes.md)
 - [An exclusive SQLite connection keeps the write lock after a ROLLBACK](bug-exclusive-rollback-keeps-the-lock.md) (given up)
 - [A SQLite connection that was overtaken waited past its `busy_timeout`, or for ever](bug-busy-timeout-never-ended.md)
 - [A SQLite connection that outlived an accepted rollback corrupted the database](bug-sqlite-built-on-a-commit-that-was-given-up.md)

@@ -17,7 +17,7 @@ static HOST: OnceLock<Host> = OnceLock::new();
 
 /// # Safety
 ///
-/// `api` is the table of SQLite 3.37 or later.
+/// `api` is the table of SQLite 3.39 or later.
 pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
     // SAFETY: that table has these fields.
     _ = HOST.set(unsafe {

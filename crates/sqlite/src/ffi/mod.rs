@@ -27,9 +27,9 @@ use crate::connection::Connection;
 use crate::failure::Failure;
 
 const VFS_NAME: &CStr = c"tidewell";
-/// 3.37 is the first to keep the journal in memory when a VFS asks.
-const OLDEST_VERSION: c_int = 3_037_000;
-/// How a VFS asks for that.
+/// 3.39 is the first to list a connection's databases, without which `schema` can learn nothing.
+const OLDEST_VERSION: c_int = 3_039_000;
+/// How a VFS asks SQLite to keep the journal in memory.
 const JOURNAL_IN_MEMORY: c_int = SQLITE_OPEN_MEMORY;
 const TEMPORARY_JOURNAL: c_int = SQLITE_OPEN_TEMP_JOURNAL
     | SQLITE_OPEN_READWRITE
@@ -59,7 +59,7 @@ unsafe extern "C" fn sqlite3_extension_init(
     // only once the version is known to have that field.
     guard::shield(SQLITE_ERROR, || unsafe {
         if (*api).libversion_number.is_none_or(|version| version() < OLDEST_VERSION) {
-            let complaint = c"Tidewell needs SQLite 3.37 or later";
+            let complaint = c"Tidewell needs SQLite 3.39 or later";
             *message = (*api).mprintf.map_or(null_mut(), |mprintf| mprintf(complaint.as_ptr()));
             return SQLITE_ERROR;
         }
@@ -69,7 +69,7 @@ unsafe extern "C" fn sqlite3_extension_init(
 
 /// # Safety
 ///
-/// `api` is the table of SQLite 3.37 or later.
+/// `api` is the table of SQLite 3.39 or later.
 unsafe fn register(api: *const sqlite3_api_routines) -> Option<c_int> {
     // SAFETY: the table has these fields, and a registered VFS is never freed.
     unsafe {

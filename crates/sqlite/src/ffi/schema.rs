@@ -1,7 +1,7 @@
 //! What SQLite knows about one database of a connection, and does not tell a VFS unasked.
 //!
-//! Before 3.39 SQLite cannot list a connection's databases, so a file cannot learn its own name.
-//! Each question says what is assumed then.
+//! A file learns its own name from the list of the connection's databases. Each question says what
+//! is assumed if the file is not in that list.
 
 use std::ffi::{CString, c_char, c_int, c_void};
 use std::ptr::{null, null_mut};
@@ -12,8 +12,6 @@ use libsqlite3_sys::*;
 use super::{file, host, kept_journal};
 use crate::connection::Turn;
 use crate::layout::{WAL_FLAGS, is_in_wal_mode};
-
-const FIRST_VERSION_WITH_NAMES: c_int = 3_039_000;
 
 type Text = *const c_char;
 
@@ -28,24 +26,23 @@ struct Routines {
         *mut c_void,
         *mut *mut c_char,
     ) -> c_int,
-    db_name: Option<unsafe extern "C" fn(*mut sqlite3, c_int) -> Text>,
+    db_name: unsafe extern "C" fn(*mut sqlite3, c_int) -> Text,
 }
 
 static ROUTINES: OnceLock<Routines> = OnceLock::new();
 
 /// # Safety
 ///
-/// `api` is the table of SQLite 3.37 or later.
+/// `api` is the table of SQLite 3.39 or later.
 pub unsafe fn remember(api: *const sqlite3_api_routines) -> Option<()> {
-    // SAFETY: that table has these fields, and `db_name` from the version that is checked.
+    // SAFETY: that table has these fields.
     _ = ROUTINES.set(unsafe {
-        let has_names = (*api).libversion_number?() >= FIRST_VERSION_WITH_NAMES;
         Routines {
             get_autocommit: (*api).get_autocommit?,
             txn_state: (*api).txn_state?,
             file_control: (*api).file_control?,
             exec: (*api).exec?,
-            db_name: if has_names { (*api).db_name } else { None },
+            db_name: (*api).db_name?,
         }
     });
     Some(())
@@ -90,11 +87,9 @@ impl Schema {
     }
 
     /// Whether the transaction has written a database that SQLite syncs before this one. Without a
-    /// name, that is assumed unless this is the main database.
+    /// name, that is assumed.
     pub fn follows_another(&self) -> bool {
-        let Some(own) = self.name() else {
-            return self.file_of(c"main".as_ptr(), SQLITE_FCNTL_FILE_POINTER) != self.file;
-        };
+        let Some(own) = self.name() else { return true };
         self.names().take_while(|&name| name != own).any(|name| self.is_written(name))
     }
 
@@ -182,8 +177,8 @@ impl Schema {
     /// Those of all the connection's databases, in the order in which they commit.
     fn names(&self) -> impl Iterator<Item = Text> {
         // SAFETY: see `new`. Past the last database the name is null.
-        let name = |at| self.routines.db_name.map(|name| unsafe { name(self.handle, at) });
-        (0..).map_while(name).take_while(|name| !name.is_null())
+        let name = |at| unsafe { (self.routines.db_name)(self.handle, at) };
+        (0..).map(name).take_while(|name| !name.is_null())
     }
 
     fn name(&self) -> Option<Text> {

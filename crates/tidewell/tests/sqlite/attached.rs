@@ -271,14 +271,18 @@ async fn commit_without_clearing_the_journal(main: &str, attached: &str) -> (Str
 
 async fn commit_in_variant(main: &str, attached: &str, variant: &str) -> (String, u64) {
     let rig = Rig::for_sqlite(1).await;
+    let said = try_to_commit(&rig, main, attached, variant).await;
+    (said, rig.open("shop").await.number("SELECT count(*) FROM t;").await)
+}
+
+async fn try_to_commit(rig: &Rig, main: &str, attached: &str, variant: &str) -> String {
     let mut python = Command::new("/usr/bin/python3");
     python.args(["-c", include_str!("clears_no_journal.py")]).arg(extension());
     python.args([main, attached, variant]);
     python.current_dir(rig.dir.path()).env("TIDEWELL_URL", rig.cluster.url());
     let output = python.output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
-    let rows = rig.open("shop").await.number("SELECT count(*) FROM t;").await;
-    (String::from_utf8_lossy(&output.stdout).trim().to_owned(), rows)
+    String::from_utf8_lossy(&output.stdout).trim().to_owned()
 }
 
 #[tokio::test]
@@ -300,13 +304,12 @@ async fn a_later_file_of_a_foreign_vfs_does_not_call_a_tenants_commit_full() {
     }
 }
 
-/// Given up: such a SQLite does not let the extension find the other file.
+/// An earlier one does not let the extension find the other file, and would call this commit "full".
 #[tokio::test]
-#[should_panic(expected = "the commit was called full, and had happened in the tenant")]
-async fn a_later_file_does_not_call_a_tenants_commit_full_before_sqlite_3_39() {
-    let (said, rows) = commit_in_variant(SHOP, FILE, "3.38").await;
-    let is_true = !said.contains("full") || rows == 0;
-    assert!(is_true, "the commit was called full, and had happened in the tenant");
+async fn the_extension_loads_only_into_a_sqlite_that_names_its_databases() {
+    let said = try_to_commit(&Rig::for_sqlite(1).await, SHOP, FILE, "3.38.5").await;
+    assert!(said.ends_with("Tidewell needs SQLite 3.39 or later"), "{said}");
+    assert_eq!(commit_in_variant(SHOP, FILE, "3.39.0").await, (IO_ERROR.to_owned(), 1));
 }
 
 #[tokio::test]

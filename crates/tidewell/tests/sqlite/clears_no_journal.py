@@ -1,6 +1,6 @@
 """Commits to a file and a tenant, on a disk that has no room to overwrite the journal's header.
 
-The last argument may have the foreign VFS fail to `truncate` or `sync` instead, or to cut the journal to its `limit`, or SQLite pass for `3.38`.
+The last argument may have the foreign VFS fail to `truncate` or `sync` instead, or to cut the journal to its `limit`, or SQLite pass for `3.38.5` or `3.39.0`.
 """
 
 import ctypes
@@ -10,7 +10,8 @@ import sys
 from ctypes import CFUNCTYPE, c_char_p, c_int, c_int64, c_size_t, c_ssize_t, c_void_p
 
 NAME_OFFSET, OPEN_OFFSET, SET_SYSTEM_CALL_OFFSET, VFS_BYTES = 24, 40, 144, 168  # of a sqlite3_vfs
-SQLITE_FULL, SQLITE_OPEN_MAIN_JOURNAL, ROUTINES_OF_3_38 = 13, 0x800, 261
+SQLITE_FULL, SQLITE_OK_LOAD_PERMANENTLY, SQLITE_OPEN_MAIN_JOURNAL = 13, 256, 0x800
+VERSIONS = {"3.38.5": (3_038_005, 262), "3.39.0": (3_039_000, 265)}  # with how many routines each has
 Write = CFUNCTYPE(c_ssize_t, c_int, c_void_p, c_size_t, c_int64, use_errno=True)
 real_write = Write(("pwrite64", ctypes.CDLL(None)))
 
@@ -72,16 +73,22 @@ library.sqlite3_vfs_register(foreign, 0)
 @CFUNCTYPE(c_int, c_void_p, c_void_p, c_void_p)
 def load_as_old_sqlite(connection, message, routines):
     """Gives the extension this SQLite's routines, but for the one that tells the version."""
-    old = (c_void_p * ROUTINES_OF_3_38).from_buffer_copy(ctypes.string_at(routines, 8 * ROUTINES_OF_3_38))
-    version = CFUNCTYPE(c_int)(lambda: 3_038_000)
+    number, count = VERSIONS[variant]
+    old = (c_void_p * count).from_buffer_copy(ctypes.string_at(routines, 8 * count))
+    version = CFUNCTYPE(c_int)(lambda: number)
     old[list(old).index(ctypes.cast(library.sqlite3_libversion_number, c_void_p).value)] = ctypes.cast(version, c_void_p)
-    ctypes.CDLL(extension + ".so").sqlite3_extension_init(c_void_p(connection), c_void_p(message), old)
-    return 0
+    code = ctypes.CDLL(extension + ".so").sqlite3_extension_init(c_void_p(connection), c_void_p(message), old)
+    return 0 if code == SQLITE_OK_LOAD_PERMANENTLY else code
 
 
-if variant == "3.38":
+if variant in VERSIONS:
     library.sqlite3_auto_extension(load_as_old_sqlite)
-    sqlite3.connect(":memory:")
+    try:
+        sqlite3.connect(":memory:")
+    except sqlite3.Error as error:
+        assert not library.sqlite3_vfs_find(b"tidewell")
+        print(error)
+        sys.exit()
     library.sqlite3_reset_auto_extension()
 else:
     loader = sqlite3.connect(":memory:")
