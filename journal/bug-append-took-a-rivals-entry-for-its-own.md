@@ -37,4 +37,4 @@ be (`an_append_that_is_refused_after…`).
 A second review found that a `--file` of over 4 MiB, which takes several appends, failed with a plain `conflict` and the advice to try again, although a rival had built on
 its first entries and those were saved. The command now says that entries may be saved whenever the log has passed the first of them (`a_file_whose_start_a_rival…`).
 
-A third review found the same plain `conflict` if the log ended in the file's own first entry, as it does once the rival's is lost. The command now compares that entry's digest (`a_file_whose_first_entry_ends…`).
+A third review found the same plain `conflict` if the log ended in the file's own first entry, as it does once the rival's is lost. The command now compares that entry's digest (`a_file_whose_first_entry_ends…`). A fourth review read that change, and found nothing.

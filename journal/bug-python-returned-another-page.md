@@ -33,3 +33,6 @@ A second review found that if an append's answer was lost, and its repeat was ga
 that entry as not applied, and then took it for a second writer's. It now reads the marks first (`an_append_that_arrived_is_not_dropped…`).
 
 A third review found that the marks do not show a first copy that is still on its way, which was then applied after the refusal. The writer now sends the entry once more before it reads them (`an_append_that_is_still_on_its_way…`).
+
+A fourth review garbled that copy too, with the same result. No number of refusals rules out a copy on its way, so such an append now raises and stays in doubt (`…stays_in_doubt_if_every_repeat…`).
+It is dropped only if it is refused again once its caller has gone on to another call. So an invalid entry that took several attempts also fails the next call.

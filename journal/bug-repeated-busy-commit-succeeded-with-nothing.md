@@ -23,3 +23,8 @@ and is busy there. If it finds out only at its sync, it gives an I/O error, as i
 
 A commit takes a round trip more for each tenant that is not the first of its databases. If such a tenant was overtaken, the commit waits for its `busy_timeout` in vain, and is busy even if `BEGIN IMMEDIATE` only locked that tenant. In exclusive mode, or after changes
 that outgrew SQLite's cache, SQLite does not ask for the lock again, so that commit gives an I/O error although it has happened nowhere.
+
+## Attempts to break it
+
+An independent review repeated busy commits, and changed both databases between the tries. Each stayed busy, or succeeded whole once a rival that had only locked had left.
+It found that `BEGIN EXCLUSIVE` also leads to the I/O error, which the documents now say.

@@ -33,3 +33,5 @@ that lies a few locks below its position.
 
 The first fix had no witness, and an independent review showed that an open transaction, an exclusive connection and one to the past then joined rows of both histories. With it, seven kinds of
 snapshot gave an error or a right answer, whether the new history was shorter, as long or longer.
+
+A second review ran some 4,400 random steps of a writer and of open readers, among kills, forced moves and raised horizons, in both locking modes and under `NORMAL` and `FULL`. No statement failed, and every answer was right.

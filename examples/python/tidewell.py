@@ -253,9 +253,8 @@ class Writer:
                 if error.code == "invalid" and may_have_arrived:  # Only this copy may be garbled.
                     if self._send_again():
                         return
-                if error.code == "invalid" or error.code == "unauthorized" and not may_have_arrived:
-                    self.unsaved.pop()  # It was not applied, and must not go with the next.
-                    self.in_doubt = None
+                if error.code in ("invalid", "unauthorized") and not may_have_arrived:
+                    self._drop()  # It was not applied, and must not go with the next.
                 raise
             finally:
                 may_have_arrived = True
@@ -277,7 +276,16 @@ class Writer:
 
     def _settle(self):
         if self.in_doubt is not None:
-            self.append(*self.in_doubt)
+            try:
+                self.append(*self.in_doubt)
+            except Refused as error:
+                if error.code == "invalid":  # Its caller knows the doubt, and has gone on.
+                    self._drop()
+                raise
+
+    def _drop(self):
+        self.unsaved.pop()
+        self.in_doubt = None
 
     def _last(self):
         return self.unsaved[-1][0] if self.unsaved else self.durable

@@ -304,6 +304,28 @@ assert reader.read(1, 0)[0][0] == 1 and was_confirmed
 }
 
 #[tokio::test]
+async fn an_append_that_is_still_on_its_way_stays_in_doubt_if_every_repeat_is_malformed() {
+    let script = r#"
+held = []
+def hold_then_cut_short(kind, body):
+    if not held:
+        held.extend([kind, body])
+        raise ConnectionError()
+    return Tenant._exchange(writer.tenant, kind, body[:-1] if kind == CHECKED_APPEND else body)
+
+writer.tenant._exchange = hold_then_cut_short
+for _ in range(2):
+    raises(Refused, writer.append, add(0, 0, 1))
+    assert writer.in_doubt, "it was said not to be applied"
+del writer.tenant._exchange
+writer.tenant.retry(lambda: writer.tenant._exchange(*held))
+assert [writer.append(add(0, 0, 1)), writer.append(add(0, 0, 2))] == [1, 2]
+assert reader.read(2, 0)[0][0] == 3
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn it_reaches_the_controller_without_the_machines_proxy() {
     let script = r#"
 import os, urllib.request
