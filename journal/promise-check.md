@@ -374,3 +374,46 @@ Somebody who had written no fix ran these on debug builds. No page was wrong, no
 
 Of the directed cases, 18 of 19 held. That of a lost only copy still cannot set itself up. Its two replacements pass, and the checker, who had not written them,
 accepts them together: the one with more memory is as strict, and the other alone is weaker. The simulation passed 2,000 fresh seeds from 5009458893000000, half on each commit.
+
+## Both forms, after appends were written through
+
+Somebody who had written no fix ran these on debug builds and fresh seeds, at load averages of up to 200 on 32 cores. No page was wrong, no durable log was lost, and no new bug was found.
+
+| Check | Commit | Clusters | Without a violation | Faults | Pages checked | Appends acknowledged |
+|---|---|--:|--:|--:|--:|--:|
+| Unchanged | `1b28078` | 4 | 3 | 508 | 5,909,541 | 123,669 |
+| Unchanged | `bcd1cf6` | 4 | 4 | 536 | 6,511,812 | 115,963 |
+| Unchanged | `b952a18` | 4 | 4 | 531 | 7,782,684 | 135,186 |
+| Extended | `1b28078` | 17 | 10 | 813 | 5,460,405 | 178,853 |
+| Extended | `bcd1cf6` | 6 | 2 | 347 | 2,487,598 | 66,731 |
+| Extended | `b952a18` | 3 | 1 | 79 | 1,700,268 | 51,756 |
+| Extended, with half the time of faults | `485c7ee` | 6 | 5 | 142 | 1,361,798 | 33,485 |
+
+None of the unchanged runs passed as a whole. Each time 18 of the 19 directed cases held, and that of a lost only copy could not set itself up. Writing through does not change that,
+since it acknowledges nothing in an outage. The case's two replacements pass at `1b28078` and `b952a18`.
+
+The extension adds these requests and faults. On a build from before their fixes, it finds the bugs of the forced deletion, the late note and the early fill. We did not try the others there.
+
+- 2,508 appends of over 0.5 MB that were durable when they were acknowledged, nearly all of them on servers with a small `--max-undurable-mb`, which [writes them through](bug-an-append-without-room-was-never-taken.md).
+  A directed case also holds such an append's upload, commit, answer or marker, and then kills, freezes or replaces the owner, stops the store, or sends a rival append. All 20 combinations held at three commits.
+- 30 forced deletions of a tenant whose index had been rolled back, and 24 other rollbacks. No old index was served.
+- 23 names that a restore took out, and that were created again before their former owner came back with its note.
+- 50 starts without the disk. Each server wrote to its disk within 12 s of the repair.
+- 12 spells in which the store refused every layer of some or all tenants.
+- 15 freezes of one member of etcd. The longest time without a lookup was 3.05 s.
+- 67 rolling restarts whose fill did not wait for the new run.
+- 21 steps of the clocks by 2 to 50 s, 125 seals that were garbled into other numbers, and three clusters with `layer_bytes` of 1 to 16,384.
+
+| Violation | Count | Cause |
+|---|--:|---|
+| In the unchanged check, seven tenants made no progress for up to 102 s, and two reads were refused. | 1 cluster | etcd had no quorum, although only one member was down on purpose. The other two timed out on each other through the check's relay, at a load average near 200. That the relay was starved is inferred: the check's own restart of that member also took 39 s. Without load, a lost quorum raises the cluster's connections only from 18 to 22 a second. All recovered once etcd had. |
+| `lsn-at` was too new, by up to 7 s. | 10 | A known issue: the server had started with both clocks behind. |
+| It was too old, by up to 16 s. | 15 | A known issue: the index had been copied back within a minute of that commit. |
+| It was too old by 3 s. | 1 | The commit came just as both clocks returned from being 2 s ahead. That fits a known issue, but was not reproduced. |
+| A read ahead of the log was `unavailable`, and not `not_yet_ingested`. | 8 | An append that was written through was being committed. [The protocol](../docs/protocol.md) says so, and the check does not know it yet. |
+| Reads waited in vain for a former owner's lease, during a rolling restart. | 4 | The check's own forced move came 8 ms after another attach. The wait of 2.1 s is documented. |
+| Reads were refused during a failover from a hung disk. | 2 | The attach took 2 s, and the reads waited for 1 s. Another tenant's attach at the same server took under 0.3 s, so we infer a stalled request to the store. |
+| A read was refused with no fault on record. | 1 | An error of the check: the store's fault began after the read was sent. |
+
+The check allows reads that are refused as `overloaded`. It counted 1,811 unchanged, and 2,352 extended. We looked at those of the rolling restarts. Nearly all came during or just after a flood of waiting reads by another client, and a run without such clients had none.
+Servers whose devices hung dropped 13 local files with bad checksums, as they had in earlier runs. We did not find out what damages those files.
