@@ -29,3 +29,6 @@ Late replies can still cause refusals with right clocks, because they look like 
 
 An independent review found two gaps, which are closed. Replies that grew later by degrees each took a fraction of a second off the clock, so that it followed them all the way.
 And slow replies hid a true step back from the stored lag, so that a slow commit whose owner crashed was found too early.
+
+A second review found that a reply of over 15 minutes' delay, as to a paused process, passed for clocks that disagree. An attach then took the lag for 0, and found such a commit too early again.
+Agreement now goes by the best reply (`nor_is_one_whose_next_owner_gets_a_reply…`). By reading, it found no way from either estimate to an early expiry, which also needs the local clock and measured time.

@@ -287,9 +287,12 @@ impl Store {
 
     /// How far the store's clock may be behind the local one, if that is more than jitter and they still agree.
     pub(crate) fn lag_seconds(&self) -> u64 {
-        let (local, remote) = ((self.options().wall_clock)(), self.bucket().least_clock_seconds());
-        let lag_seconds = local.saturating_sub(remote.unwrap_or(local));
-        if (JITTER_MS / 1000..=MOST_SKEW_SECONDS).contains(&lag_seconds) { lag_seconds } else { 0 }
+        let local = (self.options().wall_clock)();
+        let behind = |remote: Option<u64>| local.saturating_sub(remote.unwrap_or(local));
+        // A reply that is very late is no disagreement, and must not cancel a true lag.
+        let agree = behind(self.bucket().clock_seconds()) <= MOST_SKEW_SECONDS;
+        let lag_seconds = behind(self.bucket().least_clock_seconds());
+        if agree && lag_seconds >= JITTER_MS / 1000 { lag_seconds } else { 0 }
     }
 
     /// Reads all three clocks, and notes any step.

@@ -53,6 +53,20 @@ async fn nor_is_one_of_a_store_whose_slow_replies_hide_that_its_clock_was_set_ba
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_is_one_whose_next_owner_gets_a_reply_over_a_quarter_of_an_hour_late() {
+    let mut tenant = Clocked::written_for(1).await;
+    pass(HOUR).await;
+    let landed = tenant.flush_slowly_while_the_store_steps_back(8).await;
+    // The store is still 8 s behind, and the reply has waited for a paused process.
+    tenant.skew_by_seconds(0, -1008);
+    tenant.clocks.bucket.hide_clock_lag(1000);
+    tenant.restart().await;
+    assert_ne!(tenant.ask(landed - 1), Ok(Some(20)), "lsn-at is too late");
+    pass(100).await;
+    assert_eq!([landed - 1, landed + 1].map(|at| tenant.lsn_at(at)), [10, 20].map(Some));
+}
+
+#[tokio::test(start_paused = true)]
 async fn nor_is_one_that_the_store_dated_before_it_was_sent() {
     let mut tenant = Clocked::written_for(1).await;
     pass(HOUR).await;
