@@ -25,3 +25,8 @@ Listings have none, and [need TLS](../docs/operations.md#checksums) as before.
 ## What it cost
 
 One HEAD for each seal that an attach or a fenced commit runs into, and two more GETs on a store without checksums. The format is the same.
+
+## Attempts to break it
+
+An independent review found that the HEAD was tried for ever. Behind a gateway that refuses HEADs, which the start-up probe does not notice, an attach that met a seal never ended.
+After a dozen failures, three equal replies now decide (`a_seal_is_followed_although…`). Seals of earlier versions have the same body, and were written with the same checksum.

@@ -150,8 +150,10 @@ impl Store {
         request: Request<'_>,
         body: &[u8],
     ) -> Result<bool, Failure> {
-        let (stored, bytes) = (self.head(request).await?, body.len() as u64);
-        if let Some(reported) = stored.checksum.filter(|_| stored.bytes == bytes) {
+        // Nothing else that an attach needs takes a HEAD, so a store that refuses them must not hang it.
+        let stored = self.head(Request { tries: Tries::Many, ..request }).await.ok();
+        let bytes = body.len() as u64;
+        if let Some(reported) = stored.filter(|it| it.bytes == bytes).and_then(|it| it.checksum) {
             return Ok(reported == checksum(body));
         }
         for _ in 1..EQUAL_BAD_REPLIES {

@@ -243,3 +243,17 @@ async fn force_spares_a_sound_tenant_through_commits_takeovers_and_sweeps() {
         assert_eq!(Owner::attach(bucket.store(), 6).await.strata().len(), 4, "seed {seed}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_is_followed_although_the_store_refuses_every_head() {
+    for seed in 0..50 {
+        let bucket = TestBucket::new(seed);
+        Owner::attach(bucket.store(), 1).await;
+        bucket.plant("floors/t/1-1", "4\n");
+        bucket.set_faults(Faults { corrupt: 0.1, ..Faults::default() });
+        let _refusal = bucket.refuse(|request| request.kind == Kind::Head);
+        let attached = timeout(Duration::from_hours(1), Owner::attach(bucket.store(), 6)).await;
+        assert!(attached.is_ok(), "seed {seed}: the attach hangs");
+        assert_eq!(bucket.object("floors/t/4-1").as_deref(), Some(&b"6\n"[..]), "seed {seed}");
+    }
+}
