@@ -185,9 +185,13 @@ impl Audit<'_> {
                     keys::parse_object(&object.key)
                         .is_some_and(|name| name.namespace.incarnation.0 > stored.0)
                 };
-                if markers.is_ok_and(|it| it.generation() > stored) && listed.iter().any(is_later) {
-                    let why = "it has gone back to the tombstone of an earlier tenant";
-                    report.damaged.push(finding(keys::index(self.tenant), why));
+                match markers.map(|it| it.generation() > stored && listed.iter().any(is_later)) {
+                    Ok(false) => {}
+                    Ok(true) => {
+                        let why = "it has gone back to the tombstone of an earlier tenant";
+                        report.damaged.push(finding(keys::index(self.tenant), why));
+                    }
+                    Err(why) => report.unchecked.push(finding(keys::floors_of(self.tenant), why)),
                 }
                 report.orphans = listed.into_iter().map(|object| orphan(object, stored)).collect();
             }

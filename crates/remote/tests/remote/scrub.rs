@@ -152,3 +152,14 @@ async fn it_finds_a_tombstone_that_has_been_put_back_over_a_later_tenant() {
     bucket.plant("indexes/t", tombstone);
     assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn it_does_not_call_such_a_tombstone_sound_if_the_markers_cannot_be_listed() {
+    let bucket = TestBucket::new(1);
+    tidewell_remote::fence_creations(&bucket.store(), &tenant(), Generation(1)).await;
+    let tombstone = bucket.object("indexes/t").unwrap();
+    Owner::attach(bucket.store(), 2).await.flush(1).await;
+    bucket.plant("indexes/t", tombstone);
+    let _refusal = bucket.refuse(|request| request.key.starts_with("floors/"));
+    assert_eq!(keys(&audit(&bucket, false).await.unchecked), ["floors/t/"]);
+}
