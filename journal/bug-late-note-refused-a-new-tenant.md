@@ -41,3 +41,9 @@ that deleted keys meanwhile was adopted although the records were intact. A note
 (`a_late_note_does_not_hide…`, `a_tenant_is_attached_above_a_noted_floor…`). That costs one attach. A true floor of that kind raises its alarm then, and not at some later attach.
 
 The review also undid the rule, and widened it in three ways. Each test in `origins.rs` failed under at least one of those changes.
+
+A second review found that no attach was made if the note was reported while the name was being looked up, and the owner registered afterwards. That is closed (`so_is_one_whose_owner_registers…`).
+The attaches cannot repeat, since each leaves the generation above the floor, and an ordinary restart causes none, since registering has already raised it.
+
+One gap is open. An order carries one floor, so the attach that judges a void floor has no other. If the new tenant has been set back by then, with its markers, that is adopted although the records had its
+floor. A fix needs two floors in records, orders and servers. `a_late_note_does_not_hide_a_rollback_that_came_before_it` is expected to fail.

@@ -11,7 +11,7 @@ use tidewell_types::{Error, Floor, Generation, TenantName};
 use tokio::time::Instant;
 
 use super::{Placement, reissue};
-use crate::records::Life;
+use crate::records::{Life, TenantRecord};
 
 /// At 50 records a second, an hour of etcd's history takes about 50 MB.
 const SAVE_COST: Duration = Duration::from_millis(20);
@@ -70,16 +70,21 @@ impl Placement {
             if self.floors.queued.insert(name.clone()) {
                 self.floors.queue.push_back(name.clone());
             }
-            // A noted floor may be void, and would then hide the tenant's own for as long as those are
-            // lower. An attach judges it, and goes above it.
-            if floor.origin.is_some()
-                && floor.generation >= record.generation
-                && matches!(record.life, Life::Creating(_) | Life::Attaching(_) | Life::Attached(_))
-            {
-                let mut record = record.clone();
-                reissue(&mut record, floor.generation);
-                self.put(name, record);
-            }
+            self.go_above_noted_floor(name);
+        }
+    }
+
+    /// A noted floor may be void, and would then hide the tenant's own for as long as those are lower.
+    /// An attach judges it, and goes above it.
+    pub(super) fn go_above_noted_floor(&mut self, name: &TenantName) {
+        if let Some(record @ &TenantRecord { floor, generation, life, .. }) = self.record(name)
+            && floor.origin.is_some()
+            && floor.generation >= generation
+            && matches!(life, Life::Creating(_) | Life::Attaching(_) | Life::Attached(_))
+        {
+            let mut record = record.clone();
+            reissue(&mut record, floor.generation);
+            self.put(name, record);
         }
     }
 

@@ -71,6 +71,7 @@ impl Placement {
             record.former.push((server, generation));
         }
         self.put(tenant, record);
+        self.go_above_noted_floor(tenant);
     }
 
     /// Whether no server can have a higher generation of the tenant than its record, and no earlier

@@ -358,6 +358,17 @@ async fn a_note_that_comes_back_late_does_not_refuse_a_new_tenant_either() {
 /// The leader keeps only the highest floor of a name, and the note's says nothing of the new tenant.
 #[tokio::test]
 async fn a_late_note_does_not_hide_a_rollback_of_the_new_tenant() {
+    roll_back_a_new_tenant_beside_a_late_note(true).await;
+}
+
+/// Still open: an order carries one floor, so the attach that judges the note has no other.
+#[tokio::test]
+#[should_panic(expected = "it was served")]
+async fn a_late_note_does_not_hide_a_rollback_that_came_before_it() {
+    roll_back_a_new_tenant_beside_a_late_note(false).await;
+}
+
+async fn roll_back_a_new_tenant_beside_a_late_note(note_comes_first: bool) {
     let (rig, shop, _) = scene(2).await;
     rig.migrate(&shop, 1, false).await;
     rig.migrate(&shop, 0, false).await;
@@ -367,8 +378,10 @@ async fn a_late_note_does_not_hide_a_rollback_of_the_new_tenant() {
     let mut new = rig.create("shop", 1).await;
     new.save(20).await;
     let earlier = index(&rig).await;
-    rig.restart(Node::Server(0)).await;
-    await_floors(&rig, Node::Server(0)).await;
+    if note_comes_first {
+        rig.restart(Node::Server(0)).await;
+        await_floors(&rig, Node::Server(0)).await;
+    }
     let (client, name) = (rig.new_client(), shop.tenant.name());
     client.tenant(name).state().await.unwrap();
     new.save(20).await;
@@ -380,6 +393,10 @@ async fn a_late_note_does_not_hide_a_rollback_of_the_new_tenant() {
     let markers = rig.store().list("floors/").await.unwrap();
     for marker in markers.iter().filter(|it| !it.key.contains("origin")) {
         rig.store().delete(&marker.key).await.unwrap();
+    }
+    if !note_comes_first {
+        rig.restart(Node::Server(0)).await;
+        await_floors(&rig, Node::Server(0)).await;
     }
     rig.restart(Node::Server(1)).await;
     assert_refused(rig.new_client().tenant(name).state().await, "has gone back");

@@ -84,3 +84,18 @@ fn a_tenant_is_attached_above_a_noted_floor_that_would_hide_its_own() {
         }
     }
 }
+
+#[test]
+fn so_is_one_whose_owner_registers_only_after_the_note_has_been_reported() {
+    for (held_in, expected) in [(1, 4), (3, 4), (4, 4), (5, 5)] {
+        let (mut world, names) = (World::new(2), [name("a")]);
+        let census = Census { living: names.to_vec(), deleted: Vec::new() };
+        world.placement.accept_census(&census, ServerId(0));
+        let noted = Floor { generation: Generation(3), sequence: 5, origin: Some(9) };
+        world.placement.note_floors(&report(&names, noted), world.now);
+        world.claim(1, (1, held_in));
+        let route = world.placement.route(&names[0]).unwrap();
+        assert_eq!((route.server, route.generation), (ServerId(1), Generation(expected)));
+        assert_eq!(world.next_call(&names[0]).is_some(), held_in < expected);
+    }
+}

@@ -4,7 +4,11 @@ use super::*;
 
 impl World {
     /// Registers a server's present run, which holds `a` in this incarnation and generation.
-    fn claim(&mut self, server: u32, (incarnation, generation): (u64, u64)) -> Vec<Attach> {
+    pub(super) fn claim(
+        &mut self,
+        server: u32,
+        (incarnation, generation): (u64, u64),
+    ) -> Vec<Attach> {
         let (incarnation, generation) = (Incarnation(incarnation), Generation(generation));
         let run = Register {
             server: ServerId(server),
