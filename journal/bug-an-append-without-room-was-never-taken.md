@@ -42,6 +42,9 @@ cut only afterwards, by a merge. If a wait ends during the commit, the append is
 A server that has no room even for the entries and those 50 MB still refuses the append until it has. So does one whose budgets are cut by over half without it. To take it would pass `--memory-mb`, and what
 other tenants keep within their shares does not give way. `a_large_append_gets_in_without_room_even…` and `the_largest_frame_gets_in_although…` are expected to fail.
 
+An upload keeps the one loan until it ends. So while the store takes no uploads of that one tenant, no other append gets a loan (`a_large_append_gets_in_beside_one_whose_upload_is_stuck` is expected to fail).
+Any other append to that tenant ends the upload, and so does a sweep that is asked for, if no request waits for it. To end it for another tenant's sake could let two slow uploads end each other for ever.
+
 ## Attempts to break it
 
 An independent review found no wrong page and no lost log, also with sweeps and compactions beside an upload that waits for its copy, and with a move after a commit whose reply never came. It found and fixed three lesser faults.
@@ -52,3 +55,6 @@ An independent review found no wrong page and no lost log, also with sweeps and 
 
 Another review sent the largest appends of scattered records on several connections, cut some off, and added reads and a flood of connections. A server of 500 MB peaked at 452 MB, and one of 2,000 MB,
 with an outage of the store as well, at 1,662 MB. A small tenant beside them was never refused.
+
+A third review mixed copies, rivals, requested sweeps, lost room and held uploads and replies at random (`an_append_that_was_only_ever_overloaded…`). No append was applied twice, or after nothing but `overloaded`.
+A writer that always sends a wait of 0 gets such an append in, but learns that only from the marks (`a_writer_that_never_waits…`). It found the stuck upload that is described above.

@@ -22,3 +22,7 @@ The budget for log now follows the indexes. It is whole while they leave three q
 ## What it cost
 
 Smaller flushes and earlier back-pressure on a server whose indexes take over about 140 MB of 500, or 200 MB of 2,000. The attachments of 4,000 tenants count for 66 MB.
+
+## Attempts to break it
+
+The size at which a tenant flushes does not fall with the budget. An independent review checked that one to twelve writers still do not wait for the timer (`writers_do_not_wait_for_the_timer…`).

@@ -43,3 +43,5 @@ What those further merges cost a writer with a backlog has not been measured.
 
 It also mixed abandoned merges, late cuts, refused layers and held uploads at random (`compaction_comes_to_rest_and_leaves_no_orphan…`). Every answer was exact, and compaction came to rest.
 In 14 runs that went on for 50 simulated hours, the tenants' own sweeps removed every orphan.
+
+Another review ran 24 more seeds of that test, and a trickle of log above 47 to 130 deltas. Compaction came to rest each time, and no append was held for more than 69 simulated seconds.

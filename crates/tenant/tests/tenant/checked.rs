@@ -106,6 +106,13 @@ impl Checked {
         Ok(())
     }
 
+    /// Takes note of an append that has been ingested, however it was answered.
+    pub fn note_applied(&mut self, entries: Vec<Entry<Vec<u8>>>) {
+        self.marks.push(self.tenant.progress().ingested);
+        assert_eq!(self.tip(), entries[entries.len() - 1].lsn);
+        entries.into_iter().for_each(|entry| self.model.push(entry));
+    }
+
     pub async fn append(&mut self, entries: Vec<Changes>) {
         self.try_append(entries, WAIT).await.unwrap();
     }

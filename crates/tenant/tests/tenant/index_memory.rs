@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::join_all;
 use tidewell_remote::Expect;
 use tidewell_remote::testing::Logged;
 use tidewell_tenant::{AttachFailure, Tenant, Usage};
@@ -245,4 +246,27 @@ fn the_log_is_not_admitted_to_memory_that_indexes_have_taken() {
             "{log_memory_bytes} bytes of log beside {index_memory_bytes} of indexes"
         );
     });
+}
+
+/// The limit on indexes is so small that the log has only about a third of its budget.
+#[test]
+fn writers_do_not_wait_for_the_timer_when_the_log_has_given_way_to_indexes() {
+    for count in [1, 3, 9, 12] {
+        simulate(async {
+            let server = Server::new(with_memory(3_000_000).with(|config| {
+                config.shared_memory_bytes = 40_000_000;
+                config.log_memory_bytes = 3_000_000;
+                config.max_undurable_age = 100_000 * SECOND;
+                config.layer_bytes = 64 << 20;
+            }));
+            let write = async |number| {
+                let mut writer = Checked::create(&server, &format!("t{number}")).await;
+                for page in 0..300 {
+                    let entries = writer.images([page]);
+                    writer.try_append(entries, 5 * SECOND).await.unwrap();
+                }
+            };
+            join_all((0..count).map(write)).await;
+        });
+    }
 }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use fastrand::Rng;
 use futures::future::join_all;
 use tidewell_remote::Expect;
 use tidewell_remote::testing::{Faults, Logged};
-use tidewell_types::{Entry, ErrorCode, Generation, Lsn, PageNo};
-use tokio::time::{Instant, sleep};
+use tidewell_types::{Change, Entry, ErrorCode, Generation, Lsn, PageNo};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::checked::{Checked, WAIT, refusal};
 use crate::server::{MINUTE, SECOND, Server, Setup, is_layer_write, simulate};
@@ -346,5 +347,104 @@ fn its_long_chains_are_cut_soon_afterwards() {
         checked.try_check(PageNo(7), checked.tip()).await.unwrap();
         assert!(server.redo.calls() - calls < 300, "the chain is still uncut");
         checked.check_history().await;
+    });
+}
+
+/// Leaves the process room for a memtable of [`tiny_records`], or only to write them through.
+fn set_room(server: &Server, fits_memtable: bool) {
+    server.host.fit_process(if fits_memtable { 300_000_000 } else { 463_812_500 }, 437_000_000);
+}
+
+/// One entry that writes `value` all over forty pages.
+fn tiny_records(checked: &Checked, value: u8) -> Vec<Entry<Vec<u8>>> {
+    let patch = |at: u64| Change::Patch { offset: (at / 40) as u16, data: vec![value] };
+    let changes = (0..20_000).map(|at| (PageNo(at % 40), patch(at))).collect();
+    vec![Entry { lsn: Lsn(checked.tip().0 + 1), changes }]
+}
+
+#[test]
+fn a_writer_that_never_waits_gets_it_in_although_the_process_has_no_room_for_a_memtable() {
+    simulate(async {
+        let server = Server::new(Setup::manual().with(|it| it.log_memory_bytes = 256 << 10));
+        let mut checked = Checked::create(&server, "a").await;
+        set_room(&server, false);
+        let (entries, mut codes) = (tiny_records(&checked, 1), Vec::new());
+        for _ in 0..4 {
+            codes.push(refusal(checked.try_append_at(entries.clone(), Duration::ZERO).await));
+            sleep(20 * SECOND).await;
+        }
+        use ErrorCode::{Conflict, Overloaded, Unavailable};
+        assert_eq!(codes, [Overloaded, Overloaded, Unavailable, Conflict]);
+        assert_eq!(checked.tenant.progress().durable.lsn, entries[0].lsn);
+    });
+}
+
+/// Room and the store come and go, sweeps are asked for, and the writer hangs up or turns to another append.
+#[test]
+fn an_append_that_was_only_ever_overloaded_is_never_applied_and_any_other_at_most_once() {
+    for seed in 0..8 {
+        simulate(async {
+            let mut random = Rng::with_seed(seed);
+            let latency = Duration::from_millis(random.choice([0, 5, 700, 4000]).unwrap());
+            let setup = Setup { faults: Faults { latency, ..Faults::default() }, ..Setup::roomy() };
+            let mut server = Server::new(setup.with(|it| it.log_memory_bytes = 256 << 10));
+            let mut checked = Checked::create(&server, "a").await;
+            let (mut entries, mut is_open) = (tiny_records(&checked, 0), false);
+            let mut holds = Vec::new();
+            set_room(&server, false);
+            for step in 1..=100 {
+                let is_last = step == 100;
+                match random.u8(..16) {
+                    _ if is_last => holds.clear(),
+                    0 => set_room(&server, random.u8(..3) == 0),
+                    1 => holds.push(server.bucket.hold(is_layer_write)),
+                    2 => holds.push(server.bucket.hold_replies(is_commit)),
+                    3..6 => holds.clear(),
+                    6 => drop(timeout(SECOND, checked.tenant.sweep()).await),
+                    7 if !is_open => entries = tiny_records(&checked, step),
+                    _ => sleep(SECOND / 200 * random.choice([0, 1, 400, 2400]).unwrap()).await,
+                }
+                let wait = SECOND / 200 * random.choice([0, 0, 1, 600]).unwrap();
+                let patience = if random.u8(..20) == 0 { wait / 2 } else { WAIT };
+                let (wait, patience) = if is_last { (WAIT, WAIT) } else { (wait, patience) };
+                let (before, tenant) = (checked.end(), checked.tenant.clone());
+                let mut encoded = Vec::new();
+                entries[0].encode(&mut encoded).unwrap();
+                let append = tenant.append(before.lsn, Some(before.digest), &encoded, wait);
+                match timeout(patience, append).await.map(|it| it.map_err(|error| error.code)) {
+                    Ok(Err(ErrorCode::Overloaded)) if !is_last => {}
+                    Ok(Err(ErrorCode::Unavailable)) | Err(_) if !is_last => is_open = true,
+                    Ok(outcome @ (Ok(_) | Err(ErrorCode::Conflict))) => {
+                        assert!(outcome.is_ok() || is_open, "seed {seed}: it was applied");
+                        checked.note_applied(entries);
+                        checked.try_check(PageNo(0), checked.tip()).await.unwrap();
+                        (entries, is_open) = (tiny_records(&checked, step), false);
+                    }
+                    other => panic!("seed {seed}: {other:?}"),
+                }
+            }
+            checked.flush().await;
+            server.wipe();
+            checked.reattach(&server).await;
+            for lsn in 0..=checked.tip().0 {
+                checked.try_check(PageNo(lsn % 40), Lsn(lsn)).await.unwrap();
+            }
+        });
+    }
+}
+
+/// A known issue: the upload needs its loan until it ends, and there is only one.
+#[test]
+#[should_panic(expected = "it waits for another tenant's upload")]
+fn a_large_append_gets_in_beside_one_whose_upload_is_stuck() {
+    simulate(async {
+        let server = server();
+        let (mut stuck, mut large) =
+            (Checked::create(&server, "stuck").await, Checked::create(&server, "large").await);
+        let _stuck = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("stuck"));
+        let entries = oversize(&mut stuck);
+        assert_eq!(refusal(stuck.try_append_at(entries, SECOND).await), ErrorCode::Overloaded);
+        let entries = oversize(&mut large);
+        large.try_append_at(entries, WAIT).await.expect("it waits for another tenant's upload");
     });
 }
