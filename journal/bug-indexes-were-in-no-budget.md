@@ -44,9 +44,7 @@ tenants about 5 s later. The layers of wide strata count for about half as much 
 
 ## What remains
 
-A tenant's second attempt may take a server above fifteen sixteenths. After a failover had brought a server of 500 MB to 241 MB, every append there was held, also those of a tenant with a few layers.
-That went on after the failed server had returned (`a_failover_to_a_nearly_full_server…`). To refuse that attempt instead would leave tenants unserved after a restart.
-The cure is for the controller to move tenants off such a server, which was not tried.
+The limit caused two bugs. [A failover could hold every append on a server](bug-a-failover-held-every-append.md), which changed the steps above.
 
 Only an owner deletes a sound index, so a tenant that fits nowhere cannot be deleted (`a_tenant_that_fits_nowhere_can_be_deleted`). A server with a larger `--memory-mb` ends that.
 

@@ -52,6 +52,9 @@ pub fn attach(
         Intent::Existing(incarnation) => Expect::Existing(incarnation),
     };
     server.store.floors().expect(&tenant, generation, floor);
+    if !server.registered.initialized() {
+        server.host.expect_back(&tenant);
+    }
     let begin = || {
         let leader_check = server.leader_check.clone();
         let leave = async move { leader_check.goes_on().await };

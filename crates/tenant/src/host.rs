@@ -226,6 +226,11 @@ impl Host {
         }
     }
 
+    /// Notes that the last run of this server had the tenant, which may so take the last of the room.
+    pub fn expect_back(&self, name: &TenantName) {
+        self.context.residents.names.lock().insert(name.clone());
+    }
+
     /// Ends every attach that is under way. Its commit may still land, but it will never serve.
     pub fn call_off_attaches(&self) {
         let mut slots = self.slots_mut();
@@ -243,6 +248,9 @@ impl Host {
         let slot = self.slots().get(name).filter(|it| it.generation <= generation).cloned();
         slot.as_ref().inspect(|slot| self.end(name, slot));
         self.unfit.lock().remove(name);
+        if self.slots().get(name).is_none_or(|it| it.generation <= generation) {
+            self.context.residents.names.lock().remove(name);
+        }
         let (host, name) = (self.clone(), name.clone());
         let dropping = self.context.background.spawn(async move {
             if let Some(slot) = slot
@@ -487,11 +495,12 @@ impl Host {
         let sending = Sending::now(&self.context);
         let was_unfit = self.unfit.lock().remove(name);
         let budget = match was_unfit {
-            true => self.context.whole_index_budget(),
+            true => self.context.index_budget_of_last_resort(name),
             false => self.context.index_budget_for_newcomer(),
         };
         match attach_within(&self.context.store, name, slot.generation, expect, budget).await {
             Ok(committer) => {
+                self.context.settle_index(name);
                 drop(turn);
                 let lease = Lease::begin(sending, slot.generation);
                 leave.await;

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::compact::scheduler::CompactionScheduler;
 use crate::shared::config::Config;
 use crate::shared::core_yield::yield_core;
+use crate::shared::index_memory::Residents;
 use crate::shared::load_memory::LoadMemory;
 use crate::shared::metrics::Metrics;
 use crate::shared::pace::DiskPressure;
@@ -61,6 +62,7 @@ pub struct Context {
     pub load_memory: LoadMemory,
     /// Memory in indexes: see [`index_memory`](super::index_memory).
     pub index_memory: Meter,
+    pub residents: Residents,
     /// Tells the host that the log has grown, or that the cache has to shrink.
     pub memory_wanted: Notify,
 
@@ -105,6 +107,7 @@ impl Context {
             wanted_open_log_bytes: AtomicU64::new(u64::MAX),
             load_memory: LoadMemory::new(config.load_memory_bytes),
             index_memory: Meter::default(),
+            residents: Residents::default(),
             memory_wanted: Notify::new(),
             flush_turns: Semaphore::new(config.concurrent_flushes),
             compactions: CompactionScheduler::new(config.compaction_memory_bytes),

@@ -7,15 +7,32 @@
 //! |---|---|
 //! | 7/8 | Moves to this server, and the first attempt to attach a tenant. The controller tries other servers. |
 //! | 15/16 | Appends, of the largest tenants first. Flushes, compaction and expiry go on. |
-//! | All | Every attach. So whatever grew here fits here again after a restart, or on a server as large. |
+//! | 31/32 | Every attach of a tenant that is new here. So whatever grew here fits on a server as large. |
+//! | 63/64 | Appends, at the latest. They stop no sooner than a sixty-fourth above where the last attach left the indexes. |
+//! | All | Every attach. So whatever was here fits here again after a restart. |
 
+use std::collections::HashSet;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
 use tidewell_memory::PROCESS_MEMORY;
 use tidewell_remote::IndexBudget;
+use tidewell_types::TenantName;
 
 use crate::shared::context::Context;
 
 /// A tenant is held when its index is this many times what is free, and so a lone one at five sixths.
 const HELD_MULTIPLE: u64 = 8;
+
+/// The tenants that have a place on this server.
+#[derive(Default)]
+pub struct Residents {
+    /// Those that it has attached, or was given as it started, until they are detached.
+    pub names: Mutex<HashSet<TenantName>>,
+    /// What all indexes took after the last attach.
+    settled_bytes: AtomicU64,
+}
 
 impl Context {
     /// For a tenant that may find more room elsewhere, and should not stop the writers here.
@@ -27,8 +44,17 @@ impl Context {
     }
 
     /// For a tenant that has been refused, and has found no other place.
-    pub fn whole_index_budget(&self) -> IndexBudget<'_> {
-        IndexBudget { used: &self.index_memory, limit_bytes: self.config.index_memory_bytes }
+    pub fn index_budget_of_last_resort(&self, name: &TenantName) -> IndexBudget<'_> {
+        let all_bytes = self.config.index_memory_bytes;
+        let is_resident = self.residents.names.lock().contains(name);
+        let limit_bytes = if is_resident { all_bytes } else { all_bytes / 32 * 31 };
+        IndexBudget { used: &self.index_memory, limit_bytes }
+    }
+
+    /// Notes that a tenant has been attached.
+    pub fn settle_index(&self, name: &TenantName) {
+        self.residents.names.lock().insert(name.clone());
+        self.residents.settled_bytes.store(self.index_memory.bytes(), Relaxed);
     }
 
     /// How much of a budget for log may be used now. It falls to a quarter as indexes near their limit,
@@ -46,7 +72,9 @@ impl Context {
 
     /// A tenant whose index takes more than this may add no log.
     pub fn index_allowance_bytes(&self) -> u64 {
-        let full_bytes = self.config.index_memory_bytes / 16 * 15;
+        let step_bytes = self.config.index_memory_bytes / 64;
+        let settled_bytes = self.residents.settled_bytes.load(Relaxed);
+        let full_bytes = (settled_bytes + step_bytes).clamp(step_bytes * 60, step_bytes * 63);
         full_bytes.saturating_sub(self.index_memory.bytes()).saturating_mul(HELD_MULTIPLE)
     }
 }

@@ -195,7 +195,6 @@ fn an_index_that_is_replaced_is_not_kept_while_its_successor_is_read() {
 }
 
 #[test]
-#[should_panic(expected = "the newcomer has stopped a small tenant")]
 fn a_failover_to_a_nearly_full_server_leaves_its_small_tenants_writing() {
     simulate(async {
         let server = Server::new(with_memory(MEMORY_BYTES));
@@ -213,6 +212,37 @@ fn a_failover_to_a_nearly_full_server_leaves_its_small_tenants_writing() {
         attach(&server, &newcomer, 3).await.unwrap();
         let entries = small.images(0..1);
         small.try_append(entries, SECOND).await.expect("the newcomer has stopped a small tenant");
+    });
+}
+
+#[test]
+fn tenants_that_fail_over_until_none_fits_leave_room_to_write_and_all_fit_again_after_a_restart() {
+    const MEMORY_BYTES: u64 = 8 * self::MEMORY_BYTES;
+    simulate(async {
+        let mut server = Server::new(with_memory(MEMORY_BYTES));
+        let mut tenants = vec![Checked::create(&server, "small").await];
+        let failed = server.neighbour_with(with_memory(2 * MEMORY_BYTES));
+        loop {
+            let newcomer = Checked::create(&failed, &format!("t{}", tenants.len())).await;
+            if is_lack_of_room(attach(&server, &newcomer, 2).await)
+                && is_lack_of_room(attach(&server, &newcomer, 3).await)
+            {
+                break;
+            }
+            tenants.push(newcomer);
+        }
+        assert_eq!(server.host.usage().throttled, [], "the newcomers have stopped small tenants");
+        grow(&mut tenants[0], 10).await;
+        let bytes = server.host.usage().index_memory_bytes;
+        assert!((MEMORY_BYTES / 32 * 31..=MEMORY_BYTES / 64 * 63).contains(&bytes), "{bytes}");
+        server.restart().await;
+        for checked in &tenants {
+            server.host.expect_back(&checked.tenant.namespace().tenant);
+            if is_lack_of_room(attach(&server, checked, 4).await) {
+                attach(&server, checked, 5).await.unwrap();
+            }
+        }
+        assert_eq!(server.host.usage().index_memory_bytes, bytes);
     });
 }
 
