@@ -36,17 +36,16 @@ Restarts, a failover and the return of that server each ended in the same placem
 
 ## What it cost
 
-Availability, where the process used to pass its memory. A tenant that fits on no server is not served, and cannot be deleted, until there is a server with room.
+Availability, where the process used to pass its memory. A tenant that fits on no server is not served until there is a server with room.
 A server whose indexes are full takes no log from its large tenants, and in the end from none. Nothing moves tenants off it by itself. A restart of a server above seven eighths serves its last
 tenants about 5 s later. The layers of wide strata count for about half as much again as they take. An image that is shared counts once for each use, which is what it takes during an attach.
 
 `throttled_by` has the new value `index_memory`, and an earlier Rust client cannot parse a state or a status that has it. Each of a move's two prefetches reads the root once more.
 
-## What remains
+## What followed
 
 The limit caused two bugs. [A failover could hold every append on a server](bug-a-failover-held-every-append.md), which changed the steps above.
-
-Only an owner deletes a sound index, so a tenant that fits nowhere cannot be deleted (`a_tenant_that_fits_nowhere_can_be_deleted`). A server with a larger `--memory-mb` ends that.
+[A tenant that fitted nowhere could not be deleted](bug-a-tenant-without-room-could-not-be-deleted.md).
 
 ## Attempts to break it
 

@@ -126,7 +126,8 @@ impl Converger {
                 let Call { tenant, action, run, .. } = &call;
                 tracing::warn!(%tenant, ?action, server = %run.server, "{why}; trying until it works");
             }
-            let is_lasting = why.code == ErrorCode::Corrupt || is_later_format(&why);
+            let is_lasting =
+                why.code == ErrorCode::Corrupt || is_later_format(&why) || is_lack_of_room(&why);
             let note = |placement: &mut Placement| {
                 if is_lack_of_room(&why) {
                     placement.note_lack_of_room(&call.tenant, call.run.server, Instant::now());

@@ -45,6 +45,6 @@ pub use config::{Config, Policy, Timing};
 pub use embedded::Embedded;
 pub use etcd::Etcd;
 pub use lease::Lease;
-pub use records::{BucketRecord, Life, Records, ServerRecord, TenantRecord};
+pub use records::{BucketRecord, Forced, Life, Records, ServerRecord, TenantRecord};
 pub use run::{RunError, run, serve};
 pub use storage::{Standing, Storage, StorageError};

@@ -41,6 +41,15 @@ pub struct TenantRecord {
     pub purges: u8,
 }
 
+/// Which index a forced deletion may replace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Forced {
+    /// One that cannot be read, unless it belonged to a later incarnation than this.
+    Unreadable(Option<Incarnation>),
+    /// That of this incarnation, for which its server had no room.
+    Unfit(Incarnation),
+}
+
 /// The stages of a name. After `Deleted` it may begin again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "SavedLife", into = "SavedLife")]
@@ -53,9 +62,8 @@ pub enum Life {
     Attached(Incarnation),
     /// Its owner is being told to delete it, in this generation. This is saved as `Attached`.
     Deleting(Incarnation),
-    /// Its index cannot be read, and is being replaced by force unless it belonged to a later
-    /// incarnation than this. This is saved as `Unknown`.
-    ForceDeleting(Option<Incarnation>),
+    /// It cannot be attached, and its index is being replaced by force. This is saved as `Unknown`.
+    ForceDeleting(Forced),
     /// Its tombstone is in.
     Deleted,
     /// Its index has to be read, to tell whether it exists.

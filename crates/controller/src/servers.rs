@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::health::Probed;
 use crate::placement::{Action, Call};
+use crate::records::Forced;
 use crate::roster::Run;
 
 /// TCP takes longer than this to make up for two lost packets, and less for one.
@@ -69,10 +70,22 @@ impl Servers {
             Action::Delete(incarnation) => {
                 post(DELETE_PATH).json(&Delete { tenant, incarnation, generation, boot, attempt })
             }
-            Action::ForceDelete(incarnation) => {
+            Action::ForceDelete(forced) => {
+                let (incarnation, is_unfit) = match forced {
+                    Forced::Unreadable(latest) => (latest, false),
+                    Forced::Unfit(meant) => (Some(meant), true),
+                };
                 let floor = floor.unwrap_or_default();
                 post(FORCE_DELETE_PATH)
-                    .json(&ForceDelete { tenant, incarnation, generation, floor, boot, attempt })
+                    .json(&ForceDelete {
+                        tenant,
+                        incarnation,
+                        is_unfit,
+                        generation,
+                        floor,
+                        boot,
+                        attempt,
+                    })
                     .timeout(LISTING_LIMIT)
             }
             Action::Purge { .. } => {

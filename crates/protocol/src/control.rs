@@ -304,14 +304,17 @@ pub struct Delete {
     pub attempt: Option<u64>,
 }
 
-/// Tells any server to replace an index with a tombstone, provided that the index cannot be read or has
-/// gone back.
+/// Tells any server to replace an index with a tombstone, provided that the index cannot be read, has
+/// gone back, or has found no room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForceDelete {
     /// The tenant.
     pub tenant: TenantName,
     /// The latest incarnation that is meant, if the user named one.
     pub incarnation: Option<Incarnation>,
+    /// No server has room for that very incarnation, which is to be deleted even if its index is sound.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unfit: bool,
     /// The least generation that the tombstone may have.
     pub generation: Generation,
     /// An index that is below this has gone back.

@@ -127,6 +127,18 @@ pub async fn attach_within(
     }
 }
 
+/// Takes the tenant from its owner as an attach does, but reads no chunk. Nobody then owns it.
+pub(crate) async fn disown(
+    key: IndexKey<'_>,
+    meant: Incarnation,
+    generation: Generation,
+) -> Result<(), AttachError> {
+    let budget = IndexBudget { used: &Meter::default(), limit_bytes: u64::MAX };
+    let (nonce, expect) = (key.store.nonce(), Expect::Existing(meant));
+    let attach = Attach { key, generation, nonce, expect };
+    attach.fence(budget, &mut budget.used.charge(0)).await.map(drop)
+}
+
 struct Attach<'a> {
     key: IndexKey<'a>,
     generation: Generation,

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use tidewell_types::{Generation, Incarnation, Malformed, TenantName};
 
+use crate::attach::{AttachError, disown};
 use crate::index::{Decoded, encode_tombstone};
 use crate::keys;
 use crate::markers::{Markers, mark};
@@ -182,6 +183,30 @@ pub async fn delete_unreadable<E>(
         // This very tombstone may be what changed the index. Another order will find that out.
         None => Err(DeleteError::Superseded { stored: generation }),
     })
+}
+
+/// Deletes incarnation `meant` without reading a chunk, for an index that no server has room for (rule D9).
+///
+/// The tenant is first fenced in `generation`, and `permission` is awaited after that. So whoever gives
+/// it knows that no earlier owner can be confirmed again, and any later attach keeps the tombstone out.
+pub async fn delete_unattached<E>(
+    store: &Store,
+    tenant: &TenantName,
+    meant: Incarnation,
+    generation: Generation,
+    permission: impl Future<Output = Result<(), E>>,
+) -> Result<Result<Tombstone, DeleteError>, E> {
+    match disown(IndexKey { store, tenant }, meant, generation).await {
+        // What follows tells a tombstone from another incarnation, and replaces neither.
+        Ok(()) | Err(AttachError::Deleted { .. }) => permission.await?,
+        Err(AttachError::Superseded { stored }) => {
+            return Ok(Err(DeleteError::Superseded { stored }));
+        }
+        Err(AttachError::Corrupt(_) | AttachError::RolledBack { .. } | AttachError::NoRoom(_)) => {
+            return delete_unreadable(store, tenant, Some(meant), generation, permission).await;
+        }
+    }
+    Ok(delete_tenant(store, tenant, meant, Generation(generation.0.saturating_add(1))).await)
 }
 
 /// Keeps every creation up to `generation` from landing, unless one has landed (rule D7). It waits

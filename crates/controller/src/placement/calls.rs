@@ -7,7 +7,7 @@ use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use tokio::time::Instant;
 
 use super::{Fence, Placement, after, intent, reissue, release};
-use crate::records::{Life, TenantRecord};
+use crate::records::{Forced, Life, TenantRecord};
 use crate::roster::Run;
 
 /// One purge follows the tombstone. Another, much later, finds the writes that were still under way.
@@ -29,7 +29,7 @@ pub(crate) enum Action {
     Attach(Intent),
     Detach,
     Delete(Incarnation),
-    ForceDelete(Option<Incarnation>),
+    ForceDelete(Forced),
     Purge {
         left: u8,
     },

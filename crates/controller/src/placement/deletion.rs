@@ -11,7 +11,7 @@ use tidewell_types::{Error, Generation, Incarnation, TenantName};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Placement, after, no_such_tenant, release};
-use crate::records::{Life, TenantRecord};
+use crate::records::{Forced, Life, TenantRecord};
 
 /// One user's request to delete a tenant, for as long as it waits.
 #[derive(Clone, Copy, Debug)]
@@ -96,6 +96,8 @@ impl Placement {
             Life::Attaching(it) | Life::Attached(it) if self.is_confirmed(name) => Some(it),
             _ if self.index_damage(name).is_some() => Some(Incarnation(0)),
             Life::Deleting(it) => Some(it),
+            // An attach is refused for want of room only once it has found that incarnation.
+            Life::Attaching(it) if !self.may_have_room(name, record.server) => Some(it),
             // Only an owner can delete it, so any server that is well may now finish the creation.
             Life::Creating(_) if record.pin.is_some() => {
                 self.put(name, TenantRecord { pin: None, ..record });
@@ -150,14 +152,16 @@ impl Placement {
                 {
                     return Err(Error::conflict(format!("{name} is now incarnation {present}")));
                 }
-                request.ordered_in.get_or_insert(record.generation);
-                tracing::warn!(tenant = %name, "deleting an unreadable index by force");
-                let mut record = record;
-                release(&mut record);
-                // The record's generation may be older than its floor.
-                let generation = after(record.generation.max(record.floor.generation));
-                let life = Life::ForceDeleting(meant);
-                self.put(name, TenantRecord { life, generation, pin: None, ..record });
+                self.force(name, record, request, Forced::Unreadable(meant));
+            }
+            (Life::Attaching(present), None)
+                if request.force && !self.may_have_room(name, record.server) =>
+            {
+                if request.meant.is_some_and(|meant| meant.0 > 0 && meant != present) {
+                    return Err(Error::conflict(format!("{name} is now incarnation {present}")));
+                }
+                request.meant = Some(present);
+                self.force(name, record, request, Forced::Unfit(present));
             }
             (Life::Attached(present), None) if is_confirmed => {
                 request.meant = Some(present);
@@ -178,6 +182,22 @@ impl Placement {
             _ => {}
         }
         Ok(false)
+    }
+
+    fn force(
+        &mut self,
+        name: &TenantName,
+        mut record: TenantRecord,
+        request: &mut Deletion,
+        forced: Forced,
+    ) {
+        request.ordered_in.get_or_insert(record.generation);
+        tracing::warn!(tenant = %name, index = ?forced, "deleting by force");
+        release(&mut record);
+        // The record's generation may be older than its floor.
+        let generation = after(record.generation.max(record.floor.generation));
+        let life = Life::ForceDeleting(forced);
+        self.put(name, TenantRecord { life, generation, pin: None, ..record });
     }
 }
 

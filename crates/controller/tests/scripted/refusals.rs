@@ -5,9 +5,10 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{
-    ATTACH_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, REGISTER_PATH, WARM_PATH,
+    ATTACH_PATH, DETACH_PATH, FORCE_DELETE_PATH, Outcome, PUBLISH_HEAT_PATH, REGISTER_PATH,
+    WARM_PATH,
 };
-use tidewell_types::NO_ROOM_FOR_TENANT;
+use tidewell_types::{Generation, NO_ROOM_FOR_TENANT};
 use tokio::time::timeout;
 
 use super::rig::{BRIEF, Rig, TIMELESS, state};
@@ -92,4 +93,29 @@ async fn a_tenant_whose_attach_finds_no_room_goes_to_another_server() {
     other.attaches(2, 2).await;
     other.tells_state(2).await;
     assert_eq!(created.await.unwrap().body["server"], 1);
+}
+
+#[tokio::test]
+async fn a_forced_deletion_goes_ahead_once_the_attach_has_found_no_room() {
+    let rig = Rig::new(TIMELESS).await;
+    let (mut old, mut full) = (rig.add_server(0).await, rig.add_server(1).await);
+    rig.create(&mut old).await;
+    let _moving = rig.start("POST", "/v1/tenants/a/migrate", json!({"server": 1, "force": true}));
+    let attach = full.expect(ATTACH_PATH, Some(2)).await;
+    let deleted = rig.start("DELETE", "/v1/tenants/a?incarnation=1&force=true", Value::Null);
+    attach.refuse(NO_ROOM_FOR_TENANT);
+    let order = loop {
+        let request = tokio::select! {
+            request = old.requests.recv() => request.unwrap(),
+            request = full.requests.recv() => request.unwrap(),
+        };
+        if request.path == FORCE_DELETE_PATH {
+            break request;
+        }
+        request.refuse(NO_ROOM_FOR_TENANT);
+    };
+    assert_eq!((&order.body["incarnation"], &order.body["is_unfit"]), (&json!(1), &json!(true)));
+    let stored = Generation(order.body["generation"].as_u64().unwrap() + 1);
+    order.answer(json!(Outcome::Deleted { stored }));
+    assert_eq!(deleted.await.unwrap().body["deleted"], true);
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewell_remote::testing::{Kind, TestBucket};
 use tidewell_remote::{
     AttachError, CommitError, DeleteError, Deleter, Edit, Expect, Store, Tombstone, attach,
-    delete_tenant, delete_unreadable, fence_creations, purge, purge_dead,
+    delete_tenant, delete_unattached, delete_unreadable, fence_creations, purge, purge_dead,
 };
 use tidewell_types::{Generation, Incarnation};
 use tokio_util::sync::CancellationToken;
@@ -316,4 +316,53 @@ async fn a_purge_removes_the_announcements_that_its_tombstone_has_fenced_and_no_
     purge(&store, &tombstone).await;
     let left = bucket.keys().into_iter().filter(|key| key.starts_with("creations/"));
     assert_eq!(Vec::from_iter(left), ["creations/t/3"]);
+}
+
+async fn force_unfit(store: &Store, meant: u64, generation: u64) -> Result<Tombstone, DeleteError> {
+    let (meant, permission) = (Incarnation(meant), async { Ok::<_, ()>(()) });
+    delete_unattached(store, &tenant(), meant, Generation(generation), permission).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unattached_tenant_is_deleted_without_a_chunk_being_read_and_a_later_one_is_spared() {
+    let bucket = TestBucket::new(1);
+    let store = bucket.store();
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    for _ in 0..4 {
+        owner.flush(1000).await;
+    }
+    assert!(bucket.keys().iter().any(|key| key.ends_with(".chunk")));
+    bucket.take_log();
+    for generation in [2, 2, 5] {
+        assert_eq!(force_unfit(&store, 1, generation).await.unwrap().generation(), Generation(3));
+    }
+    assert!(bucket.take_log().iter().all(|request| !request.key.ends_with(".chunk")));
+
+    let mut next = Owner::attach(bucket.store(), 10).await;
+    let spared = DeleteError::Spared { incarnation: Incarnation(10), stored: Generation(10) };
+    for generation in [2, 10, 11] {
+        assert_eq!(force_unfit(&store, 1, generation).await.as_ref(), Err(&spared));
+    }
+    next.flush(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_deletion_of_an_unattached_tenant_fences_its_owner_first_and_yields_to_a_later_attach()
+{
+    let bucket = TestBucket::new(1);
+    let (store, name) = (bucket.store(), tenant());
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    owner.flush(1).await;
+    let refusal = async { Err(owner.commit(Edit::default()).await.unwrap_err()) };
+    let refused = delete_unattached(&store, &name, Incarnation(1), Generation(2), refusal).await;
+    assert_eq!(refused, Err(CommitError::Fenced { stored: Generation(2), deleted: false }));
+
+    let overtaken = async {
+        assert_eq!(Owner::attach(bucket.store(), 4).await.durable(), owner.durable());
+        Ok::<_, ()>(())
+    };
+    let late = delete_unattached(&store, &name, Incarnation(1), Generation(3), overtaken).await;
+    let superseded = Err(DeleteError::Superseded { stored: Generation(4) });
+    assert_eq!(late.unwrap(), superseded);
+    assert_eq!(force_unfit(&store, 1, 4).await, superseded);
 }

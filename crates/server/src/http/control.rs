@@ -13,8 +13,9 @@ use tidewell_protocol::control::{
 };
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_remote::{
-    DeleteError, Identity, Tombstone, announce_creation, delete_tenant, delete_unreadable,
-    fence_announced_creations, forget_creation, identify, identify_with_objects, purge_dead,
+    DeleteError, Identity, Tombstone, announce_creation, delete_tenant, delete_unattached,
+    delete_unreadable, fence_announced_creations, forget_creation, identify, identify_with_objects,
+    purge_dead,
 };
 use tidewell_tenant::{AttachFailure, Loss};
 use tidewell_types::{Error, ErrorCode, Generation, TenantName};
@@ -147,7 +148,7 @@ pub async fn delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, 
 /// The leader must still lead after the index has been read, or the order could be for an earlier
 /// tenant of the name than the one whose index that is.
 pub async fn force_delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
-    let ForceDelete { tenant, incarnation, generation, floor, boot, attempt } =
+    let ForceDelete { tenant, incarnation, is_unfit, generation, floor, boot, attempt } =
         parse_body(body, SMALL_BODY_BYTES).await?;
     drop(admit(&server, boot, attempt).await?);
     server.store.floors().expect(&tenant, Generation(0), Some(floor));
@@ -155,8 +156,12 @@ pub async fn force_delete(State(server): Shared, body: Body) -> Result<Json<Outc
         server.leader_check.goes_on().await;
         admit(&server, boot, attempt).await.map(drop)
     };
-    let deleted = delete_unreadable(&server.store, &tenant, incarnation, generation, permission);
-    Ok(Json(outcome_of_deletion(deleted.await?, generation)))
+    let store = &server.store;
+    let deleted = match incarnation.filter(|_| is_unfit) {
+        Some(meant) => delete_unattached(store, &tenant, meant, generation, permission).await,
+        None => delete_unreadable(store, &tenant, incarnation, generation, permission).await,
+    };
+    Ok(Json(outcome_of_deletion(deleted?, generation)))
 }
 
 fn outcome_of_deletion(deleted: Result<Tombstone, DeleteError>, ordered: Generation) -> Outcome {

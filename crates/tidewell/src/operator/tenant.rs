@@ -51,7 +51,7 @@ enum Action {
     Delete {
         /// The tenant
         tenant: TenantName,
-        /// Delete it even if its index cannot be read
+        /// Delete it even if its index cannot be read, or fits on no server
         #[arg(long)]
         force: bool,
         #[command(flatten)]

@@ -59,7 +59,6 @@ fn a_drain_passes_over_servers_without_room_and_leaves_a_tenant_that_fits_nowher
 }
 
 #[test]
-#[should_panic(expected = "the deletion waits for an attach")]
 fn a_tenant_that_fits_nowhere_can_be_deleted() {
     let (mut world, shop) = (World::new(1), name("shop"));
     world.create(&shop, None);
@@ -67,6 +66,10 @@ fn a_tenant_that_fits_nowhere_can_be_deleted() {
     let lost = Lost { tenant: shop.clone(), generation: Generation(1), stored: Generation(1) };
     world.heartbeat(0, 100, vec![lost]);
     world.refuse(&shop);
+    let other = world.placement.delete(&shop, &mut Deletion::new(Some(Incarnation(7)), true));
+    assert_eq!(other.unwrap_err().code, ErrorCode::Conflict);
+    world.placement.delete(&shop, &mut Deletion::new(Some(Incarnation(1)), false)).unwrap();
+    assert!(matches!(world.next_call(&shop).unwrap().action, Action::Attach(_)));
     world.placement.delete(&shop, &mut Deletion::new(Some(Incarnation(1)), true)).unwrap();
     let action = world.next_call(&shop).unwrap().action;
     assert!(!matches!(action, Action::Attach(_)), "the deletion waits for an attach");
