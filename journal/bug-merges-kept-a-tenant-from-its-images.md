@@ -28,6 +28,11 @@ The merges that go before a long job may together read a quarter of what that jo
 `merges_of_a_top_that_stays_deep_do_not_put_its_images_off_for_long`, in the planner's tests. The first form of the fix planned an abandoned
 merge again at once, without ever yielding. Three of the 160 seeds of the suite's simulation caught that.
 
+## What remains
+
+With this fix and [those for a small server](bug-a-small-server-stayed-collapsed.md), `surge.toml`, `busy-cores.toml` and `busy-disk.toml` recovered in one run each.
+`disk.toml` and `store-down.toml` [did not](../docs/performance.md#recovery-from-overloads), and `known-issues/load/stays_behind.py` shows that. Nothing has been tried for those two yet.
+
 ## What it cost
 
 An abandoned merge has worked for nothing, and leaves orphans for the sweep. A tenant whose deltas are most of a long job

@@ -6,7 +6,8 @@ The disk is a cache, and a download costs a thousand times the bytes of a read. 
 too readily spends the link on swapping equals. One that is too slow leaves a hot set in the store.
 Four workloads bound both mistakes. Their bounds were set before any run of them, with one exception. Commit 2203063 doubled both the memory and its
 bound in `scan.toml` and `moving.toml`, from 300 to 600 MB, and did not say so. The results below, and those in `docs/performance.md`, are with 600.
-Both files have 300 again.
+Both files have 300 again. With that, each passed its one run at `485c7ee`: `scan.toml` in 259 MB, with 2,400 MB downloaded and no hot read
+remote, and `moving.toml` in 258 MB, with 1,410 MB and 1.7%.
 
 | Workload | What it does | Bounds in the steady phase |
 |---|---|---|
