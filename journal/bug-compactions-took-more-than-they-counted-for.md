@@ -27,11 +27,9 @@ Below 420 MB, for which nothing is promised, it has one part in flight.
 On any server, a job now waits for the upload of its last layer once the next has 24 MiB.
 From 420 to 3,100 MB the budget is larger than it was, so more jobs of middling size run at once, and the cache gives way to them.
 
-## What remains
+## What followed
 
-A job also holds one table for each of its inputs. Those count as cache, but cannot be evicted. With 72 deltas of 120,000 scattered pages each they took 66 MB,
-beside the 50 MB that the job counted for (`the_tables_of_a_jobs_inputs…`). The cure is for a plan to take no more inputs than their tables allow, which was not tried.
-The index does not tell what a table takes, since it has only its compressed size.
+A job also [held the table of each input](bug-a-compaction-held-every-table.md).
 
 ## Attempts to break it
 

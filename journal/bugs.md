@@ -188,6 +188,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The log was admitted to memory that indexes had taken](bug-log-and-indexes-shared-no-budget.md)
 - [The index of an ended attachment stayed in memory, uncounted](bug-ended-indexes-stayed-in-memory.md)
 - [Pages under many layers kept more than their reads had reserved](bug-deep-pages-kept-more-than-they-reserved.md)
+- [A compaction held the table of each input, beside the memory that it counted for](bug-a-compaction-held-every-table.md)
 
 ### The local disk
 

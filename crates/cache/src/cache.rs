@@ -247,14 +247,18 @@ impl LayerCache {
     pub async fn blocks_for_scan(
         &self,
         layer: &Arc<Layer>,
-        table: &CachedIndex,
+        excerpt: &TableExcerpt,
         numbers: Range<u32>,
     ) -> Result<Vec<Block>, Error> {
-        if let Some(blocks) = numbers.clone().map(|at| self.memory.block(table, at)).collect() {
+        let cached = |table: Arc<CachedIndex>| {
+            numbers.clone().map(|at| self.memory.block(&table, at)).collect()
+        };
+        if let Some(blocks) = excerpt.table.upgrade().and_then(cached) {
             return Ok(blocks);
         }
-        let check = |bytes: &Bytes| check_blocks(layer, table, numbers.clone(), bytes);
-        let span = table.span(numbers.clone());
+        let span = |numbers| excerpt.span(numbers);
+        let check = |bytes: &Bytes| check_blocks_at(layer, span, numbers.clone(), bytes);
+        let span = span(numbers.clone());
         Ok(self.read_checked(layer, span, Priority::Background, check).await?.value)
     }
 

@@ -24,7 +24,7 @@ const HIT_SAMPLE: u32 = 64;
 /// What a table says of some consecutive blocks.
 pub struct TableExcerpt {
     /// Cached blocks belong to their table, and are forgotten with it.
-    table: Weak<CachedIndex>,
+    pub(super) table: Weak<CachedIndex>,
     first: u32,
     /// Where each block starts, and where the last ends.
     offsets: SmallVec<[u64; 3]>,

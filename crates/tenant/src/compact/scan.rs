@@ -3,6 +3,9 @@
 //! Each input loads its next window while the present one is being used (readahead). Without that, a
 //! job whose inputs are only in the store would wait for one small request after another, and fall
 //! behind a busy tenant's log.
+//!
+//! A table can take megabytes, and cannot be evicted while somebody holds it. So an input keeps only an
+//! *excerpt*, with the offsets of its next blocks, and its windows are smaller by that much.
 
 use std::collections::VecDeque;
 use std::future::ready;
@@ -10,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tidewell_cache::{CachedIndex, Error};
+use tidewell_cache::{CachedIndex, Error, TableExcerpt};
 use tidewell_layer::{Block, Layer, Stratum, Version};
 use tidewell_memory::PROCESS_MEMORY;
 use tidewell_types::{Lsn, Malformed, PageNo, Record};
@@ -20,6 +23,10 @@ use super::turn::{Turn, Unreadable};
 use crate::shared::time_slice::RECORDS_PER_SLICE;
 
 const LARGEST_WINDOW_BYTES: u64 = 4 << 20;
+/// What an excerpt keeps for each block.
+const OFFSET_BYTES: u64 = size_of::<u64>() as u64;
+/// Each excerpt may cost a load of the whole table, so those of a huge layer are larger.
+const MOST_EXCERPTS: u32 = 128;
 const BLOCKS_PER_TURN: usize = 16;
 /// How many inputs load their first window at once.
 const CONCURRENT_OPENS: usize = 16;
@@ -79,14 +86,22 @@ struct Window {
     load: AbortOnDropHandle<Result<Vec<Block>, Error>>,
 }
 
+/// The layer that an input is reading.
+struct OpenLayer {
+    layer: Arc<Layer>,
+    excerpt: Arc<TableExcerpt>,
+    /// Its first block that has not been asked for, and how many it has.
+    next: u32,
+    blocks: u32,
+}
+
 /// One sequence of layers. It has `versions` unless it has ended or is being taken from.
 struct Input<'a> {
     turn: &'a Turn<'a>,
     from: PageNo,
     window_bytes: u64,
     unopened: std::vec::IntoIter<Arc<Layer>>,
-    /// The layer being read, and its first block that has not been asked for.
-    open: Option<(Arc<Layer>, Arc<CachedIndex>, u32)>,
+    open: Option<OpenLayer>,
     window: VecDeque<Block>,
     next_window: Option<Window>,
     /// The rest of the current block, with the place of each record in `records`.
@@ -134,15 +149,17 @@ impl<'a> Input<'a> {
             true => Record::PackedBase(&self.records[place]),
             false => Record::Plain(&self.records[place]),
         };
-        Some((Version { page, lsn, record }, &self.open.as_ref()?.0))
+        Some((Version { page, lsn, record }, &self.open.as_ref()?.layer))
     }
 
     async fn refill(&mut self) -> Result<(), Unreadable> {
         let (turn, context) = (self.turn, &self.turn.attachment.context);
+        // The blocks of a small layer are loaded with its table, and would be forgotten with it.
+        let mut _table = None;
         while self.versions.is_empty() {
             turn.note_progress();
-            if let (Some(block), Some((layer, ..))) = (self.window.pop_front(), &self.open) {
-                let layer = layer.clone();
+            if let (Some(block), Some(open)) = (self.window.pop_front(), &self.open) {
+                let layer = open.layer.clone();
                 turn.note_read(block.frame().len());
                 self.decode(&block).map_err(|why| Unreadable::corrupt(&layer, why))?;
                 self.versions_this_turn += self.versions.len();
@@ -152,24 +169,23 @@ impl<'a> Input<'a> {
                     self.versions_this_turn = 0;
                     turn.stride.give_way(context).await;
                 }
-            } else if let (Some(Window { blocks, load }), Some((layer, table, _))) =
+            } else if let (Some(Window { blocks, load }), Some(OpenLayer { layer, excerpt, .. })) =
                 (self.next_window.take(), &self.open)
             {
                 let mut ahead = load.await.ok();
                 let load = || match ahead.take() {
                     Some(loaded) => ready(loaded).left_future(),
                     None => {
-                        context.cache.blocks_for_scan(layer, table, blocks.clone()).right_future()
+                        context.cache.blocks_for_scan(layer, excerpt, blocks.clone()).right_future()
                     }
                 };
                 self.window = turn.load(layer, load).await?.into();
                 turn.pace().await;
                 self.ask_for_next_window();
-            } else if let Some(layer) = self.unopened.next() {
+            } else if let Some((layer, next)) = self.next_stretch() {
                 let table = turn.load(&layer, || context.cache.table_for_scan(&layer)).await?;
-                let wanted = table.blocks_of(self.from..=PageNo(u64::MAX));
-                let first = if wanted.is_empty() { table.blocks() } else { wanted.start };
-                self.open = Some((layer, table, first));
+                self.take_excerpt(layer, &table, next);
+                _table = Some(table);
                 self.ask_for_next_window();
             } else {
                 break;
@@ -178,23 +194,41 @@ impl<'a> Input<'a> {
         Ok(())
     }
 
-    /// Starts to load the blocks that follow, unless the open layer has no more.
+    /// The layer to go on with once the excerpt is used up, and how many of its blocks have been read.
+    fn next_stretch(&mut self) -> Option<(Arc<Layer>, u32)> {
+        match &self.open {
+            Some(open) if open.next < open.blocks => Some((open.layer.clone(), open.next)),
+            _ => Some((self.unopened.next()?, 0)),
+        }
+    }
+
+    /// Opens `layer` at its first wanted block from `next` on. The excerpt takes a quarter of a window.
+    fn take_excerpt(&mut self, layer: Arc<Layer>, table: &Arc<CachedIndex>, next: u32) {
+        let (wanted, blocks) = (table.blocks_of(self.from..=PageNo(u64::MAX)), table.blocks());
+        let next = if wanted.is_empty() { blocks } else { wanted.start.max(next) };
+        let most = ((self.window_bytes / 4 / OFFSET_BYTES) as u32).max(blocks / MOST_EXCERPTS + 1);
+        let excerpt = Arc::new(TableExcerpt::new(table, next..next + most.min(blocks - next)));
+        self.open = Some(OpenLayer { layer, excerpt, next, blocks });
+    }
+
+    /// Starts to load the blocks that follow, unless the excerpt has no more.
     fn ask_for_next_window(&mut self) {
-        let Some((layer, table, next)) = self.open.as_mut().filter(|it| it.2 < it.1.blocks())
+        let Some(OpenLayer { layer, excerpt, next, .. }) =
+            self.open.as_mut().filter(|it| it.next < it.excerpt.numbers().end)
         else {
             return;
         };
-        let start = *next;
+        let (start, numbers) = (*next, excerpt.numbers());
         let is_full = |&end: &u32| {
-            let span = table.span(start..end);
-            span.end - span.start >= self.window_bytes
+            let span = excerpt.span(start..end);
+            span.end - span.start + numbers.len() as u64 * OFFSET_BYTES / 2 >= self.window_bytes
         };
-        *next = (start + 1..table.blocks()).find(is_full).unwrap_or(table.blocks());
+        *next = (start + 1..numbers.end).find(is_full).unwrap_or(numbers.end);
         let (cache, blocks) = (self.turn.attachment.context.cache.clone(), start..*next);
-        let (layer, table) = (layer.clone(), table.clone());
+        let (layer, excerpt) = (layer.clone(), excerpt.clone());
         let load = async move {
             PROCESS_MEMORY.wait_for_room().await;
-            cache.blocks_for_scan(&layer, &table, blocks).await
+            cache.blocks_for_scan(&layer, &excerpt, blocks).await
         };
         let load = AbortOnDropHandle::new(tokio::spawn(load));
         self.next_window = Some(Window { blocks: start..*next, load });

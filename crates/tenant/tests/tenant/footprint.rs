@@ -314,9 +314,8 @@ fn pages_under_many_layers_keep_no_more_while_they_wait_than_their_requests_rese
     }
 }
 
-/// Those tables count as cache, which cannot give them up while the job holds them.
+/// Those tables count as cache, which could not give them up if the job held them.
 #[test]
-#[should_panic(expected = "the job holds more tables than its memory")]
 fn the_tables_of_a_jobs_inputs_stay_within_its_memory() {
     const MEMORY_BYTES: u64 = 100_000_000;
     simulate(async {
@@ -335,5 +334,23 @@ fn the_tables_of_a_jobs_inputs_stay_within_its_memory() {
         server.cache.set_cache_limit(0);
         let bytes = server.cache.index_bytes();
         assert!(bytes <= MEMORY_BYTES / 2, "the job holds more tables than its memory: {bytes}");
+        assert!(bytes < MB as u64, "the job holds a table: {bytes}");
+    });
+}
+
+/// So many inputs leave each an excerpt of under a thousand blocks, and each image here is a block.
+#[test]
+fn a_job_reads_every_block_of_an_input_whose_table_it_must_load_again() {
+    simulate(async {
+        let setup = Setup::manual().without_cache().without_disk();
+        let server = Server::new(setup.with(|it| it.compaction_memory_bytes = 1));
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill(0..2500).await;
+        for page in 0..128 {
+            checked.flush().await;
+            checked.touch([page * 19]).await;
+        }
+        checked.compact().await;
+        checked.check_at(checked.tip()).await;
     });
 }
