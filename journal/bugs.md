@@ -189,6 +189,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The index of an ended attachment stayed in memory, uncounted](bug-ended-indexes-stayed-in-memory.md)
 - [Pages under many layers kept more than their reads had reserved](bug-deep-pages-kept-more-than-they-reserved.md)
 - [A compaction held the table of each input, beside the memory that it counted for](bug-a-compaction-held-every-table.md)
+- [One tenant's slow reads kept flushed memtables, and held every other tenant's appends](bug-slow-reads-kept-memtables.md)
 
 ### The local disk
 

@@ -18,6 +18,7 @@
 mod deep;
 mod file_step;
 mod packed;
+pub mod stale_view;
 mod trace;
 
 use std::hash::BuildHasher;

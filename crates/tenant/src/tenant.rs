@@ -22,7 +22,8 @@ use crate::gc::sweep;
 use crate::heat;
 use crate::ingest;
 use crate::read::{
-    Depth, Trace, copy_cached, prefetch_reads, read_cached, read_from_layers, trace_page,
+    Depth, Trace, copy_cached, prefetch_reads, read_cached, read_from_layers, stale_view,
+    trace_page,
 };
 use crate::shared::read_metrics::with_wait;
 use crate::shared::time_slice::TimeSlice;
@@ -249,29 +250,36 @@ impl Tenant {
     /// The rest of a read, for the same pages and buffers as it began with.
     pub async fn finish_read(
         &self,
-        UnfinishedRead { view, lsn, mut tried, mut missing, records, queued, depth }: UnfinishedRead,
+        UnfinishedRead { mut view, lsn, mut tried, mut missing, records, queued, depth }: UnfinishedRead,
         pages: &mut [(PageNo, &mut Page, bool)],
         wait: Duration,
     ) -> Result<(), Error> {
         let mut slice = TimeSlice::of_request();
         slice.deep_turns = depth.turns(pages.len());
-        let (view, slice) = (&*view, &slice);
+        let slice = &slice;
         slice.charge(records);
         while tried < pages.len() {
             slice.yield_if_spent().await;
-            tried = self.read_cached_pages(view, lsn, (pages, &mut []), tried, &mut missing, slice);
+            tried =
+                self.read_cached_pages(&view, lsn, (pages, &mut []), tried, &mut missing, slice);
         }
-        let read = async {
-            if let [only] = missing[..] {
-                return self.read_missing(view, lsn, &mut pages[only], slice).await;
+        let (limit, mut waited) = (wait.max(STORAGE_WAIT.saturating_sub(queued)), Duration::ZERO);
+        loop {
+            let read = async {
+                if let [only] = missing[..] {
+                    return self.read_missing(&view, lsn, &mut pages[only], slice).await;
+                }
+                let pages = pages.iter_mut().enumerate();
+                let pages = pages.filter(|(at, _)| missing.binary_search(at).is_ok());
+                let reads = pages.map(|(_, page)| self.read_missing(&view, lsn, page, slice));
+                try_join_all(Vec::from_iter(reads)).await.map(drop)
+            };
+            if self.wait_for_storage(&view, slice, limit, &mut waited, pin!(read)).await?.is_some()
+            {
+                return Ok(());
             }
-            let pages = pages.iter_mut().enumerate();
-            let pages = pages.filter(|(at, _)| missing.binary_search(at).is_ok());
-            let reads = pages.map(|(_, page)| self.read_missing(view, lsn, page, slice));
-            try_join_all(Vec::from_iter(reads)).await.map(drop)
-        };
-        let limit = wait.max(STORAGE_WAIT.saturating_sub(queued));
-        self.wait_for_storage(view, slice, limit, pin!(read)).await
+            view = self.view_in_place_of(&view, lsn)?;
+        }
     }
 
     /// Tries the page cache for the pages from `first` on, until `slice` is spent. It adds the places of
@@ -309,14 +317,16 @@ impl Tenant {
     }
 
     /// Runs a read of the layers of `view`, but not for long after the attachment has ended, nor
-    /// for longer than `limit`. The store's own retries and queues can take minutes.
+    /// for longer than `limit`. The store's own retries and queues can take minutes. It gives `None`
+    /// if the read must [begin again](stale_view).
     async fn wait_for_storage<T>(
         &self,
         view: &View,
         slice: &TimeSlice,
         limit: Duration,
+        waited: &mut Duration,
         read: Pin<&mut impl Future<Output = Result<T, tidewell_cache::Error>>>,
-    ) -> Result<T, Error> {
+    ) -> Result<Option<T>, Error> {
         let _counted = self.0.storage_reads.token();
         let mut read = pin!(async {
             match read.await {
@@ -325,23 +335,30 @@ impl Tenant {
             }
         });
         // Intervals are counted, so that storage is not blamed for a time when the read did not run.
-        let mut waited = Duration::ZERO;
         loop {
             let number = slice.number();
             if let Ok(outcome) = timeout(END_CHECK_INTERVAL, &mut read).await {
-                return outcome;
+                return outcome.map(Some);
             }
             self.0.check_live_for_read()?;
             // Nor is it blamed when the read is found between two of its time slices.
             if !slice.is_spent() || slice.number() == number {
-                waited += END_CHECK_INTERVAL;
+                *waited += END_CHECK_INTERVAL;
             }
-            if waited >= limit {
+            if *waited >= limit {
                 let error = Error::unavailable(format!("storage did not answer within {limit:?}"));
                 self.0.context.metrics.record_failed_read(error.code);
                 return Err(error);
             }
+            if stale_view::is_in_the_way(&self.0, view) {
+                return Ok(None);
+            }
         }
+    }
+
+    fn view_in_place_of(&self, stale: &View, lsn: Lsn) -> Result<Arc<View>, Error> {
+        let view = stale_view::replacement(&self.0, stale, lsn);
+        self.check_readable(&view, lsn).map(|()| view)
     }
 
     /// Reads one page as [`Tenant::read`] does, and tells how.
@@ -356,11 +373,19 @@ impl Tenant {
         if !self.0.has_ingested(lsn) {
             self.wait_for_log(lsn, wait).await?;
         }
-        let (log_time, view) = (began.elapsed(), self.0.view.load_full());
+        let (log_time, mut view) = (began.elapsed(), self.0.view.load_full());
         self.check_readable(&view, lsn)?;
         let (slice, limit) = (&TimeSlice::of_request(), wait.max(STORAGE_WAIT));
-        let trace = trace_page(&self.0, &view, page, lsn, out, slice);
-        Ok(Trace { log_time, ..self.wait_for_storage(&view, slice, limit, pin!(trace)).await? })
+        let mut waited = Duration::ZERO;
+        loop {
+            let trace = trace_page(&self.0, &view, page, lsn, out, slice);
+            let trace =
+                self.wait_for_storage(&view, slice, limit, &mut waited, pin!(trace)).await?;
+            match trace {
+                Some(trace) => return Ok(Trace { log_time, ..trace }),
+                None => view = self.view_in_place_of(&view, lsn)?,
+            }
+        }
     }
 
     /// `view` must have been loaded after `lsn` was ingested.

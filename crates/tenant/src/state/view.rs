@@ -20,7 +20,7 @@ pub enum Unsaved {
 }
 
 impl Unsaved {
-    fn start(&self) -> Lsn {
+    pub fn start(&self) -> Lsn {
         match self {
             Unsaved::InMemory(layer) => layer.start(),
             Unsaved::Flushed(stratum) => stratum.start(),

@@ -31,6 +31,7 @@ mod reads;
 mod record_cache;
 mod recovery;
 mod server;
+mod slow_reads;
 mod sparing;
 mod stress;
 mod threads;

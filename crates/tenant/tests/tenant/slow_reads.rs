@@ -1,0 +1,110 @@
+//! A read that takes long does not keep memtables whose memory other tenants' appends need.
+
+use tidewell_types::{Error, ErrorCode, PAGE_BYTES, PageNo};
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use crate::checked::{Checked, WAIT};
+use crate::server::{HOUR, SECOND, Server, Setup, is_layer_read, simulate};
+
+/// As many as the memory for log would hold.
+const PAGES: u64 = 512;
+
+fn small_server() -> Server {
+    Server::new(Setup::manual().without_cache().without_disk().with(|config| {
+        config.log_memory_bytes = PAGES * PAGE_BYTES as u64;
+        config.retained_memory_bytes = 0;
+        config.compaction_memory_bytes = config.log_memory_bytes;
+    }))
+}
+
+/// Page 0 needs the store.
+async fn cold_tenant(server: &Server) -> Checked {
+    let mut checked = Checked::create(server, "a").await;
+    checked.fill(0..20).await;
+    checked.flush().await;
+    checked.tenant.evict().await;
+    checked
+}
+
+/// Begins to read page 0 at the tip, and checks the page in the end.
+async fn begin_read(checked: &Checked, is_traced: bool) -> JoinHandle<Result<(), Error>> {
+    let (tenant, lsn) = (checked.tenant.clone(), checked.tip());
+    let expected = checked.model.page(PageNo(0), lsn);
+    let read = tokio::spawn(async move {
+        let mut page = [0; PAGE_BYTES];
+        match is_traced {
+            true => drop(tenant.trace(lsn, PageNo(0), &mut page, HOUR).await?),
+            false => tenant.read(lsn, &mut [(PageNo(0), &mut page, false)], HOUR).await?,
+        }
+        assert!(page[..] == expected);
+        Ok(())
+    });
+    sleep(SECOND / 100).await;
+    read
+}
+
+#[test]
+fn slow_reads_do_not_keep_so_many_flushed_memtables_that_other_tenants_are_held() {
+    for is_traced in [false, true] {
+        simulate(async {
+            let server = small_server();
+            let (mut slow, mut other) =
+                (cold_tenant(&server).await, Checked::create(&server, "b").await);
+            let (store, mut reads) = (server.bucket.hold(is_layer_read), Vec::new());
+            for _ in 0..16 {
+                slow.touch([0]).await;
+                slow.fill(100..100 + PAGES / 6).await;
+                reads.push(begin_read(&slow, is_traced).await);
+                slow.flush().await;
+                let entries = other.deltas([0]);
+                other.try_append(entries, 2 * SECOND).await.expect("the other tenant is held");
+            }
+            store.release();
+            for read in reads {
+                read.await.unwrap().unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_slow_read_does_not_keep_the_overdraft_from_other_tenants() {
+    simulate(async {
+        let server = small_server();
+        let (mut slow, mut other) =
+            (cold_tenant(&server).await, Checked::create(&server, "b").await);
+        let store = server.bucket.hold(is_layer_read);
+        // Its upload is held, so that the read begins while the memtable is in use.
+        let upload = server.hold_next_upload();
+        slow.fill(100..100 + 2 * PAGES).await;
+        let read = begin_read(&slow, false).await;
+        upload.release();
+        slow.flush().await;
+        let entries = other.images(0..PAGES);
+        other.try_append(entries, 5 * SECOND).await.expect("the other tenant is held");
+        store.release();
+        read.await.unwrap().unwrap();
+    });
+}
+
+/// The first read is of durable log, so it needs nothing of the newer view.
+#[test]
+fn a_slow_read_that_begins_again_is_refused_only_if_the_horizon_has_passed_its_undurable_log() {
+    simulate(async {
+        let server = small_server();
+        let mut slow = cold_tenant(&server).await;
+        let (store, durable) = (server.bucket.hold(is_layer_read), slow.reader());
+        let upload = server.hold_next_upload();
+        slow.fill(100..100 + 2 * PAGES).await;
+        let reads = [begin_read(&durable, false).await, begin_read(&slow, false).await];
+        upload.release();
+        slow.touch([0]).await;
+        slow.tenant.raise_horizon(slow.tip(), WAIT).await.unwrap();
+        sleep(2 * SECOND).await;
+        store.release();
+        let [saved, unsaved] = reads;
+        saved.await.unwrap().unwrap();
+        assert_eq!(unsaved.await.unwrap().unwrap_err().code, ErrorCode::BelowHorizon);
+    });
+}
