@@ -47,3 +47,12 @@ two layers where it used to get one for each period. A tenant that makes very ma
 
 An independent review repeated the first of the ten-minute runs together with the admission of appends. All 480,000 appends were taken, the peak was 214 MB, and all
 log was durable 18 s after the outage. In the second run nothing is kept twice: the tenants offer 108 MB of log, which is more than the budget.
+
+Both runs were repeated after indexes had been given a limit and large appends were written through. No flush was asked for, and every tenant's last change was exact.
+
+| Appends | Build | Taken | Refused as `overloaded` | Peak, MB | All durable after, s |
+|---|---|--:|--:|--:|--:|
+| Of one byte | debug | 480,000 | 0 | 179 | 24 |
+| | release | 480,000 | 0 | 177 | 11 |
+| Of 200 bytes, beside four tenants that append 1 MB | debug | 75,692 | 404,788 | 217 | 25 |
+| | release | 74,950 | 405,530 | 214 | 10 |
