@@ -32,11 +32,11 @@ so a later tenant's note still refuses a backup of an earlier one.
 - A name's first creation takes one more PUT and one more round trip. A deleted name keeps two keys under `floors/` in place of one.
 - Format and protocol: that key, a line in the note, and a third number in a floor that comes from a note, in reports, orders and records. A version that has floors but no origins cannot read such a floor.
 - If a second restore brings the first tenant back and deletes the second's keys, the second's *note* no longer shows that. It is the same situation as the one above, with the tenants exchanged. `a_note_shows_a_second_restore…` is expected to fail.
-- Two first creations of a name that race can leave two origins, of which a note has neither. Such a note still raises the alarm, and `accept-rollback` loses nothing. `a_note_of_a_name_whose_first_creations_raced…` is expected to fail.
+- Two first creations of a name that race can leave two origins, of which a note had neither. That has [since been fixed](bug-raced-creations-left-a-note-without-origin.md).
 
 ## Attempts to break it
 
-An independent review found that a void floor hid the true ones. The leader keeps only the highest floor of a name, so it dropped the new tenant's until that was next attached, and a restore
+An independent review found that a void floor hid the true ones. The leader kept only the highest floor of a name, so it dropped the new tenant's until that was next attached, and a restore
 that deleted keys meanwhile was adopted although the records were intact. A noted floor that is not below the tenant's generation now has it attached again at once, above that floor
 (`a_late_note_does_not_hide…`, `a_tenant_is_attached_above_a_noted_floor…`). That costs one attach. A true floor of that kind raises its alarm then, and not at some later attach.
 
@@ -45,5 +45,4 @@ The review also undid the rule, and widened it in three ways. Each test in `orig
 A second review found that no attach was made if the note was reported while the name was being looked up, and the owner registered afterwards. That is closed (`so_is_one_whose_owner_registers…`).
 The attaches cannot repeat, since each leaves the generation above the floor, and an ordinary restart causes none, since registering has already raised it.
 
-One gap is open. An order carries one floor, so the attach that judges a void floor has no other. If the new tenant has been set back by then, with its markers, that is adopted although the records had its
-floor. A fix needs two floors in records, orders and servers. `a_late_note_does_not_hide_a_rollback_that_came_before_it` is expected to fail.
+An order still carried one floor, so the attach that judged a void floor had no other. That has [since been fixed](bug-late-note-hid-a-second-restore.md).

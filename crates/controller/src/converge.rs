@@ -106,9 +106,9 @@ impl Converger {
     async fn insist(self, call: Call, lane: Arc<Semaphore>) -> Result<(), Error> {
         let mut pause = FIRST_RETRY;
         loop {
-            let floor = self.ledger.with(|placement| placement.floor(&call.tenant)).await?;
+            let floors = self.ledger.with(|it| it.floors_to_order(&call.tenant)).await?;
             let permit = lane.acquire().await;
-            let answer = self.servers.call(&call, floor).await;
+            let answer = self.servers.call(&call, floors).await;
             drop(permit);
             self.metrics.calls.inc();
             let why = match answer {

@@ -202,8 +202,10 @@ impl Placement {
                 self.unsaved.insert(name.clone());
             }
             let (tenant, generation, boot) = (name.clone(), record.generation, run.boot);
-            let (intent, floor) = (intent(record), self.floor(name));
-            let attach = |intent| Attach { tenant, generation, boot, attempt: None, intent, floor };
+            let (intent, (floor, other_floors)) = (intent(record), self.floors_to_order(name));
+            let attempt = None;
+            let attach =
+                |intent| Attach { tenant, generation, boot, attempt, intent, floor, other_floors };
             tenants.extend(intent.map(attach));
         }
         Ok(Assignments { tenants })

@@ -7,7 +7,7 @@
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tidewell_protocol::http::Duty;
-use tidewell_types::{Floor, Generation, Incarnation, ServerId, TenantName, TenantSettings};
+use tidewell_types::{FloorSet, Generation, Incarnation, ServerId, TenantName, TenantSettings};
 
 /// Some records, or all of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -31,8 +31,8 @@ pub struct TenantRecord {
     #[serde(default)]
     pub seen: Generation,
     /// How far the index is known to have got. That too stays true in any backup.
-    #[serde(default)]
-    pub floor: Floor,
+    #[serde(flatten)]
+    pub floors: FloorSet,
     /// The server that a user chose. Rebalancing leaves such a tenant wherever it is.
     pub pin: Option<ServerId>,
     /// Former owners that have yet to be told to let go, each with the generation that it had.
@@ -111,8 +111,8 @@ impl TenantRecord {
     /// The record of a name that nothing is known of.
     pub(crate) fn blank(server: ServerId) -> TenantRecord {
         let (life, generation, seen) = (Life::Deleted, Generation(0), Generation(0));
-        let (floor, former) = (Floor::default(), Vec::new());
-        TenantRecord { life, server, generation, seen, floor, pin: None, former, purges: 0 }
+        let (floors, former) = (FloorSet::default(), Vec::new());
+        TenantRecord { life, server, generation, seen, floors, pin: None, former, purges: 0 }
     }
 }
 

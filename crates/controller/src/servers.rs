@@ -57,15 +57,21 @@ impl Servers {
     pub(crate) async fn call(
         &self,
         call: &Call,
-        floor: Option<Floor>,
+        (floor, other_floors): (Option<Floor>, Vec<Floor>),
     ) -> Result<Option<Outcome>, Error> {
         let Call { tenant, generation, action, run: Run { server, boot, .. }, attempt } =
             call.clone();
         let post = |path| self.post_to(&call.run, path);
         let request = match action {
-            Action::Attach(intent) => {
-                post(ATTACH_PATH).json(&Attach { tenant, generation, boot, attempt, intent, floor })
-            }
+            Action::Attach(intent) => post(ATTACH_PATH).json(&Attach {
+                tenant,
+                generation,
+                boot,
+                attempt,
+                intent,
+                floor,
+                other_floors,
+            }),
             Action::Detach => post(DETACH_PATH).json(&Detach { tenant, generation }),
             Action::Delete(incarnation) => {
                 post(DELETE_PATH).json(&Delete { tenant, incarnation, generation, boot, attempt })
@@ -83,6 +89,7 @@ impl Servers {
                         is_unfit,
                         generation,
                         floor,
+                        other_floors,
                         boot,
                         attempt,
                     })

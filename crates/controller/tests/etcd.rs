@@ -59,7 +59,7 @@ fn records(count: u32, generation: u64) -> Records {
         server,
         generation,
         seen: generation,
-        floor: (generation, 7).into(),
+        floors: [(generation, 7).into()].into_iter().collect(),
         pin: None,
         former: vec![],
         purges: 0,

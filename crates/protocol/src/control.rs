@@ -126,7 +126,7 @@ pub struct FloorReport {
     pub server: ServerId,
     /// As in [`Register`].
     pub boot: u64,
-    /// How far these indexes have got.
+    /// How far these indexes have got. A name comes once for each origin.
     pub floors: Vec<(TenantName, Floor)>,
 }
 
@@ -250,6 +250,9 @@ pub struct Attach {
     /// The index must not be below this. `None` if an operator has accepted that it is.
     #[serde(default = "no_floor_known", skip_serializing_if = "is_no_floor_known")]
     pub floor: Option<Floor>,
+    /// The name's other floors. `floor` is the highest, which may prove to be of another origin.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_floors: Vec<Floor>,
 }
 
 fn no_floor_known() -> Option<Floor> {
@@ -320,6 +323,9 @@ pub struct ForceDelete {
     /// An index that is below this has gone back.
     #[serde(default)]
     pub floor: Floor,
+    /// As in [`Attach`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_floors: Vec<Floor>,
     /// As in [`Attach`].
     pub boot: u64,
     /// As in [`Attach`].

@@ -11,7 +11,9 @@
 
 use tidewell_layer::Namespace;
 use tidewell_memory::{Charge, Meter};
-use tidewell_types::{Floor, Generation, Incarnation, Malformed, TenantName, TenantSettings};
+use tidewell_types::{
+    Floor, FloorSet, Generation, Incarnation, Malformed, TenantName, TenantSettings,
+};
 
 use crate::clock::Tenure;
 use crate::commit::Committer;
@@ -107,15 +109,15 @@ pub async fn attach_within(
     let Won { version, root, replaced, markers: first } = attach.fence(budget, &mut memory).await?;
     let markers = attach.check_inheritance(&root.head, &replaced).await?;
     let is_creation = root.head.namespace.incarnation.0 == generation.0;
-    let origin = if is_creation { first.origin() } else { markers.origin() };
+    let origins = if is_creation { first.origins() } else { markers.origins() };
     let marked = mark(store, tenant, root.head.floor()).await;
     marked.map_err(|stored| AttachError::Superseded { stored })?;
-    store.floors().raise(tenant, root.head.floor(), origin);
+    store.floors().raise(tenant, root.head.floor(), &origins);
     let tenure = Tenure::begin(store, &root.head.timeline).after_unsaved(markers.bare_attaches());
     loop {
         match key.load(root.clone(), Tries::ForEver).await {
             Ok(index) => {
-                return Ok(Committer::new(store.clone(), index, version, tenure, origin, memory));
+                return Ok(Committer::new(store.clone(), index, version, tenure, origins, memory));
             }
             // A still newer owner may have dropped the chunk, which is no corruption.
             Err(IndexError::Corrupt(corruption)) => {
@@ -180,7 +182,7 @@ impl Attach<'_> {
             _ => false,
         });
         loop {
-            let (floor, found) = match first.take() {
+            let (floors, found) = match first.take() {
                 Some(first) => first,
                 None => self.read().await,
             };
@@ -199,7 +201,8 @@ impl Attach<'_> {
                 }
                 _ => None,
             };
-            let root = match self.decide(found, floor.map(|it| markers.demand_of(it)), &markers)? {
+            let floor = floors.as_ref().map(|floors| markers.demand_of(floors));
+            let root = match self.decide(found, floor, &markers)? {
                 Step::Won(version, root) => {
                     proposals.retain(|&(proposed, _)| proposed == root.head.floor());
                     proposals.dedup();
@@ -217,7 +220,7 @@ impl Attach<'_> {
                 continue;
             }
             // After a removed name or index, or an accepted rollback, these are above the stored generation.
-            let reached = markers.generation().max(floor.unwrap_or_default().generation);
+            let reached = markers.generation().max(floors.unwrap_or_default().highest().generation);
             if reached >= self.generation {
                 return Err(AttachError::Superseded { stored: reached });
             }
@@ -245,11 +248,11 @@ impl Attach<'_> {
         }
     }
 
-    /// The root, and the floor that it must have reached unless a rollback has been accepted. The floor
-    /// is taken first, since the read could be answered with a version from before a later one.
-    async fn read(&self) -> (Option<Floor>, Found<Decoded>) {
-        let floor = self.key.store.floors().of(self.key.tenant, self.generation);
-        (floor, self.key.read().await)
+    /// The root, and the floors that it must have reached unless a rollback has been accepted. The floors
+    /// are taken first, since the read could be answered with a version from before a later one.
+    async fn read(&self) -> (Option<FloorSet>, Found<Decoded>) {
+        let floors = self.key.store.floors().of(self.key.tenant, self.generation);
+        (floors, self.key.read().await)
     }
 
     /// Fails if a later attach has sealed first. It may have replaced the same root, and would then

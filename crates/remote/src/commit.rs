@@ -122,7 +122,7 @@ pub struct Committer {
     ended: Option<CommitError>,
     streak: Streak,
     tenure: Tenure,
-    origin: Option<u64>,
+    origins: Vec<u64>,
     has_warned_of_clocks: bool,
     /// For the index.
     memory: Charge,
@@ -141,7 +141,7 @@ impl Committer {
         index: Index,
         version: Version,
         tenure: Tenure,
-        origin: Option<u64>,
+        origins: Vec<u64>,
         mut memory: Charge,
     ) -> Committer {
         memory.set(index.memory_bytes());
@@ -157,7 +157,7 @@ impl Committer {
             ended: None,
             streak: Streak { commits: 0, gap_ends: Instant::now() },
             tenure,
-            origin,
+            origins,
             has_warned_of_clocks: false,
             memory,
         }
@@ -246,7 +246,7 @@ impl Committer {
         let Proposal { plan, claims, .. } = *proposal;
         self.index = Arc::new(self.dated(plan.index));
         self.memory.set(self.index.memory_bytes());
-        self.store.floors().raise(&self.index.namespace().tenant, floor, self.origin);
+        self.store.floors().raise(&self.index.namespace().tenant, floor, &self.origins);
         self.image_uses.update(plan.image_uses);
         self.store.pins().watch(&plan.dropped_layers);
         self.ledger.confirm(self.index.clone(), &claims);

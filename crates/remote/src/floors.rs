@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
-use tidewell_types::{Floor, Generation, TenantName};
+use tidewell_types::{Floor, FloorSet, Generation, TenantName};
 use tokio::sync::Notify;
 
 /// See the module's description.
@@ -23,19 +23,26 @@ pub struct Floors {
 #[derive(Default)]
 struct State {
     known: BTreeMap<TenantName, Known>,
-    unreported: BTreeMap<TenantName, Floor>,
+    unreported: BTreeMap<TenantName, FloorSet>,
 }
 
 #[derive(Default)]
 struct Known {
-    floor: Floor,
-    /// This run's latest write, with its origin. Only a note has that, since only a note is meant to
-    /// outlast a restore unseen.
-    written: Floor,
+    floors: FloorSet,
+    /// This run's latest write, under each origin that the name had. Only a note has those, since only
+    /// a note is meant to outlast a restore unseen.
+    written: FloorSet,
     /// The latest attachment that needs it.
     generation: Generation,
     /// The generation that may attach whatever it finds.
     waived_in: Option<Generation>,
+}
+
+impl Known {
+    fn to_note(&self) -> FloorSet {
+        let written = self.written.highest().without_origin();
+        self.floors.iter().filter(|&floor| floor != written).chain(self.written.iter()).collect()
+    }
 }
 
 impl Floors {
@@ -46,7 +53,7 @@ impl Floors {
         let known = state.known.entry(tenant.clone()).or_default();
         known.generation = known.generation.max(generation);
         match floor {
-            Some(floor) => known.floor = known.floor.max(floor),
+            Some(floor) => _ = known.floors.raise(floor),
             None => known.waived_in = known.waived_in.max(Some(generation)),
         }
     }
@@ -66,13 +73,13 @@ impl Floors {
         let needed = known.iter().filter(|(name, known)| {
             known.generation > Generation(0) || unreported.contains_key(*name)
         });
-        needed.map(|(name, known)| (name.clone(), known.floor.max(known.written))).collect()
+        needed.flat_map(|(name, known)| named(name, &known.to_note())).collect()
     }
 
-    /// Up to `most` of the floors that the controller has yet to hear of.
+    /// The floors that the controller has yet to hear of, for up to `most` names.
     pub fn unreported(&self, most: usize) -> Vec<(TenantName, Floor)> {
         let unreported = &self.state.lock().unreported;
-        unreported.iter().take(most).map(|(tenant, &floor)| (tenant.clone(), floor)).collect()
+        unreported.iter().take(most).flat_map(|(name, floors)| named(name, floors)).collect()
     }
 
     /// Resolves once there are any. For one caller only.
@@ -86,7 +93,9 @@ impl Floors {
     pub fn reported(&self, floors: &[(TenantName, Floor)]) {
         let unreported = &mut self.state.lock().unreported;
         for (tenant, floor) in floors {
-            if unreported.get(tenant) == Some(floor) {
+            let Some(left) = unreported.get_mut(tenant) else { continue };
+            left.remove(*floor);
+            if left.is_empty() {
                 unreported.remove(tenant);
             }
         }
@@ -96,26 +105,29 @@ impl Floors {
     /// Has them all reported again, to a leader whose records may be old.
     pub fn report_again(&self) {
         let State { known, unreported } = &mut *self.state.lock();
-        unreported.extend(known.iter().map(|(tenant, known)| (tenant.clone(), known.floor)));
+        let known = known.iter().filter(|(_, known)| !known.floors.is_empty());
+        unreported.extend(known.map(|(tenant, known)| (tenant.clone(), known.floors.clone())));
         self.announce(unreported.len());
     }
 
     /// What an attach in `generation` must find, unless that has been waived.
-    pub(crate) fn of(&self, tenant: &TenantName, generation: Generation) -> Option<Floor> {
+    pub(crate) fn of(&self, tenant: &TenantName, generation: Generation) -> Option<FloorSet> {
         match self.state.lock().known.get(tenant) {
-            Some(known) => Some(known.floor).filter(|_| known.waived_in != Some(generation)),
-            None => Some(Floor::default()),
+            Some(known) => (known.waived_in != Some(generation)).then(|| known.floors.clone()),
+            None => Some(FloorSet::default()),
         }
     }
 
     /// Notes a write of the index that the store has confirmed.
-    pub(crate) fn raise(&self, tenant: &TenantName, floor: Floor, origin: Option<u64>) {
+    pub(crate) fn raise(&self, tenant: &TenantName, floor: Floor, origins: &[u64]) {
         let State { known, unreported } = &mut *self.state.lock();
         let known = known.entry(tenant.clone()).or_default();
-        known.floor = known.floor.max(floor);
-        known.written = known.written.max(Floor { origin, ..floor });
+        known.floors.raise(floor);
+        if floor > known.written.highest() {
+            known.written = origins.iter().map(|&it| Floor { origin: Some(it), ..floor }).collect();
+        }
         known.generation = known.generation.max(floor.generation);
-        unreported.insert(tenant.clone(), known.floor);
+        unreported.insert(tenant.clone(), known.floors.clone());
         self.announce(unreported.len());
     }
 
@@ -123,4 +135,8 @@ impl Floors {
         self.unreported_count.set(unreported as i64);
         self.has_news.notify_one();
     }
+}
+
+fn named(name: &TenantName, floors: &FloorSet) -> Vec<(TenantName, Floor)> {
+    floors.iter().map(|floor| (name.clone(), floor)).collect()
 }

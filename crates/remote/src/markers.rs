@@ -13,7 +13,7 @@
 //!   takes the name out of the bucket, its generations begin again, but under another origin.
 
 use bytes::Bytes;
-use tidewell_types::{Floor, Generation, TenantName};
+use tidewell_types::{Floor, FloorSet, Generation, TenantName};
 
 use crate::index::Head;
 use crate::keys;
@@ -74,23 +74,17 @@ impl Markers {
         }
     }
 
-    /// The name's origin, or 0 if an earlier version created it. Of several, one may be later than the
-    /// root, and so none is relied on.
-    pub(crate) fn origin(&self) -> Option<u64> {
-        match self.origins[..] {
-            [] => Some(0),
-            [origin] => Some(origin),
-            _ => None,
-        }
+    /// The name's origins, or just 0 if an earlier version created it. Of several, only one is sure to be
+    /// in every backup that has the root, and nothing says which. So a floor is noted under each.
+    pub(crate) fn origins(&self) -> Vec<u64> {
+        if self.origins.is_empty() { vec![0] } else { self.origins.clone() }
     }
 
-    /// What `floor` demands of the index: nothing, if it is known to be of another origin.
-    pub(crate) fn demand_of(&self, floor: Floor) -> Floor {
+    /// What `floors` demand of the index. One that is known to be of another origin demands nothing.
+    pub(crate) fn demand_of(&self, floors: &FloorSet) -> Floor {
         let is_foreign = |origin| !self.origins.is_empty() && !self.origins.contains(&origin);
-        match floor.origin.is_some_and(is_foreign) {
-            true => Floor::default(),
-            false => Floor { origin: None, ..floor },
-        }
+        let own = floors.iter().filter(|floor| !floor.origin.is_some_and(is_foreign));
+        own.map(Floor::without_origin).max().unwrap_or_default()
     }
 
     /// The highest generation that has been marked, or 0.

@@ -122,12 +122,12 @@ pub async fn delete_unreadable<E>(
 ) -> Result<Result<Tombstone, DeleteError>, E> {
     let key = IndexKey { store, tenant };
     // Both come first, so that an owner which is committing makes no sound index look old.
-    let floor = store.floors().of(tenant, generation).unwrap_or_default();
+    let floors = store.floors().of(tenant, generation).unwrap_or_default();
     let markers = Markers::list(store, tenant).await;
     let found = key.read().await;
     let condition = found.condition();
     let has_gone_back = match &found {
-        Found::Whole(_, decoded) if decoded.floor() < markers.demand_of(floor) => true,
+        Found::Whole(_, decoded) if decoded.floor() < markers.demand_of(&floors) => true,
         Found::Whole(_, Decoded::Live(root)) => markers.unexplained(&root.head).next().is_some(),
         _ => false,
     };

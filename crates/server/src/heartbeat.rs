@@ -45,13 +45,15 @@ pub struct HeartbeatLoop {
 /// Begins an attach that the controller has asked for.
 pub fn attach(
     server: &Server,
-    Attach { tenant, generation, intent, floor, .. }: Attach,
+    Attach { tenant, generation, intent, floor, other_floors, .. }: Attach,
 ) -> impl Future<Output = Result<Tenant, AttachFailure>> + use<> {
     let expect = match intent {
         Intent::Create { settings, seen } => Expect::Create { settings, seen },
         Intent::Existing(incarnation) => Expect::Existing(incarnation),
     };
-    server.store.floors().expect(&tenant, generation, floor);
+    for floor in other_floors.into_iter().map(Some).chain([floor]) {
+        server.store.floors().expect(&tenant, generation, floor);
+    }
     if !server.registered.initialized() {
         server.host.expect_back(&tenant);
     }

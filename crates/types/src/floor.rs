@@ -59,3 +59,127 @@ impl fmt::Display for Floor {
         write!(f, "generation {} and sequence {}", self.generation, self.sequence)
     }
 }
+
+impl Floor {
+    /// The same point, to hold whatever the origin.
+    pub fn without_origin(self) -> Floor {
+        Floor { origin: None, ..self }
+    }
+}
+
+/// All that is known of how far a name's index has got: the highest floor of each origin, and the
+/// highest that has none.
+///
+/// Only an attach can tell which origins count, so a floor that has one replaces no floor of another,
+/// however high it is. A floor without an origin always counts, and replaces all that it has reached.
+/// An attach goes above every floor, so the report of one leaves a single floor again.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "SavedFloors", into = "SavedFloors")]
+pub struct FloorSet {
+    /// In ascending order.
+    floors: Vec<Floor>,
+}
+
+/// Versions that keep one floor read and write only the highest.
+#[derive(Serialize, Deserialize)]
+struct SavedFloors {
+    #[serde(default)]
+    floor: Floor,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    other_floors: Vec<Floor>,
+}
+
+impl FloorSet {
+    /// Adds `floor`. False if it says nothing new.
+    pub fn raise(&mut self, floor: Floor) -> bool {
+        let replaces = |high: Floor, low: Floor| {
+            (high.origin.is_none() || high.origin == low.origin)
+                && high.without_origin() >= low.without_origin()
+        };
+        if floor == Floor::default() || self.iter().any(|known| replaces(known, floor)) {
+            return false;
+        }
+        self.floors.retain(|&known| !replaces(floor, known));
+        self.floors.insert(self.floors.partition_point(|&known| known < floor), floor);
+        true
+    }
+
+    /// Takes out that very floor.
+    pub fn remove(&mut self, floor: Floor) {
+        self.floors.retain(|&known| known != floor);
+    }
+
+    /// Whether nothing is known.
+    pub fn is_empty(&self) -> bool {
+        self.floors.is_empty()
+    }
+
+    /// The highest, whether or not it counts.
+    pub fn highest(&self) -> Floor {
+        self.floors.last().copied().unwrap_or_default()
+    }
+
+    /// All of them, the lowest first.
+    pub fn iter(&self) -> impl Iterator<Item = Floor> {
+        self.floors.iter().copied()
+    }
+
+    /// All but `floor`.
+    pub fn other_than(&self, floor: Option<Floor>) -> Vec<Floor> {
+        self.iter().filter(|&other| Some(other) != floor).collect()
+    }
+}
+
+impl FromIterator<Floor> for FloorSet {
+    fn from_iter<I: IntoIterator<Item = Floor>>(floors: I) -> FloorSet {
+        let mut set = FloorSet::default();
+        floors.into_iter().for_each(|floor| _ = set.raise(floor));
+        set
+    }
+}
+
+impl From<SavedFloors> for FloorSet {
+    fn from(saved: SavedFloors) -> FloorSet {
+        saved.other_floors.into_iter().chain([saved.floor]).collect()
+    }
+}
+
+impl From<FloorSet> for SavedFloors {
+    fn from(floors: FloorSet) -> SavedFloors {
+        let floor = floors.highest();
+        SavedFloors { floor, other_floors: floors.other_than(Some(floor)) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The floors come in every order, with repeats, and are saved and loaded after each.
+    #[test]
+    fn a_set_demands_of_any_origin_what_all_its_floors_would_have() {
+        let origins = [None, Some(7), Some(8)];
+        let all = Vec::from_iter((0..9).map(|number| Floor {
+            generation: Generation(number / 3 + 1),
+            sequence: 5,
+            origin: origins[number as usize % 3],
+        }));
+        for order in 0..9usize.pow(4) {
+            let (mut set, mut told) = (FloorSet::default(), Vec::new());
+            for floor in (0..4).map(|place| all[order / 9usize.pow(place) % 9]) {
+                let before = set.clone();
+                assert_eq!(set.raise(floor), set != before);
+                set = serde_json::from_str(&serde_json::to_string(&set).unwrap()).unwrap();
+                told.push(floor);
+                for origin in origins {
+                    let demand = |floors: &[Floor]| {
+                        let held = floors.iter().filter(|it| [None, origin].contains(&it.origin));
+                        held.map(|it| it.without_origin()).max()
+                    };
+                    assert_eq!(demand(&set.floors), demand(&told), "{told:?}");
+                }
+                assert!(set.floors.len() <= origins.len());
+            }
+        }
+    }
+}

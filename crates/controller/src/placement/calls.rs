@@ -175,7 +175,7 @@ impl Placement {
         release(record);
         record.life = Life::Attaching(found);
         // The name's objects may have shown a generation that its index no longer has.
-        record.floor = record.floor.max((stored, 0).into());
+        record.floors.raise((stored, 0).into());
         // A creation that a restart interrupted still has the pin that its user chose.
         let pinned = self.roster.takers(now).find(|&id| Some(id) == record.pin);
         record.server = pinned.or_else(|| self.roster.first_owner(now)).unwrap_or(record.server);

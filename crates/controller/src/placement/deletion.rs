@@ -195,7 +195,7 @@ impl Placement {
         tracing::warn!(tenant = %name, index = ?forced, "deleting by force");
         release(&mut record);
         // The record's generation may be older than its floor.
-        let generation = after(record.generation.max(record.floor.generation));
+        let generation = after(record.generation.max(record.floors.highest().generation));
         let life = Life::ForceDeleting(forced);
         self.put(name, TenantRecord { life, generation, pin: None, ..record });
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use tidewell_protocol::control::FloorReport;
-use tidewell_types::{Error, Floor, Generation, TenantName};
+use tidewell_types::{Error, Floor, FloorSet, Generation, TenantName};
 use tokio::time::Instant;
 
 use super::{Placement, reissue};
@@ -29,7 +29,7 @@ pub(super) struct FloorKeeping {
     accepted: HashMap<TenantName, Generation>,
     /// The floors of names that have no record. Attaches follow the census at once. A name that the census
     /// lacks too has been taken out of the bucket, by a restore for example, and may be created again.
-    early: BTreeMap<TenantName, Floor>,
+    early: BTreeMap<TenantName, FloorSet>,
 }
 
 impl Placement {
@@ -44,8 +44,8 @@ impl Placement {
             if self.tenants.contains_key(name) {
                 self.raise_floor(name, *floor);
             } else {
-                let early = self.floors.early.entry(name.clone()).or_default();
-                (*early, is_whole) = ((*early).max(*floor), self.has_census);
+                self.floors.early.entry(name.clone()).or_default().raise(*floor);
+                is_whole = self.has_census;
             }
         }
         self.save_floors(now);
@@ -54,19 +54,18 @@ impl Placement {
 
     pub(super) fn note_early_floors(&mut self) {
         let found = self.floors.early.extract_if(.., |name, _| self.tenants.contains_key(name));
-        for (name, floor) in Vec::from_iter(found) {
-            self.raise_floor(&name, floor);
+        for (name, floors) in Vec::from_iter(found) {
+            floors.iter().for_each(|floor| self.raise_floor(&name, floor));
         }
     }
 
     /// The generation that a new tenant must be above, lest a server's floor for the name refuse it.
     pub(super) fn take_early_generation(&mut self, name: &TenantName) -> Generation {
-        self.floors.early.remove(name).unwrap_or_default().generation
+        self.floors.early.remove(name).unwrap_or_default().highest().generation
     }
 
     fn raise_floor(&mut self, name: &TenantName, floor: Floor) {
-        if let Some(record) = self.tenants.get_mut(name).filter(|record| floor > record.floor) {
-            record.floor = floor;
+        if self.tenants.get_mut(name).is_some_and(|record| record.floors.raise(floor)) {
             if self.floors.queued.insert(name.clone()) {
                 self.floors.queue.push_back(name.clone());
             }
@@ -74,10 +73,11 @@ impl Placement {
         }
     }
 
-    /// A noted floor may be void, and would then hide the tenant's own for as long as those are lower.
-    /// An attach judges it, and goes above it.
+    /// A noted floor that is above the tenant's own is void, or else shows a rollback. An attach judges
+    /// it at once, and goes above it.
     pub(super) fn go_above_noted_floor(&mut self, name: &TenantName) {
-        if let Some(record @ &TenantRecord { floor, generation, life, .. }) = self.record(name)
+        if let Some(record @ &TenantRecord { generation, life, .. }) = self.record(name)
+            && let floor = record.floors.highest()
             && floor.origin.is_some()
             && floor.generation >= generation
             && matches!(life, Life::Creating(_) | Life::Attaching(_) | Life::Attached(_))
@@ -100,21 +100,24 @@ impl Placement {
         }
     }
 
-    /// What an order to attach carries. An acceptance lasts until an attach has made use of it.
-    pub(crate) fn floor(&self, name: &TenantName) -> Option<Floor> {
-        let Some(record) = self.record(name) else { return Some(Floor::default()) };
-        let floor = record.floor.max((record.seen, 0).into());
+    /// What an order carries: the highest floor unless a rollback has been accepted, and all the others.
+    /// An acceptance lasts until an attach has made use of it.
+    pub(crate) fn floors_to_order(&self, name: &TenantName) -> (Option<Floor>, Vec<Floor>) {
+        let Some(record) = self.record(name) else { return (Some(Floor::default()), Vec::new()) };
+        let floors = FloorSet::from_iter(record.floors.iter().chain([(record.seen, 0).into()]));
+        let floor = floors.highest();
         let is_waived = self.floors.accepted.get(name).is_some_and(|&it| floor.generation < it);
-        Some(floor).filter(|_| !is_waived)
+        let floor = Some(floor).filter(|_| !is_waived);
+        (floor, floors.other_than(floor))
     }
 
     /// Has the tenant attached with whatever index it has. The new generation is above the floor, so
     /// that no floor from before, in a backup or on a server, refuses the index afterwards.
     pub(crate) fn accept_rollback(&mut self, name: &TenantName) -> Result<(), Error> {
         let mut record = self.wanted(name)?.clone();
-        tracing::warn!(tenant = %name, floor = %record.floor, "accepting a rollback on request");
-        let floor = record.floor.generation;
-        reissue(&mut record, floor);
+        let floor = record.floors.highest();
+        tracing::warn!(tenant = %name, %floor, "accepting a rollback on request");
+        reissue(&mut record, floor.generation);
         self.floors.accepted.insert(name.clone(), record.generation);
         self.put(name, record);
         Ok(())

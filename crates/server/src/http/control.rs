@@ -148,10 +148,20 @@ pub async fn delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, 
 /// The leader must still lead after the index has been read, or the order could be for an earlier
 /// tenant of the name than the one whose index that is.
 pub async fn force_delete(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
-    let ForceDelete { tenant, incarnation, is_unfit, generation, floor, boot, attempt } =
-        parse_body(body, SMALL_BODY_BYTES).await?;
+    let ForceDelete {
+        tenant,
+        incarnation,
+        is_unfit,
+        generation,
+        floor,
+        other_floors,
+        boot,
+        attempt,
+    } = parse_body(body, SMALL_BODY_BYTES).await?;
     drop(admit(&server, boot, attempt).await?);
-    server.store.floors().expect(&tenant, Generation(0), Some(floor));
+    for floor in other_floors.into_iter().chain([floor]) {
+        server.store.floors().expect(&tenant, Generation(0), Some(floor));
+    }
     let permission = async {
         server.leader_check.goes_on().await;
         admit(&server, boot, attempt).await.map(drop)

@@ -355,20 +355,46 @@ async fn a_note_that_comes_back_late_does_not_refuse_a_new_tenant_either() {
     create_a_name_that_a_restore_has_removed(true).await;
 }
 
-/// The leader keeps only the highest floor of a name, and the note's says nothing of the new tenant.
+/// The note's floor is the highest, and says nothing of the new tenant.
 #[tokio::test]
 async fn a_late_note_does_not_hide_a_rollback_of_the_new_tenant() {
-    roll_back_a_new_tenant_beside_a_late_note(true).await;
+    assert_rolled_back(&roll_back_a_new_tenant_beside_a_late_note(true).await).await;
 }
 
-/// Still open: an order carries one floor, so the attach that judges the note has no other.
 #[tokio::test]
-#[should_panic(expected = "it was served")]
 async fn a_late_note_does_not_hide_a_rollback_that_came_before_it() {
-    roll_back_a_new_tenant_beside_a_late_note(false).await;
+    let rig = roll_back_a_new_tenant_beside_a_late_note(false).await;
+    assert_rolled_back(&rig).await;
+
+    // Only the saved record has the tenant's own floor now.
+    rig.cluster.wipe(Node::Server(0)).await.unwrap();
+    rig.cluster.wipe(Node::Server(1)).await.unwrap();
+    for node in [Node::Controller, Node::Server(0), Node::Server(1)] {
+        rig.restart(node).await;
+    }
+    assert_rolled_back(&rig).await;
+    let (client, name) = (rig.new_client(), "shop".parse().unwrap());
+    client.accept_rollback(&name).await.unwrap();
+    rig.restart(Node::Server(1)).await;
+    client.tenant(&name).state().await.unwrap();
 }
 
-async fn roll_back_a_new_tenant_beside_a_late_note(note_comes_first: bool) {
+#[tokio::test]
+async fn a_late_note_does_not_keep_force_from_deleting_a_tenant_that_has_gone_back() {
+    let rig = roll_back_a_new_tenant_beside_a_late_note(false).await;
+    assert_rolled_back(&rig).await;
+    rig.new_client().force_delete_tenant(&"shop".parse().unwrap()).await.unwrap();
+    let mut next = rig.create("shop", 0).await;
+    next.save(10).await;
+    next.assert_exact().await;
+}
+
+async fn assert_rolled_back(rig: &Rig) {
+    let state = rig.new_client().tenant(&"shop".parse().unwrap()).state().await;
+    assert_refused(state, "has gone back");
+}
+
+async fn roll_back_a_new_tenant_beside_a_late_note(note_comes_first: bool) -> Rig {
     let (rig, shop, _) = scene(2).await;
     rig.migrate(&shop, 1, false).await;
     rig.migrate(&shop, 0, false).await;
@@ -399,7 +425,7 @@ async fn roll_back_a_new_tenant_beside_a_late_note(note_comes_first: bool) {
         await_floors(&rig, Node::Server(0)).await;
     }
     rig.restart(Node::Server(1)).await;
-    assert_refused(rig.new_client().tenant(name).state().await, "has gone back");
+    rig
 }
 
 #[tokio::test]

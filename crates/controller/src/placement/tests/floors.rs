@@ -17,7 +17,7 @@ fn floors_hold_at_once_and_are_all_saved_at_a_bounded_pace() {
     names.iter().for_each(|name| _ = world.create(name, None));
     world.placement.take_changed();
     assert!(world.placement.note_floors(&report(&names, floor), world.now));
-    assert!(names.iter().all(|name| world.placement.floor(name) == Some(floor)));
+    assert!(names.iter().all(|name| world.placement.floors_to_order(name).0 == Some(floor)));
     let saved = [0, 1, 2, 3].map(|seconds| {
         world.placement.save_floors(world.now + Duration::from_secs(seconds));
         world.placement.take_changed().tenants.len()
@@ -36,7 +36,7 @@ fn an_accepted_rollback_waives_the_floor_for_one_attach_above_it() {
     assert_eq!(world.attach(&names[0]).generation, Generation(10));
     for (reported, ordered) in [(old, None), (new, Some(new)), (old, Some(new))] {
         assert!(world.placement.note_floors(&report(&names, reported), world.now));
-        assert_eq!(world.placement.floor(&names[0]), ordered);
+        assert_eq!(world.placement.floors_to_order(&names[0]).0, ordered);
     }
 }
 
@@ -49,7 +49,7 @@ fn a_floor_that_is_reported_before_its_name_is_found_holds_for_the_first_attach(
     world.placement.note_floors(&report(&[name("a")], floor), world.now);
     let census = Census { living: vec![name("a")], deleted: Vec::new() };
     world.placement.accept_census(&census, ServerId(0));
-    assert_eq!(world.placement.floor(&name("a")), Some(floor));
+    assert_eq!(world.placement.floors_to_order(&name("a")).0, Some(floor));
 }
 
 #[test]
@@ -98,4 +98,67 @@ fn so_is_one_whose_owner_registers_only_after_the_note_has_been_reported() {
         assert_eq!((route.server, route.generation), (ServerId(1), Generation(expected)));
         assert_eq!(world.next_call(&names[0]).is_some(), held_in < expected);
     }
+}
+
+const WITNESSED: Floor = Floor { generation: Generation(1), sequence: 9, origin: None };
+const OWN_NOTE: Floor = Floor { generation: Generation(2), sequence: 12, origin: Some(8) };
+const LATE_NOTE: Floor = Floor { generation: Generation(7), sequence: 3, origin: Some(9) };
+
+#[test]
+fn no_noted_floor_hides_another_in_any_order_of_reports_census_and_restart() {
+    let (all, names) = ([WITNESSED, OWN_NOTE, LATE_NOTE], [name("a")]);
+    let census = Census { living: names.to_vec(), deleted: Vec::new() };
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (order, times) in orders.into_iter().flat_map(|it| (0..9).map(move |times| (it, times))) {
+        let (found_after, restart_after) = (times / 3, times % 3);
+        let mut world = World::new(1);
+        for (step, which) in order.into_iter().enumerate() {
+            world.placement.note_floors(&report(&names, all[which]), world.now);
+            if step == found_after {
+                world.placement.accept_census(&census, ServerId(0));
+            }
+            if step == restart_after && step >= found_after {
+                let saved = serde_json::to_string(world.placement.record(&names[0]).unwrap());
+                world.placement.put(&names[0], serde_json::from_str(&saved.unwrap()).unwrap());
+            }
+        }
+        world.placement.note_early_floors();
+        let ordered = world.placement.floors_to_order(&names[0]);
+        assert_eq!(ordered, (Some(LATE_NOTE), vec![WITNESSED, OWN_NOTE]), "{order:?}, {times}");
+    }
+}
+
+#[test]
+fn a_server_that_registers_is_told_every_floor_until_an_attach_has_gone_above_them() {
+    let (mut world, names) = (World::new(1), [name("a")]);
+    world.create(&names[0], None);
+    world.attach(&names[0]);
+    for floor in [WITNESSED, LATE_NOTE] {
+        world.placement.note_floors(&report(&names, floor), world.now);
+    }
+    let Attach { floor, other_floors, generation, .. } = world.register(0, 100).unwrap().remove(0);
+    assert_eq!((floor, other_floors, generation.0), (Some(LATE_NOTE), vec![WITNESSED], 8));
+
+    world.placement.accept_rollback(&names[0]).unwrap();
+    assert_eq!(world.placement.floors_to_order(&names[0]).0, None);
+    let attached = (world.attach(&names[0]).generation, 2).into();
+    for floor in [attached, LATE_NOTE] {
+        world.placement.note_floors(&report(&names, floor), world.now);
+        assert_eq!(world.placement.floors_to_order(&names[0]), (Some(attached), Vec::new()));
+    }
+}
+
+#[test]
+fn records_are_shared_with_versions_that_keep_one_floor_or_none() {
+    let text = |floors: &str| {
+        let start = r#"{"life":{"attached":1},"server":0,"generation":8,"seen":0,"#;
+        format!(r#"{start}{floors}"pin":null,"former":[],"purges":0}}"#)
+    };
+    let read = |floors| serde_json::from_str::<TenantRecord>(&text(floors)).unwrap();
+    assert!(read("").floors.is_empty());
+    assert_eq!(Vec::from_iter(read(r#""floor":[1,9],"#).floors.iter()), [WITNESSED]);
+    let mut record = read(r#""floor":[7,3,9],"#);
+    record.floors.raise(WITNESSED);
+    let written = text(r#""floor":[7,3,9],"other_floors":[[1,9]],"#);
+    assert_eq!(serde_json::to_string(&record).unwrap(), written);
 }
