@@ -31,7 +31,7 @@ so a later tenant's note still refuses a backup of an earlier one.
 
 - A name's first creation takes one more PUT and one more round trip. A deleted name keeps two keys under `floors/` in place of one.
 - Format and protocol: that key, a line in the note, and a third number in a floor that comes from a note, in reports, orders and records. A version that has floors but no origins cannot read such a floor.
-- If a second restore brings the first tenant back and deletes the second's keys, the second's *note* no longer shows that. It is the same situation as the one above, with the tenants exchanged. `a_note_shows_a_second_restore…` is expected to fail.
+- If a second restore brings the first tenant back and deletes the second's keys, the second's *note* no longer shows that. It is the same situation as the one above, with the tenants exchanged. Origins have [since been dated](bug-second-restore-brought-back-an-earlier-tenant.md) for that.
 - Two first creations of a name that race can leave two origins, of which a note had neither. That has [since been fixed](bug-raced-creations-left-a-note-without-origin.md).
 
 ## Attempts to break it

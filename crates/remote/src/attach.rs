@@ -182,7 +182,7 @@ impl Attach<'_> {
             _ => false,
         });
         loop {
-            let (floors, found) = match first.take() {
+            let ((floors, must_reach), found) = match first.take() {
                 Some(first) => first,
                 None => self.read().await,
             };
@@ -201,7 +201,8 @@ impl Attach<'_> {
                 }
                 _ => None,
             };
-            let floor = floors.as_ref().map(|floors| markers.demand_of(floors));
+            let demand = markers.demand_of(&floors);
+            let floor = must_reach.then_some(demand);
             let root = match self.decide(found, floor, &markers)? {
                 Step::Won(version, root) => {
                     proposals.retain(|&(proposed, _)| proposed == root.head.floor());
@@ -220,7 +221,7 @@ impl Attach<'_> {
                 continue;
             }
             // After a removed name or index, or an accepted rollback, these are above the stored generation.
-            let reached = markers.generation().max(floors.unwrap_or_default().highest().generation);
+            let reached = markers.generation().max(floors.highest().max(demand).generation);
             if reached >= self.generation {
                 return Err(AttachError::Superseded { stored: reached });
             }
@@ -234,7 +235,7 @@ impl Attach<'_> {
                 continue;
             }
             if is_creation {
-                markers.originate(store, tenant, (self.nonce as u64).max(1)).await;
+                markers.originate(store, tenant, &floors, self.nonce as u64).await;
             }
             let body = encode_root(&root.head, root.chunks.iter(), &root.top);
             proposals.push((root.head.floor(), replaced));
@@ -250,7 +251,7 @@ impl Attach<'_> {
 
     /// The root, and the floors that it must have reached unless a rollback has been accepted. The floors
     /// are taken first, since the read could be answered with a version from before a later one.
-    async fn read(&self) -> (Option<FloorSet>, Found<Decoded>) {
+    async fn read(&self) -> ((FloorSet, bool), Found<Decoded>) {
         let floors = self.key.store.floors().of(self.key.tenant, self.generation);
         (floors, self.key.read().await)
     }

@@ -285,6 +285,12 @@ impl Store {
         (self.options().wall_clock)().max(self.bucket().clock_seconds().unwrap_or(0))
     }
 
+    /// The store's clock, if the local one is within [`TOLERANCE_SECONDS`] of it.
+    pub(crate) fn agreed_seconds(&self) -> Option<u64> {
+        let local = (self.options().wall_clock)();
+        self.bucket().clock_seconds().filter(|remote| remote.abs_diff(local) <= TOLERANCE_SECONDS)
+    }
+
     /// How far the store's clock may be behind the local one, if that is more than jitter and they still agree.
     pub(crate) fn lag_seconds(&self) -> u64 {
         let local = (self.options().wall_clock)();

@@ -110,11 +110,11 @@ impl Floors {
         self.announce(unreported.len());
     }
 
-    /// What an attach in `generation` must find, unless that has been waived.
-    pub(crate) fn of(&self, tenant: &TenantName, generation: Generation) -> Option<FloorSet> {
+    /// The floors for an attach in `generation`, and whether it must find that they have been reached.
+    pub(crate) fn of(&self, tenant: &TenantName, generation: Generation) -> (FloorSet, bool) {
         match self.state.lock().known.get(tenant) {
-            Some(known) => (known.waived_in != Some(generation)).then(|| known.floors.clone()),
-            None => Some(FloorSet::default()),
+            Some(known) => (known.floors.clone(), known.waived_in != Some(generation)),
+            None => (FloorSet::default(), true),
         }
     }
 
@@ -123,6 +123,9 @@ impl Floors {
         let State { known, unreported } = &mut *self.state.lock();
         let known = known.entry(tenant.clone()).or_default();
         known.floors.raise(floor);
+        for &origin in origins {
+            known.floors.raise(Floor { origin: Some(origin), ..Floor::default() });
+        }
         if floor > known.written.highest() {
             known.written = origins.iter().map(|&it| Floor { origin: Some(it), ..floor }).collect();
         }

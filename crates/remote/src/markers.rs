@@ -11,10 +11,13 @@
 //!   of the two can be stored, so either the attach sees that commit or nobody is ever told of it.
 //! - A name's first creation gives it an *origin*, a random number that outlasts deletions. If a restore
 //!   takes the name out of the bucket, its generations begin again, but under another origin.
+//! - An origin has the time at which it was made. That tells a late note of an earlier tenant from a
+//!   second restore that has brought the earlier tenant back, which are alike in everything else.
 
 use bytes::Bytes;
-use tidewell_types::{Floor, FloorSet, Generation, TenantName};
+use tidewell_types::{Floor, FloorSet, Generation, TenantName, dated_origin, origin_seconds};
 
+use crate::clock::TOLERANCE_SECONDS;
 use crate::index::Head;
 use crate::keys;
 use crate::store::{Condition, Failure, Lane, Operation, Payload, Request, Store, Tries};
@@ -25,6 +28,9 @@ const DELETION_BATCH: u64 = 32;
 const MARKER_BODY: &[u8] = b"\n";
 /// A seal has the generation that wrote it, in decimal, and a newline.
 const MOST_SEAL_BYTES: u64 = 21;
+
+/// Origins that are closer in time than this could have been put in the wrong order by one wrong clock.
+const ORIGIN_DOUBT_SECONDS: u64 = 2 * TOLERANCE_SECONDS;
 
 /// The markers of one name, as they were listed.
 #[derive(Default)]
@@ -64,10 +70,23 @@ impl Markers {
         }
     }
 
-    /// Gives the name this origin, unless it has one. That comes before the root, so no backup has the
-    /// root without it.
-    pub(crate) async fn originate(&mut self, store: &Store, tenant: &TenantName, origin: u64) {
+    /// Gives the name an origin, unless it has one. That comes before the root, so no backup has the
+    /// root without it. It is dated if the clocks agree, and never before one that `floors` know of.
+    pub(crate) async fn originate(
+        &mut self,
+        store: &Store,
+        tenant: &TenantName,
+        floors: &FloorSet,
+        random: u64,
+    ) {
         if self.origins.is_empty() {
+            let origin = match store.agreed_seconds() {
+                Some(now) => dated_origin(
+                    now.max(floors.latest_origin_seconds().unwrap_or(0)),
+                    random as u16,
+                ),
+                None => random | 1 << 63,
+            };
             let body = Bytes::from_static(MARKER_BODY);
             store.put(Lane::Index, tenant, &keys::origin(tenant, origin), body.into()).await;
             self.origins.push(origin);
@@ -84,7 +103,19 @@ impl Markers {
     pub(crate) fn demand_of(&self, floors: &FloorSet) -> Floor {
         let is_foreign = |origin| !self.origins.is_empty() && !self.origins.contains(&origin);
         let own = floors.iter().filter(|floor| !floor.origin.is_some_and(is_foreign));
-        own.map(Floor::without_origin).max().unwrap_or_default()
+        own.map(Floor::without_origin)
+            .chain(self.floor_of_later_origin(floors))
+            .max()
+            .unwrap_or_default()
+    }
+
+    /// If the name has had an origin that was made after all of those in the bucket, the index is an
+    /// earlier tenant's, however far it had got. The floor is then that time in milliseconds, which no
+    /// generation from before has reached. So an accepted rollback goes above it as above any other.
+    fn floor_of_later_origin(&self, floors: &FloorSet) -> Option<Floor> {
+        let stored: Option<Vec<u64>> = self.origins.iter().map(|&it| origin_seconds(it)).collect();
+        let (stored, latest) = (stored?.into_iter().max()?, floors.latest_origin_seconds()?);
+        (latest > stored + ORIGIN_DOUBT_SECONDS).then(|| (Generation(latest * 1000), 0).into())
     }
 
     /// The highest generation that has been marked, or 0.

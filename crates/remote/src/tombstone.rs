@@ -122,12 +122,13 @@ pub async fn delete_unreadable<E>(
 ) -> Result<Result<Tombstone, DeleteError>, E> {
     let key = IndexKey { store, tenant };
     // Both come first, so that an owner which is committing makes no sound index look old.
-    let floors = store.floors().of(tenant, generation).unwrap_or_default();
+    let (floors, must_reach) = store.floors().of(tenant, generation);
     let markers = Markers::list(store, tenant).await;
+    let floor = markers.demand_of(&floors);
     let found = key.read().await;
     let condition = found.condition();
     let has_gone_back = match &found {
-        Found::Whole(_, decoded) if decoded.floor() < markers.demand_of(&floors) => true,
+        Found::Whole(_, decoded) if must_reach && decoded.floor() < floor => true,
         Found::Whole(_, Decoded::Live(root)) => markers.unexplained(&root.head).next().is_some(),
         _ => false,
     };
@@ -135,7 +136,11 @@ pub async fn delete_unreadable<E>(
     // them. No name goes through one in each millisecond, so the time is above them all.
     let above_all = match found {
         Found::Whole(_, Decoded::Live(_)) if !has_gone_back => generation,
-        _ => generation.max(Generation(store.latest_wall_seconds().saturating_mul(1000))),
+        _ => {
+            let seconds =
+                store.latest_wall_seconds().max(floors.latest_origin_seconds().unwrap_or(0));
+            generation.max(Generation(seconds.saturating_mul(1000)))
+        }
     };
     let living = match found {
         Found::Whole(_, Decoded::Tombstone { generation, .. }) => {

@@ -67,17 +67,31 @@ impl Floor {
     }
 }
 
+/// An origin that says when it was made. `random` tells apart those of one second.
+pub fn dated_origin(unix_seconds: u64, random: u16) -> u64 {
+    unix_seconds << u16::BITS | u64::from(random)
+}
+
+/// When an origin was made, if it says so. One that is wholly random is all but sure to be out of range.
+pub fn origin_seconds(origin: u64) -> Option<u64> {
+    Some(origin >> u16::BITS).filter(|seconds| (1 << 30..1 << 33).contains(seconds))
+}
+
 /// All that is known of how far a name's index has got: the highest floor of each origin, and the
 /// highest that has none.
 ///
 /// Only an attach can tell which origins count, so a floor that has one replaces no floor of another,
 /// however high it is. A floor without an origin always counts, and replaces all that it has reached.
 /// An attach goes above every floor, so the report of one leaves a single floor again.
+///
+/// The latest dated origin is remembered even then, since a bucket that has only earlier ones has gone
+/// back. It travels as a floor of generation 0, which every index has reached.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "SavedFloors", into = "SavedFloors")]
 pub struct FloorSet {
     /// In ascending order.
     floors: Vec<Floor>,
+    latest_origin: Option<u64>,
 }
 
 /// Versions that keep one floor read and write only the highest.
@@ -96,8 +110,13 @@ impl FloorSet {
             (high.origin.is_none() || high.origin == low.origin)
                 && high.without_origin() >= low.without_origin()
         };
-        if floor == Floor::default() || self.iter().any(|known| replaces(known, floor)) {
-            return false;
+        let is_later =
+            floor.origin.and_then(origin_seconds).is_some() && floor.origin > self.latest_origin;
+        if is_later {
+            self.latest_origin = floor.origin;
+        }
+        if floor.generation.0 == 0 || self.floors.iter().any(|&known| replaces(known, floor)) {
+            return is_later;
         }
         self.floors.retain(|&known| !replaces(floor, known));
         self.floors.insert(self.floors.partition_point(|&known| known < floor), floor);
@@ -107,11 +126,12 @@ impl FloorSet {
     /// Takes out that very floor.
     pub fn remove(&mut self, floor: Floor) {
         self.floors.retain(|&known| known != floor);
+        self.latest_origin.take_if(|&mut latest| floor.origin == Some(latest));
     }
 
     /// Whether nothing is known.
     pub fn is_empty(&self) -> bool {
-        self.floors.is_empty()
+        self.iter().next().is_none()
     }
 
     /// The highest, whether or not it counts.
@@ -119,9 +139,19 @@ impl FloorSet {
         self.floors.last().copied().unwrap_or_default()
     }
 
+    /// When the latest origin was made, of those that say so.
+    pub fn latest_origin_seconds(&self) -> Option<u64> {
+        self.latest_origin.and_then(origin_seconds)
+    }
+
     /// All of them, the lowest first.
     pub fn iter(&self) -> impl Iterator<Item = Floor> {
-        self.floors.iter().copied()
+        let is_unnamed = |origin: &u64| self.floors.iter().all(|it| it.origin != Some(*origin));
+        let origin = self.latest_origin.filter(is_unnamed);
+        origin
+            .map(|_| Floor { origin, ..Floor::default() })
+            .into_iter()
+            .chain(self.floors.iter().copied())
     }
 
     /// All but `floor`.
@@ -158,7 +188,7 @@ mod tests {
     /// The floors come in every order, with repeats, and are saved and loaded after each.
     #[test]
     fn a_set_demands_of_any_origin_what_all_its_floors_would_have() {
-        let origins = [None, Some(7), Some(8)];
+        let origins = [None, Some(7), Some(dated_origin(1_800_000_000, 8))];
         let all = Vec::from_iter((0..9).map(|number| Floor {
             generation: Generation(number / 3 + 1),
             sequence: 5,
@@ -178,6 +208,8 @@ mod tests {
                     };
                     assert_eq!(demand(&set.floors), demand(&told), "{told:?}");
                 }
+                let dates = told.iter().filter_map(|it| origin_seconds(it.origin?));
+                assert_eq!(set.latest_origin_seconds(), dates.max());
                 assert!(set.floors.len() <= origins.len());
             }
         }

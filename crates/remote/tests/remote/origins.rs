@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewell_remote::testing::TestBucket;
 use tidewell_remote::{
-    AttachError, DeleteError, Store, delete_tenant, delete_unreadable, keys, purge,
+    AttachError, DeleteError, Store, StoreOptions, delete_tenant, delete_unreadable, keys, purge,
 };
 use tidewell_types::{Floor, Generation, Incarnation};
 
@@ -153,7 +154,8 @@ async fn a_note_of_a_name_whose_first_creations_raced_does_not_refuse_a_new_tena
     assert!(!is_alarm(refusal(&bucket, 8, &noted).await), "the new tenant is refused");
 }
 
-/// Given up: the bucket and the note are just as they are when a late note meets a new tenant.
+/// Given up: the tenants are created in the same second, so the bucket and the note are just as they are
+/// when a late note meets a new tenant.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the earlier tenant is served")]
 async fn a_note_shows_a_second_restore_that_brings_an_earlier_tenant_back() {
@@ -166,4 +168,133 @@ async fn a_note_shows_a_second_restore_that_brings_an_earlier_tenant_back() {
     bucket.keys().iter().for_each(|key| bucket.lose(key));
     backup.into_iter().for_each(|(body, key)| bucket.plant(&key, body.unwrap()));
     assert!(is_alarm(refusal(&bucket, 3, &noted).await), "the earlier tenant is served");
+}
+
+const HOUR_SECONDS: i64 = 3600;
+
+/// Takes every key out of the bucket, moves both clocks by `seconds`, and returns what was there.
+fn remove_all(bucket: &TestBucket, seconds: i64) -> Vec<(Bytes, String)> {
+    let all = Vec::from_iter(bucket.keys().into_iter().map(|it| (bucket.object(&it).unwrap(), it)));
+    all.iter().for_each(|(_, key)| bucket.lose(key));
+    bucket.set_clock(bucket.seconds().saturating_add_signed(seconds));
+    all
+}
+
+fn put_back(bucket: &TestBucket, backup: Vec<(Bytes, String)>) {
+    backup.into_iter().for_each(|(body, key)| bucket.plant(&key, body));
+}
+
+/// The first tenant is back, and had got to `generation`. Returns the second's note and its report.
+async fn restore_twice(bucket: &Arc<TestBucket>, generation: u64) -> [Vec<Floor>; 2] {
+    noted_by(bucket, 1).await;
+    noted_by(bucket, generation).await;
+    let backup = remove_all(bucket, HOUR_SECONDS);
+    noted_by(bucket, 1).await;
+    let Owner { store, .. } = Owner::attach(bucket.store(), 3).await;
+    remove_all(bucket, HOUR_SECONDS);
+    put_back(bucket, backup);
+    [note_of(&store), store.floors().unreported(1).into_iter().map(|it| it.1).collect()]
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_tenant_that_is_brought_back_is_refused_until_that_is_accepted() {
+    for (generation, source) in [(2, 0), (2, 1), (7, 0), (7, 1)] {
+        let bucket = TestBucket::new(1);
+        let floors = &restore_twice(&bucket, generation).await[source];
+        assert!(is_alarm(refusal(&bucket, 8, floors).await), "the earlier tenant is served");
+
+        let accept = async |generation| {
+            let store = told(&bucket, generation, floors);
+            store.floors().expect(&tenant(), Generation(generation), None);
+            Owner::try_attach(store, generation).await.err()
+        };
+        let Some(AttachError::Superseded { stored }) = accept(9).await else { panic!() };
+        assert_eq!(accept(stored.0 + 1).await, None);
+        assert_eq!(refusal(&bucket, stored.0 + 2, floors).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn force_frees_the_name_of_an_earlier_tenant_that_is_brought_back() {
+    for clock_error_seconds in [0, -24 * HOUR_SECONDS] {
+        let bucket = TestBucket::new(1);
+        let [_, floors] = restore_twice(&bucket, 7).await;
+        bucket.set_clock(bucket.seconds().saturating_add_signed(clock_error_seconds));
+        let (store, permission) = (told(&bucket, 8, &floors), async { Ok::<_, ()>(()) });
+        let deleted = delete_unreadable(&store, &tenant(), None, Generation(8), permission).await;
+        let generation = deleted.unwrap().unwrap().generation().0;
+        assert_eq!(refusal(&bucket, generation + 1, &floors).await, None);
+    }
+}
+
+/// One clock is wrong at each creation, so as to make the first tenant seem the later.
+#[tokio::test(start_paused = true)]
+async fn no_single_wrong_clock_lets_a_late_note_refuse_a_new_tenant() {
+    for (is_the_stores, error_seconds) in [(false, 60), (true, 60), (false, 9000), (true, 9000)] {
+        let (bucket, mut notes) = (TestBucket::new(1), Vec::new());
+        let now = bucket.seconds();
+        for (generation, wrong) in [(7, now + error_seconds), (1, now - error_seconds)] {
+            let (local, remote) = if is_the_stores { (now, wrong) } else { (wrong, now) };
+            remove_all(&bucket, 0);
+            bucket.set_clock(remote);
+            let options = StoreOptions { wall_clock: Arc::new(move || local), ..bucket.options() };
+            let owner = Owner::attach(Store::new(bucket.clone(), options), generation).await;
+            notes.extend(note_of(&owner.store));
+        }
+        assert_eq!(refusal(&bucket, 8, &notes).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_creation_that_knows_of_an_earlier_origin_is_not_dated_before_it() {
+    let bucket = TestBucket::new(1);
+    let noted = noted_by(&bucket, 1).await;
+    remove_all(&bucket, -HOUR_SECONDS);
+    assert_eq!(refusal(&bucket, 2, &noted).await, None);
+    assert_eq!(refusal(&bucket, 3, &noted).await, None);
+}
+
+async fn judge_a_late_note(seconds_between_creations: i64) {
+    let bucket = TestBucket::new(1);
+    let noted = noted_by(&bucket, 7).await;
+    remove_all(&bucket, seconds_between_creations);
+    noted_by(&bucket, 1).await;
+    assert_eq!(refusal(&bucket, 8, &noted).await, None, "the new tenant is refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_note_of_an_earlier_origin_refuses_no_tenant() {
+    judge_a_late_note(HOUR_SECONDS).await;
+}
+
+/// Given up: the bucket and the note are just as they are after a second restore with right clocks.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the new tenant is refused")]
+async fn a_late_note_refuses_no_tenant_although_both_clocks_were_wrong() {
+    judge_a_late_note(-HOUR_SECONDS).await;
+}
+
+/// Still open: two origins are also what creations that raced leave, and the root names neither.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the earlier tenant is served")]
+async fn an_earlier_tenant_that_is_copied_over_a_new_one_is_refused() {
+    let bucket = TestBucket::new(1);
+    noted_by(&bucket, 1).await;
+    noted_by(&bucket, 7).await;
+    let backup = remove_all(&bucket, HOUR_SECONDS);
+    let noted = noted_by(&bucket, 1).await;
+    put_back(&bucket, backup);
+    assert!(is_alarm(refusal(&bucket, 8, &noted).await), "the earlier tenant is served");
+}
+
+/// Given up: a floor in an order has no origin, and the note may be all that is left of it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the new tenant is refused")]
+async fn a_note_of_an_attach_that_never_succeeded_does_not_refuse_a_new_tenant() {
+    let bucket = TestBucket::new(1);
+    let ordered = noted_by(&bucket, 7).await[0].without_origin();
+    let noted = note_of(&told(&bucket, 8, &[ordered]));
+    remove_all(&bucket, HOUR_SECONDS);
+    noted_by(&bucket, 1).await;
+    assert!(!is_alarm(refusal(&bucket, 9, &noted).await), "the new tenant is refused");
 }

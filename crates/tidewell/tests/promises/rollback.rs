@@ -7,7 +7,7 @@ use rustix::fs::{CWD, Mode, mkfifoat};
 use tidewell_client::WriterOptions;
 use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
-use tidewell_types::{Error, ErrorCode, Lsn};
+use tidewell_types::{Error, ErrorCode, Lsn, dated_origin};
 
 use crate::rig::{Rig, Subject, await_note, durable, eventually, refusal};
 
@@ -426,6 +426,38 @@ async fn roll_back_a_new_tenant_beside_a_late_note(note_comes_first: bool) -> Ri
     }
     rig.restart(Node::Server(1)).await;
     rig
+}
+
+/// The first tenant has got further than the second, and has its incarnation. Only the records are left
+/// to say that the name has had a later origin.
+#[tokio::test]
+async fn a_second_restore_that_brings_an_earlier_tenant_back_is_refused_until_that_is_accepted() {
+    let (rig, mut first, _) = scene(2).await;
+    rig.migrate(&first, 1, false).await;
+    rig.migrate(&first, 0, false).await;
+    let (mut backup, name) = (layers(&rig).await, first.tenant.name().clone());
+    backup.push((INDEX.into(), Some(index(&rig).await)));
+    let long_ago = format!("floors/shop/0-origin-{}", dated_origin(1_700_000_000, 5));
+    backup.push((long_ago, Some(Bytes::from("\n"))));
+    rig.cluster.wipe(Node::Server(1)).await.unwrap();
+    remove_the_name_and_the_records(&rig).await;
+    rig.create("shop", 1).await.save(20).await;
+    await_floors(&rig, Node::Server(1)).await;
+
+    rig.cluster.wipe(Node::Server(1)).await.unwrap();
+    lose_markers(&rig).await;
+    for (key, body) in backup {
+        rig.store().put(&key, body.unwrap()).await.unwrap();
+    }
+    rig.restart(Node::Controller).await;
+    rig.restart(Node::Server(1)).await;
+    assert_rolled_back(&rig).await;
+
+    let client = rig.new_client();
+    client.accept_rollback(&name).await.unwrap();
+    rig.restart(Node::Server(1)).await;
+    first.tenant = client.tenant(&name);
+    first.assert_exact().await;
 }
 
 #[tokio::test]
