@@ -23,3 +23,9 @@ could confirm the former owner while that tombstone was on its way.
 ## What it cost
 
 The controller's order has the new field `is_unfit`. An earlier server ignores it, reads the whole index, and spares the tenant. A deletion without force still waits for an owner.
+
+## Attempts to break it
+
+An independent review found no fault. It tried a paused owner, a crash between the two writes, lost records and a late request on real processes (`promises/no_room.rs`), and an order whose fence lands
+after the next leader has confirmed a route (`a_forced_deletion_for_want_of_room…`), which fails without the check of the leader. The simulation now has [cramped seeds](../docs/testing.md#the-simulation).
+2,411 of them passed, and 985 of those ordered such a deletion. Without the wait for the lease, 3 of 522 failed. They did not notice a missing check of the leader, and the model still lacks rule D9.

@@ -46,6 +46,8 @@ pub struct Node {
     pub down_until: u64,
     /// The bucket that its next run is given in place of the cluster's.
     pub wrong_bucket: Option<WrongBucket>,
+    /// Whether the runs that it starts have no room for any index.
+    pub is_cramped: bool,
     /// Asks its process to stop.
     pub shutdown: CancellationToken,
 }
@@ -110,9 +112,10 @@ impl Cluster {
             Host::Server(id) => {
                 let config = server_config(id, &self.plan);
                 let wrong = self.node(host).wrong_bucket.take();
-                let Node { disk, clock_skew, .. } = &self.nodes[&host];
-                let (disk, skew, is_busy) = (disk.clone(), clock_skew.clone(), self.plan.is_herd());
-                let server = server(life, config, wrong, disk, is_busy, skew, shutdown);
+                let &Node { ref disk, ref clock_skew, is_cramped, .. } = &self.nodes[&host];
+                let strains = Strains { disk_is_busy: self.plan.is_herd(), is_cramped };
+                let (disk, skew) = (disk.clone(), clock_skew.clone());
+                let server = server(life, config, wrong, disk, strains, skew, shutdown);
                 self.machines.spawn(host, server);
             }
             Host::Controller(_) => {
@@ -174,12 +177,17 @@ fn random_reclaimer(budget_bytes: u64) -> StartReclaimer {
     })
 }
 
+struct Strains {
+    disk_is_busy: bool,
+    is_cramped: bool,
+}
+
 async fn server(
     life: Life,
     mut config: tidewell_server::Config,
     wrong_bucket: Option<WrongBucket>,
     disk: Disk,
-    disk_is_busy: bool,
+    Strains { disk_is_busy, is_cramped }: Strains,
     clock_skew: Arc<AtomicI64>,
     shutdown: CancellationToken,
 ) {
@@ -210,6 +218,7 @@ async fn server(
             false => one_of(&[0.0, 0.01, usual.busy_disk_queue, usual.busy_disk_queue]),
         },
         least_skipped_bytes: one_of(&[0, 0, 20_000]),
+        index_memory_bytes: if is_cramped { 0 } else { usual.index_memory_bytes },
         ..usual
     };
     trace!("{config:?} {tenants:?}; {} connections to the store", options.connections);

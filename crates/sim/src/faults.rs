@@ -158,6 +158,8 @@ const REUSE_CUT_SHORT: (&str, Fault) = ("disk: set to die as it reuses a file", 
     it.ail(cluster, Health { dies_at_a_reuse: true, ..Health::default() })
 });
 
+const NO_ROOM: (&str, Fault) = ("server: restarted with no room for indexes", Nemesis::cramp);
+
 const DELETION_RECALLED: (&str, Fault) =
     ("etcd: set back and then forward around a deletion", Nemesis::forget_and_recall_a_deletion);
 
@@ -200,6 +202,9 @@ impl Nemesis {
         let mut kinds: Vec<_> = (0..2 + scale(24)).map(|_| one_of(FAULTS)).collect();
         if cluster.plan.tenants[0].build == Build::Churning {
             kinds.extend(vec![REUSE_CUT_SHORT; kinds.len()]);
+        }
+        if cluster.plan.tenants[0].is_deleted_by_force {
+            kinds.extend(vec![NO_ROOM; kinds.len() / 2]);
         }
         let (longest_gap, end) =
             (one_of(&[1000, 3000, 3000, 8000]), world::now() + cluster.plan.duration);
@@ -368,6 +373,23 @@ impl Nemesis {
         }
         self.run_for(cluster, number(4000..10_000));
         restore_etcd(cluster, during);
+    }
+
+    /// One server may be spared, and be failed over instead. Its tenants then have a living owner,
+    /// and fit nowhere else.
+    fn cramp(&mut self, cluster: &mut Cluster) {
+        let (plan, duration) = (cluster.plan.clone(), number(6000..20_000));
+        let spared = chance(0.6).then(|| plan.any_server());
+        self.part_for(duration, spared.as_slice(), &controllers(cluster), true);
+        for host in (0..plan.servers).map(Host::Server).filter(|&host| Some(host) != spared) {
+            let restart = move |cluster: &mut Cluster, is_cramped| {
+                if std::mem::replace(&mut cluster.node(host).is_cramped, is_cramped) != is_cramped {
+                    cluster.crash(host, 0, false);
+                }
+            };
+            restart(cluster, true);
+            self.undo_after(duration, move |cluster| restart(cluster, false));
+        }
     }
 
     /// Strikes one server, the store, or everything at once, as a bad source of time does.

@@ -21,6 +21,7 @@ const BRANCHES: &[(&str, &str)] = &[
         "the bucket has indexes that the records lack",
         "reached: a controller found tenants that it did not know",
     ),
+    ("index=Unfit", "reached: a tenant without room was deleted by force"),
     ("no longer leading", "reached: a leader stepped down"),
     ("dropping a damaged local copy", "reached: a damaged local copy was dropped"),
     ("the disk refused a write", "reached: a server did without its disk"),
@@ -71,7 +72,8 @@ impl<S: Subscriber> Layer<S> for Listener {
 
 /// Tells the model of a creation or deletion that a leader takes, and has its records backed up.
 fn note_request(line: &str) -> Option<()> {
-    let (verb, fields) = line.strip_prefix(" message=")?.split_once(" on request tenant=")?;
+    let before = |words| line.strip_prefix(" message=")?.split_once(words);
+    let (verb, fields) = before(" on request tenant=").or(before(" by force tenant="))?;
     let tenant = fields.split(' ').next()?.parse().ok()?;
     model::name(&tenant, |name| match verb {
         "creating" => name.requests.creation_ordered(),

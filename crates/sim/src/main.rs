@@ -69,6 +69,9 @@ enum Command {
         /// Runs only those of the seeds that are overload runs
         #[arg(long)]
         overload: bool,
+        /// Runs only those of the seeds in which servers have no room for indexes
+        #[arg(long)]
+        cramped: bool,
     },
 }
 
@@ -80,9 +83,10 @@ fn range(text: &str) -> anyhow::Result<Range<u64>> {
 fn main() -> anyhow::Result<ExitCode> {
     match Command::parse() {
         Command::Seed { seed, trace } => run::run(seed, trace),
-        Command::Seeds { seeds, seconds, jobs, failures, overload } => {
+        Command::Seeds { seeds, seconds, jobs, failures, overload, cramped } => {
             let jobs = jobs.map_or_else(std::thread::available_parallelism, Ok)?;
             let seeds = seeds.filter(|&seed| !overload || overload::is_overload_seed(seed));
+            let seeds = seeds.filter(|&seed| !cramped || plan::is_cramped_seed(seed));
             batch::run(seeds, seconds.map_or(Duration::MAX, Duration::from_secs), jobs, failures)
         }
     }

@@ -14,6 +14,11 @@ const POSITIONS_A_PAGE: u64 = 100;
 /// More tenants than any other plan has.
 const HERD: u64 = 8;
 
+/// Whether its servers at times have no room for any index, and its tenants are deleted by force.
+pub fn is_cramped_seed(seed: u64) -> bool {
+    seed % 200 == 197
+}
+
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub servers: u8,
@@ -43,6 +48,7 @@ pub struct TenantPlan {
     pub has_rivals: bool,
     /// Whether it is deleted and created again and again.
     pub is_mortal: bool,
+    pub is_deleted_by_force: bool,
     /// The longest pause of its writers and readers.
     pub pace: u64,
 }
@@ -112,6 +118,15 @@ impl Plan {
         }
     }
 
+    pub fn draw_cramped() -> Plan {
+        let doomed = |number| TenantPlan {
+            is_mortal: true,
+            is_deleted_by_force: true,
+            ..TenantPlan::draw(number, Build::Small)
+        };
+        Plan { tenants: (0..number(1..5)).map(doomed).collect(), ..Plan::draw() }
+    }
+
     /// Whether it has many growing tenants on busy disks, so that their compactions meet.
     pub fn is_herd(&self) -> bool {
         self.tenants.len() == HERD as usize
@@ -168,6 +183,7 @@ impl TenantPlan {
             build,
             has_rivals: chance(0.5),
             is_mortal: build == Build::Small && chance(0.2),
+            is_deleted_by_force: false,
             pace: match build {
                 Build::Small => one_of(&[300, 1000, 1000, 4000]),
                 Build::Growing => one_of(&[100, 300]),

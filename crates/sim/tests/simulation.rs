@@ -65,6 +65,13 @@ fn an_overloaded_server_recovers_while_its_load_continues() {
     assert_eq!(simulate("seed 199"), simulate("seed 199"));
 }
 
+/// These are 40 seeds.
+#[test]
+fn the_promises_hold_while_tenants_that_fit_nowhere_are_deleted_by_force() {
+    let counts = simulate("seeds 0..8000 --cramped");
+    assert!(counts.contains("a tenant without room was deleted by force"), "{counts}");
+}
+
 /// In these runs the hot pages' chains grew long just as the deferred compactions began.
 #[test]
 fn reads_recover_in_time_after_a_spell_of_a_slow_disk() {

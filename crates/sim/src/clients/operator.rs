@@ -30,7 +30,7 @@ pub async fn create_and_delete(User { client, .. }: User, plan: Arc<TenantPlan>)
         if !pause(number(0..6000) + scale(8000), is_wanted).await {
             return;
         }
-        delete(&client, name).await;
+        delete(&client, name, plan.is_deleted_by_force).await;
         // Now and then the name stays free for long enough to meet a restoration.
         pause(scale(if chance(0.3) { 16_000 } else { 2000 }), || false).await;
         settings.retention = draw_retention();
@@ -70,15 +70,18 @@ pub async fn create_tenant(client: &Client, name: &TenantName, mut settings: Ten
     model::name(name, |it| it.created(name, settings));
 }
 
-async fn delete(client: &Client, name: &TenantName) {
+async fn delete(client: &Client, name: &TenantName, force: bool) {
     trace!("{name} is to be deleted");
     let meant = model::name(name, |it| it.begin_deleting());
     let mut is_hasty = model::name(name, |it| mem::take(&mut it.requests.is_deletion_wanted));
     loop {
         let (hasty, before) = (client.with_deadline(HASTE), model::name(name, |it| it.living()));
-        let Err(error) = if is_hasty { &hasty } else { client }.delete_tenant(name).await else {
-            break;
+        let client = if is_hasty { &hasty } else { client };
+        let deleted = match force {
+            true => client.force_delete_tenant(name).await,
+            false => client.delete_tenant(name).await,
         };
+        let Err(error) = deleted else { break };
         trace!("deleting {name}: {error}");
         if error.code == ErrorCode::NoSuchTenant {
             break;

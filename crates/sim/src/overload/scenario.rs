@@ -130,6 +130,7 @@ impl Scenario {
             build,
             has_rivals: false,
             is_mortal: false,
+            is_deleted_by_force: false,
             pace: 50,
         };
         let modest = (0..MODEST_TENANTS)

@@ -22,6 +22,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::backup::{back_up, confirmed_route, restore};
+use crate::no_room::make_unfit;
 use crate::rig::{A_MOMENT, PATIENCE, Rig, Subject, durable, eventually, refusal};
 
 /// A call that its sender takes for failed.
@@ -322,6 +323,38 @@ async fn a_forced_deletion_from_a_forgotten_term_spares_an_index_that_was_damage
     rig.store().put("indexes/shop", damaged.clone()).await.unwrap();
     assert_eq!(late.deliver().await, StatusCode::SERVICE_UNAVAILABLE);
     assert_eq!(rig.store().get("indexes/shop").await.unwrap().map(Vec::from), Some(damaged));
+}
+
+/// The order's first write lands only after the next leader has confirmed a route.
+#[tokio::test]
+async fn a_forced_deletion_for_want_of_room_spares_a_tenant_that_the_next_leader_has_confirmed() {
+    let site @ Site { rig, .. } = &Site::start().await;
+    let (mut shop, store, client) = (rig.create("shop", 0).await, rig.store(), rig.new_client());
+    shop.save(10).await;
+    rig.cluster.pause(Node::Server(0)).await.unwrap();
+    let sound = store.get("indexes/shop").await.unwrap().unwrap();
+    let reads = make_unfit(rig).await;
+    site.delay(&[FORCE_DELETE_PATH]);
+    let deleting = client.force_delete_tenant(shop.tenant.name());
+    let late = site.kept_from(FORCE_DELETE_PATH, deleting).await;
+    store.put("indexes/shop", sound).await.unwrap();
+    store.release(reads).await.unwrap();
+
+    rig.cluster.kill(Node::Controller).await;
+    // The next leader may hear from server 1 first, and have it attach the tenant.
+    let fence = Hold::before(Method::Put, "indexes/shop").sent_by("server-1").first(1);
+    let fence = store.hold(fence).await.unwrap();
+    tokio::join!(late.deliver(), async {
+        store.wait_until_held(fence, 1).await.unwrap();
+        rig.cluster.resume(Node::Server(0)).unwrap();
+        site.forget(2).await;
+        confirmed_route(rig).await;
+        store.release(fence).await.unwrap();
+    });
+
+    rig.wipe(Node::Server(0)).await;
+    assert_eq!(durable(&shop.state().await), shop.tip);
+    shop.assert_exact().await;
 }
 
 /// The server has heard of no later leader when the order comes, and so begins to carry it out.
