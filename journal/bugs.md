@@ -185,7 +185,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A read that computed for long was refused because "storage did not answer"](bug-computing-was-blamed-on-storage.md)
 - [After a burst of log, a small server stayed collapsed](bug-a-small-server-stayed-collapsed.md) (partly open)
 - [The indexes of attached tenants were in no budget](bug-indexes-were-in-no-budget.md)
-- [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
+- [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md) (partly open)
 - [A tenant that fitted on no server could not be deleted](bug-a-tenant-without-room-could-not-be-deleted.md)
 - [A list of layers, a sweep and tiny files each took memory for every layer](bug-work-on-many-layers-passed-the-budget.md)
 - [The log was admitted to memory that indexes had taken](bug-log-and-indexes-shared-no-budget.md)

@@ -13,7 +13,7 @@
 
 use std::collections::HashSet;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use parking_lot::Mutex;
 use tidewell_memory::PROCESS_MEMORY;
@@ -30,7 +30,7 @@ const HELD_MULTIPLE: u64 = 8;
 pub struct Residents {
     /// Those that it has attached, or was given as it started, until they are detached.
     pub names: Mutex<HashSet<TenantName>>,
-    /// What all indexes took after the last attach.
+    /// What all indexes took after the last attach, unless they have been under seven eighths since.
     settled_bytes: AtomicU64,
 }
 
@@ -54,7 +54,7 @@ impl Context {
     /// Notes that a tenant has been attached.
     pub fn settle_index(&self, name: &TenantName) {
         self.residents.names.lock().insert(name.clone());
-        self.residents.settled_bytes.store(self.index_memory.bytes(), Relaxed);
+        self.residents.settled_bytes.store(self.index_memory.bytes(), Release);
     }
 
     /// How much of a budget for log may be used now. It falls to a quarter as indexes near their limit,
@@ -73,8 +73,14 @@ impl Context {
     /// A tenant whose index takes more than this may add no log.
     pub fn index_allowance_bytes(&self) -> u64 {
         let step_bytes = self.config.index_memory_bytes / 64;
-        let settled_bytes = self.residents.settled_bytes.load(Relaxed);
+        // This is read first, so that the memory includes the attach that it tells of.
+        let settled = &self.residents.settled_bytes;
+        let (settled_bytes, used_bytes) = (settled.load(Acquire), self.index_memory.bytes());
+        if used_bytes < step_bytes * 56 && settled_bytes > step_bytes * 56 {
+            // There is room again, and what grows from here on must fit on a server as large.
+            _ = settled.compare_exchange(settled_bytes, used_bytes, Relaxed, Relaxed);
+        }
         let full_bytes = (settled_bytes + step_bytes).clamp(step_bytes * 60, step_bytes * 63);
-        full_bytes.saturating_sub(self.index_memory.bytes()).saturating_mul(HELD_MULTIPLE)
+        full_bytes.saturating_sub(used_bytes).saturating_mul(HELD_MULTIPLE)
     }
 }

@@ -246,6 +246,67 @@ fn tenants_that_fail_over_until_none_fits_leave_room_to_write_and_all_fit_again_
     });
 }
 
+/// Attaches a tenant as the controller does: once more if the first attempt finds no room.
+async fn fits(server: &Server, checked: &Checked, generation: u64) -> bool {
+    !is_lack_of_room(attach(server, checked, generation).await)
+        || !is_lack_of_room(attach(server, checked, generation + 1).await)
+}
+
+/// Fails new tenants over to `server`, until three have found no room.
+async fn overfill(server: &Server, failed: &Server) -> Vec<Checked> {
+    let (mut tenants, mut refused) = (Vec::new(), 0);
+    while refused < 3 {
+        let newcomer = Checked::create(failed, &format!("t{}", tenants.len())).await;
+        refused += u32::from(!fits(server, &newcomer, 2).await);
+        tenants.push(newcomer);
+    }
+    tenants
+}
+
+#[test]
+fn what_grows_after_a_failover_has_been_undone_fits_on_a_server_as_large() {
+    const MEMORY_BYTES: u64 = 8 * self::MEMORY_BYTES;
+    simulate(async {
+        let server = Server::new(with_memory(MEMORY_BYTES));
+        let mut tenants = Vec::new();
+        for number in 0..10 {
+            tenants.push(Checked::create(&server, &format!("own{number}")).await);
+        }
+        let failed = server.neighbour_with(with_memory(2 * MEMORY_BYTES));
+        for newcomer in overfill(&server, &failed).await {
+            server.host.detach(&newcomer.tenant.namespace().tenant, Generation(3)).await;
+        }
+        for checked in &mut tenants {
+            grow(checked, 200).await;
+        }
+        let other = server.neighbour_with(with_memory(MEMORY_BYTES));
+        let bytes = server.host.usage().index_memory_bytes;
+        assert!(bytes > MEMORY_BYTES / 8 * 7, "{bytes}");
+        for checked in &tenants {
+            assert!(fits(&other, checked, 2).await, "{bytes} bytes do not fit");
+        }
+    });
+}
+
+/// Still open: a server that starts cannot tell the tenants that it had from those that were waiting for it.
+#[test]
+#[should_panic(expected = "the restart has stopped small tenants")]
+fn a_restart_beside_tenants_that_fit_nowhere_leaves_room_to_write() {
+    const MEMORY_BYTES: u64 = 4 * self::MEMORY_BYTES;
+    simulate(async {
+        let mut server = Server::new(with_memory(MEMORY_BYTES));
+        let failed = server.neighbour_with(with_memory(2 * MEMORY_BYTES));
+        let tenants = overfill(&server, &failed).await;
+        assert_eq!(server.host.usage().throttled, []);
+        server.restart().await;
+        for checked in &tenants {
+            server.host.expect_back(&checked.tenant.namespace().tenant);
+            fits(&server, checked, 4).await;
+        }
+        assert!(server.host.usage().throttled.is_empty(), "the restart has stopped small tenants");
+    });
+}
+
 /// The cut of a process that is out of memory comes too late for log that has been admitted.
 #[test]
 fn the_log_is_not_admitted_to_memory_that_indexes_have_taken() {
