@@ -26,3 +26,7 @@ The extension refuses to load into a SQLite before 3.39, and says so. Refusing o
 ## What it cost
 
 A program with SQLite 3.37 or 3.38, such as one that uses Ubuntu 22.04's own, needs a newer SQLite, even if it never attaches a database. Its tenants need no change.
+
+## Attempts to break it
+
+An independent review read the change and its test, and found nothing. The version is checked before any routine of 3.39 is touched.
