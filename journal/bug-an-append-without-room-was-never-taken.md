@@ -34,7 +34,7 @@ their limit is small. Without the raised floor, they return wrong pages. On a re
 
 ## What it cost
 
-Such an append is acknowledged only after an upload and a commit, and so not in an outage, in which it also keeps the loan. Its tenant loses its kept pages, reads the new layers from the store at first, and has its long chains
+Such an append is acknowledged only after an upload and a commit, and so not in an outage, in which it also keeps the loan until another tenant wants that. Its tenant loses its kept pages, reads the new layers from the store at first, and has its long chains
 cut only afterwards, by a merge. If a wait ends during the commit, the append is refused as `unavailable` and may still be applied, which before could happen only when an answer was lost. No format or frame has changed.
 
 ## What remains
@@ -42,8 +42,7 @@ cut only afterwards, by a merge. If a wait ends during the commit, the append is
 A server that has no room even for the entries and those 50 MB still refuses the append until it has. So does one whose budgets are cut by over half without it. To take it would pass `--memory-mb`, and what
 other tenants keep within their shares does not give way. `a_large_append_gets_in_without_room_even…` and `the_largest_frame_gets_in_although…` are expected to fail.
 
-An upload keeps the one loan until it ends. So while the store takes no uploads of that one tenant, no other append gets a loan (`a_large_append_gets_in_beside_one_whose_upload_is_stuck` is expected to fail).
-Any other append to that tenant ends the upload, and so does a sweep that is asked for, if no request waits for it. To end it for another tenant's sake could let two slow uploads end each other for ever.
+An upload that the store does not take used to [keep the one loan](bug-a-stuck-upload-kept-the-overdraft.md).
 
 ## Attempts to break it
 
@@ -57,4 +56,4 @@ Another review sent the largest appends of scattered records on several connecti
 with an outage of the store as well, at 1,662 MB. A small tenant beside them was never refused.
 
 A third review mixed copies, rivals, requested sweeps, lost room and held uploads and replies at random (`an_append_that_was_only_ever_overloaded…`). No append was applied twice, or after nothing but `overloaded`.
-A writer that always sends a wait of 0 gets such an append in, but learns that only from the marks (`a_writer_that_never_waits…`). It found the stuck upload that is described above.
+A writer that always sends a wait of 0 gets such an append in, but learns that only from the marks (`a_writer_that_never_waits…`). It found the stuck upload that is mentioned above.

@@ -59,6 +59,8 @@ pub struct Log {
     pub is_freeze_due: bool,
     /// The append that is being [written through](crate::write::write_through), until it is ingested.
     pub written_through: Option<Pending>,
+    /// How many such uploads have had to give their loan back since one was finished.
+    pub loans_given_back: u32,
     /// When it was last flushed for want of memory, until the flush timer has taken note.
     pub flushed_for_memory_at: Option<Instant>,
     /// What the next memtable inherits.

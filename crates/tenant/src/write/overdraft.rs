@@ -131,6 +131,14 @@ impl Overdraft {
         Some(Loan { is_written_through: !fits, layer_bytes: self.layer_bytes.clone() })
     }
 
+    /// Whether some other tenant is waiting for the loan.
+    pub fn is_wanted_beside(&self, tenant: &TenantName) -> bool {
+        self.queue
+            .lock()
+            .iter()
+            .any(|it| it.tenant != *tenant && it.asked_at.elapsed() < WAITED_FOR)
+    }
+
     /// Notes that the append which has the loan will keep no layers in memory.
     pub fn cover_no_layers(&self) {
         self.layer_bytes.fetch_min(1, Relaxed);

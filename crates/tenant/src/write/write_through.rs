@@ -8,6 +8,8 @@
 //! - The commit begins only while a request waits for it. So `overloaded` still means that nothing changed.
 //! - Any other append ends an upload that nobody waits for. While somebody does, and during the
 //!   commit, the tenant takes no other. A copy ends a stalled upload too, if a memtable now has room for it.
+//! - An upload gives its loan back if others want that, and the store does not take even an empty layer
+//!   of this tenant. Its copies ask for no new loan until the store has taken that layer.
 //!
 //! The caches of pages and records [follow the log through memtables](crate::write::page_cache_refresh).
 //! So all earlier memtables are retired first, and the caches are emptied before the commit.
@@ -20,7 +22,7 @@ use tidewell_cache::EXTENT_BYTES;
 use tidewell_layer::Version;
 use tidewell_remote::{Edit, UploadError};
 use tidewell_types::{Error, LogRecord, Mark, PACKABLE_BYTES, PageNo, Record, pack};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::compact::uncut;
@@ -50,11 +52,16 @@ pub struct Pending {
     /// Whether it lacks only a request that waits for it.
     is_ready: bool,
     pub is_committing: bool,
+    /// Cancelled if its upload has given the loan back, once a new one can begin.
+    restart: CancellationToken,
     _upload: DropGuard,
 }
 
 /// The one request that waits for a [`Pending`] append, which cannot be ended meanwhile.
-pub struct Waiter(Arc<()>);
+pub struct Waiter {
+    count: Arc<()>,
+    restart: CancellationToken,
+}
 
 impl Pending {
     /// Whether nobody waits for it, and it can still be given up.
@@ -66,11 +73,12 @@ impl Pending {
     /// and the copy `fits_memtable`. If it is ready, even a copy that cannot wait begins the commit.
     pub fn join(&mut self, marks: [Mark; 2], fits_memtable: bool) -> Option<Waiter> {
         let is_stalled = self.began.elapsed() >= STALLED_AFTER;
-        if [self.start, self.end] != marks || !self.is_idle() || is_stalled && fits_memtable {
+        let is_useless = is_stalled && fits_memtable || self.restart.is_cancelled();
+        if [self.start, self.end] != marks || !self.is_idle() || is_useless {
             return None;
         }
         self.is_committing = self.is_ready;
-        Some(Waiter(self.waiter.clone()))
+        Some(Waiter { count: self.waiter.clone(), restart: self.restart.clone() })
     }
 }
 
@@ -82,10 +90,12 @@ impl Waiter {
         [previous, reached]: [Mark; 2],
         deadline: Instant,
     ) -> Result<Progress, Error> {
-        attachment.wait_for_commit(deadline, previous.lsn).await?;
+        let committed = attachment.wait_for_commit(deadline, previous.lsn);
+        self.restart.run_until_cancelled(committed).await.transpose()?;
         {
             let log = attachment.log.lock();
-            let is_uploading = |it: &Pending| Arc::ptr_eq(&it.waiter, &self.0) && !it.is_committing;
+            let is_uploading =
+                |it: &Pending| Arc::ptr_eq(&it.waiter, &self.count) && !it.is_committing;
             if log.written_through.as_ref().is_some_and(is_uploading) {
                 // The commit would begin under this lock.
                 drop(self);
@@ -118,14 +128,16 @@ pub fn begin(
 ) -> Waiter {
     let (marks, waiter, given_up) =
         ([log.ingested, reached], Arc::new(()), CancellationToken::new());
-    let _upload = given_up.clone().drop_guard();
+    let (_upload, restart) = (given_up.clone().drop_guard(), CancellationToken::new());
+    let own = Waiter { count: waiter.clone(), restart: restart.clone() };
     log.written_through = Some(Pending {
         start: marks[0],
         end: reached,
-        waiter: waiter.clone(),
+        waiter,
         began: Instant::now(),
         is_ready: false,
         is_committing: false,
+        restart: restart.clone(),
         _upload,
     });
     flush::freeze(attachment, log);
@@ -133,7 +145,15 @@ pub fn begin(
     drop(attachment.spawn(|attachment| async move {
         let log_bytes = entries.len();
         let ready = async {
-            let uploaded = upload(&attachment, marks, entries, admission).await?;
+            let uploaded = tokio::select! {
+                biased;
+                uploaded = upload(&attachment, marks, entries, admission) => uploaded?,
+                () = wait_until_in_the_way(&attachment, marks) => {
+                    start_over(&attachment, marks, &given_up, &restart).await;
+                    return Ok(None);
+                }
+            };
+            attachment.log.lock().loans_given_back = 0;
             let is_wanted = wait_until_wanted(&attachment, &given_up, marks[0], log_bytes).await?;
             Ok::<_, Error>(is_wanted.then_some(uploaded))
         };
@@ -148,7 +168,51 @@ pub fn begin(
         }
         Ok(())
     }));
-    Waiter(waiter)
+    own
+}
+
+/// Returns once another tenant wants the loan, and the store takes no upload of this one. A store that
+/// is merely slow gets twice as long after each time, so slow uploads cannot end each other for ever.
+async fn wait_until_in_the_way(attachment: &Attachment, marks: [Mark; 2]) {
+    let patience = STALLED_AFTER * (1 << attachment.log.lock().loans_given_back.min(16));
+    let is_wanted = || attachment.context.overdraft.is_wanted_beside(&attachment.namespace.tenant);
+    loop {
+        sleep(STALLED_AFTER).await;
+        if is_wanted()
+            && timeout(patience, probe_store(attachment, marks)).await.is_err()
+            && is_wanted()
+        {
+            return;
+        }
+    }
+}
+
+/// Uploads an empty layer, which a sweep removes.
+async fn probe_store(attachment: &Attachment, [start, end]: [Mark; 2]) {
+    attachment.wake.sweeper.notify_one();
+    let mut output = RunWriter::new(attachment, Destination::Store, 0);
+    output.reach(PageNo(0)).await;
+    output.finish(start.lsn, end.lsn).await;
+}
+
+/// Stands in for an upload that has given its loan back, until the store takes the tenant's layers again.
+async fn start_over(
+    attachment: &Attachment,
+    marks: [Mark; 2],
+    given_up: &CancellationToken,
+    restart: &CancellationToken,
+) {
+    attachment.log.lock().loans_given_back += 1;
+    probe_store(attachment, marks).await;
+    restart.cancel();
+    while !given_up.is_cancelled() {
+        attachment
+            .log
+            .lock()
+            .written_through
+            .take_if(|it| it.restart.is_cancelled() && it.is_idle());
+        sleep(POLL).await;
+    }
 }
 
 /// Also tells whether the stratum has a long chain.

@@ -433,9 +433,7 @@ fn an_append_that_was_only_ever_overloaded_is_never_applied_and_any_other_at_mos
     }
 }
 
-/// A known issue: the upload needs its loan until it ends, and there is only one.
 #[test]
-#[should_panic(expected = "it waits for another tenant's upload")]
 fn a_large_append_gets_in_beside_one_whose_upload_is_stuck() {
     simulate(async {
         let server = server();
@@ -446,5 +444,65 @@ fn a_large_append_gets_in_beside_one_whose_upload_is_stuck() {
         assert_eq!(refusal(stuck.try_append_at(entries, SECOND).await), ErrorCode::Overloaded);
         let entries = oversize(&mut large);
         large.try_append_at(entries, WAIT).await.expect("it waits for another tenant's upload");
+    });
+}
+
+/// Sends an oversize append again and again, as a writer does.
+async fn insist(checked: &mut Checked, wait: Duration) {
+    let entries = oversize(checked);
+    while let Err(error) = checked.try_append_at(entries.clone(), wait).await {
+        assert_eq!(error.code, ErrorCode::Overloaded);
+    }
+}
+
+#[test]
+fn a_stuck_upload_whose_writer_insists_is_in_the_way_once_and_gets_in_afterwards() {
+    for wait in [SECOND, WAIT] {
+        simulate(async {
+            let server = server();
+            let (mut stuck, mut large) =
+                (Checked::create(&server, "stuck").await, Checked::create(&server, "large").await);
+            let outage = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("stuck"));
+            let meanwhile = async {
+                for wait in [MINUTE, SECOND, SECOND, SECOND] {
+                    sleep(MINUTE).await;
+                    let entries = oversize(&mut large);
+                    large.try_append_at(entries, wait).await.unwrap();
+                }
+                outage.release();
+                Instant::now()
+            };
+            let ((), released) = tokio::join!(insist(&mut stuck, wait), meanwhile);
+            assert!(released.elapsed() < MINUTE);
+            for checked in [&mut stuck, &mut large] {
+                checked.check_history().await;
+                checked.tenant.sweep().await.unwrap();
+            }
+            server.assert_bucket_is_tidy().await;
+        });
+    }
+}
+
+#[test]
+fn slow_uploads_do_not_end_each_other_for_ever() {
+    simulate(async {
+        let server = server();
+        let mut tenants =
+            [Checked::create(&server, "a").await, Checked::create(&server, "b").await];
+        let slow_store = async {
+            loop {
+                let _held = server.bucket.hold(is_layer_write);
+                sleep(47 * SECOND).await;
+            }
+        };
+        let appends = join_all(tenants.iter_mut().map(|checked| insist(checked, SECOND)));
+        tokio::select! {
+            biased;
+            () = slow_store => {}
+            outcome = timeout(WAIT, appends) => drop(outcome.unwrap()),
+        }
+        for checked in &mut tenants {
+            checked.check_history().await;
+        }
     });
 }
