@@ -27,8 +27,4 @@ another's URL therefore becomes `unreachable`.
 
 One header in the internal calls, which an earlier server ignores.
 
-## What remains
-
-A mistake in `advertise` alone, the address for clients, is not noticed if it leads to another server. That one greets, and answers `moved`, as the right one
-does while a move is under way. The greeting would have to say which server it is, which changes the clients' protocol.
-`a_server_whose_address_for_clients…` shows it, and is expected to fail.
+A mistake in `advertise` alone, the address for clients, [needed a check of its own](bug-an-address-for-clients-led-to-another-server.md).

@@ -50,6 +50,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A name's generation fell after a forced deletion](bug-generation-fell-after-a-forced-deletion.md)
 - [A removed server joined again without being restarted](bug-removed-server-joined-again.md)
 - [Any process at a server's URL was taken for that server](bug-another-process-answered-for-a-server.md)
+- [A server stayed well although its address for clients led to another](bug-an-address-for-clients-led-to-another-server.md)
 - [A fill just after a restart moved tenants to the run that had ended](bug-fill-moved-tenants-to-an-ended-run.md)
 - [A forced deletion put an index that had gone back into service](bug-forced-deletion-accepted-a-rollback.md)
 - [A stray key let a creation past its fence](bug-stray-key-let-a-creation-past-its-fence.md)

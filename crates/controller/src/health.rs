@@ -3,7 +3,8 @@
 //! Four things are watched apart, since each can fail alone: its heartbeats arrive, it answers the
 //! controller, it reaches the store, and clients reach it. Every verdict follows from when each last
 //! worked. A client's report is never a verdict by itself, since any token can make one: a server is
-//! clientless only if the controller cannot connect to its port for clients either.
+//! clientless only if the controller cannot connect to its port for clients either, or if another
+//! server answers there.
 //!
 //! A stalled disk is noted too, but is no verdict: the server goes on without it, and can still take
 //! over from one that has failed.
@@ -63,6 +64,10 @@ pub(crate) struct Signs {
     is_miss_confirmed: bool,
     /// When that port last greeted the controller.
     greeted: Option<Instant>,
+    /// From when until when clients have kept looking up its tenants.
+    sought: Option<(Instant, Instant)>,
+    /// Since when another server has answered every check of its address for clients.
+    wrong_address_since: Option<Instant>,
     store: StoreReach,
     /// Since when heartbeats have said `store`.
     store_since: Instant,
@@ -91,6 +96,8 @@ impl Signs {
             is_client_port_shut: false,
             is_miss_confirmed: false,
             greeted: None,
+            sought: None,
+            wrong_address_since: None,
             store: StoreReach::Untested,
             store_since: now,
             is_disk_stalled: false,
@@ -178,6 +185,27 @@ impl Signs {
         self.greeted = has_greeted.then_some(now).or(self.greeted);
     }
 
+    pub(crate) fn note_lookup(&mut self, now: Instant) {
+        let spell = self.sought.filter(|&(_, last)| now - last < self.silence);
+        self.sought = Some((spell.map_or(now, |(first, _)| first), now));
+    }
+
+    /// A client that is led to another server reports nothing. It is told `moved`, and so keeps
+    /// looking its tenant up.
+    pub(crate) fn is_address_in_doubt(&self, now: Instant) -> bool {
+        let lasts = |(first, last)| last - first >= self.silence / 2 && now - last < self.silence;
+        self.is_address_wrong() || self.sought.is_some_and(lasts)
+    }
+
+    pub(crate) fn is_address_wrong(&self) -> bool {
+        self.wrong_address_since.is_some()
+    }
+
+    pub(crate) fn check_address(&mut self, is_wrong: bool, now: Instant) {
+        self.note_any_gap(now);
+        self.wrong_address_since = is_wrong.then(|| self.wrong_address_since.unwrap_or(now));
+    }
+
     pub(crate) fn has_greeted_lately(&self, now: Instant) -> bool {
         self.greeted.is_some_and(|at| now - at < self.silence)
     }
@@ -225,7 +253,7 @@ impl Signs {
             Health::Unreachable
         } else if self.store == StoreReach::Lost {
             Health::Storeless
-        } else if self.is_missed(now) && self.is_miss_confirmed {
+        } else if self.is_address_wrong() || self.is_missed(now) && self.is_miss_confirmed {
             Health::Clientless
         } else {
             Health::Well
@@ -242,10 +270,13 @@ impl Signs {
             // It is running, and may only be very busy.
             Health::Unreachable => (now - self.answered) / 2,
             Health::Storeless => now - self.store_since,
-            Health::Clientless => {
-                let reported = self.missed_since(now)?;
-                now - self.greeted.map_or(reported, |greeted| greeted.max(reported))
-            }
+            Health::Clientless => match self.wrong_address_since {
+                Some(since) => now - since,
+                None => {
+                    let reported = self.missed_since(now)?;
+                    now - self.greeted.map_or(reported, |greeted| greeted.max(reported))
+                }
+            },
         };
         let is_crowded = self.probed != Probed::Refused
             && self.answered_late.is_some_and(|at| now - at < 2 * self.failover);

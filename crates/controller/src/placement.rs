@@ -254,7 +254,11 @@ impl Placement {
         self.roster.probed_client_port(run, has_greeted, now);
     }
 
-    /// Notes that a client cannot reach these servers, if they own any of the tenants that it wants.
+    pub(crate) fn checked_address(&mut self, run: &Run, is_wrong: bool, now: Instant) {
+        self.roster.checked_address(run, is_wrong, now);
+    }
+
+    /// Notes that a client looks for the `wanted` tenants, and cannot reach these servers, if they own any.
     pub(crate) fn note_misses(
         &mut self,
         missed: &BTreeSet<ServerId>,
@@ -263,7 +267,9 @@ impl Placement {
     ) {
         for name in wanted {
             let record = self.tenants.get(name).filter(|record| record.life.is_wanted());
-            if let Some(owner) = record.map(|it| it.server).filter(|id| missed.contains(id)) {
+            let Some(owner) = record.map(|it| it.server) else { continue };
+            self.roster.note_lookup(owner, now);
+            if missed.contains(&owner) {
                 self.roster.note_miss(owner, now);
                 self.reports.insert(name.clone(), (owner, now));
             }

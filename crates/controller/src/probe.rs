@@ -2,6 +2,7 @@
 //!
 //! Heartbeats show only that a server can open connections, and clients need it to accept them.
 //! While clients report that they cannot reach some server, the ports for clients are probed too.
+//! While they keep looking up a server's tenants, it is checked that its address leads to no other.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ pub(crate) async fn keep_probing(
 ) -> Result<(), Error> {
     let mut open: HashMap<ServerId, AbortOnDropHandle<_>> = HashMap::new();
     let mut connecting: HashMap<ServerId, AbortOnDropHandle<_>> = HashMap::new();
+    let mut checking: HashMap<ServerId, AbortOnDropHandle<_>> = HashMap::new();
     loop {
         let runs = ledger.with(|placement| placement.roster().runs()).await?;
         open.retain(|_, question| !question.is_finished());
@@ -44,6 +46,16 @@ pub(crate) async fn keep_probing(
                 ledger.with(|it| it.probed_client_port(&run, has_greeted, Instant::now())).await
             };
             connecting.entry(id).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(probe)));
+        }
+        let addresses = ledger.with(|it| it.roster().addresses_to_check(Instant::now())).await?;
+        checking.retain(|_, check| !check.is_finished());
+        for (run, address) in addresses {
+            let (id, ledger, servers) = (run.server, ledger.clone(), servers.clone());
+            let check = async move {
+                let is_wrong = servers.leads_to_another(&address, &run, patience).await;
+                ledger.with(|it| it.checked_address(&run, is_wrong, Instant::now())).await
+            };
+            checking.entry(id).or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(check)));
         }
         sleep(PERIOD).await;
     }

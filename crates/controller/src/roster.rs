@@ -198,6 +198,27 @@ impl Roster {
         }
     }
 
+    /// The addresses for clients that may lead to another server than their own.
+    pub(crate) fn addresses_to_check(&self, now: Instant) -> Vec<(Run, String)> {
+        let doubted = self.members().filter(|(_, it)| it.signs.is_address_in_doubt(now));
+        doubted.filter_map(|(id, it)| Some((self.run(id)?, it.record.address.clone()))).collect()
+    }
+
+    pub(crate) fn checked_address(&mut self, run: &Run, is_wrong: bool, now: Instant) {
+        let server = self.servers.get_mut(&run.server).filter(|it| it.record.boot == run.boot);
+        if let Some(Server { signs, record, .. }) = server {
+            if is_wrong && !signs.is_address_wrong() {
+                let (server, address) = (run.server, &record.address);
+                tracing::warn!(%server, address, "another server answers at its address for clients");
+            }
+            signs.check_address(is_wrong, now);
+        }
+    }
+
+    pub(crate) fn note_lookup(&mut self, id: ServerId, now: Instant) {
+        self.servers.entry(id).and_modify(|server| server.signs.note_lookup(now));
+    }
+
     /// Whether clients have lately reported the server, and no client has reached it since.
     pub(crate) fn is_missed(&self, id: ServerId, now: Instant) -> bool {
         self.servers.get(&id).is_some_and(|server| server.signs.is_missed(now))

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use bytes::BytesMut;
 use reqwest::{RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use tidewell_access::Credentials;
@@ -15,9 +16,9 @@ use tidewell_protocol::control::{
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
-use tidewell_protocol::wire::GREETING;
-use tidewell_types::{Error, Floor, ServerId};
-use tokio::io::AsyncReadExt;
+use tidewell_protocol::wire::{Frame, GREETING, Request, Response};
+use tidewell_types::{Error, ErrorCode, Floor, ServerId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{Instant, timeout};
 
 use crate::health::Probed;
@@ -31,6 +32,8 @@ const CALL_LIMIT: Duration = Duration::from_secs(30);
 /// A new owner that is not told of its predecessor's end opens by itself about two seconds later.
 const ENDED_LIMIT: Duration = Duration::from_millis(500);
 const LISTING_LIMIT: Duration = Duration::from_secs(600);
+/// Whatever listens at a wrong address may send anything.
+const MOST_PONG_BYTES: u64 = 1024;
 
 #[derive(Clone)]
 pub(crate) struct Servers {
@@ -154,6 +157,33 @@ impl Servers {
         let mut greeting = [0; GREETING.len()];
         let read = async { self.network.connect(address).await?.read_exact(&mut greeting).await };
         matches!(timeout(patience, read).await, Ok(Ok(_))) && greeting == GREETING
+    }
+
+    /// Whether a server answers at `address` and says that it is not `run`. Silence shows nothing.
+    pub(crate) async fn leads_to_another(
+        &self,
+        address: &str,
+        run: &Run,
+        patience: Duration,
+    ) -> bool {
+        let answer = async {
+            let mut stream = self.network.connect(address).await.ok()?;
+            let mut question = BytesMut::from(&GREETING[..]);
+            Request::PingRun(run.boot).encode(1, &mut question);
+            stream.write_all(&question).await.ok()?;
+            stream.flush().await.ok()?;
+            let (mut greeting, mut received) = ([0; GREETING.len()], BytesMut::new());
+            stream.read_exact(&mut greeting).await.ok().filter(|_| greeting == GREETING)?;
+            let mut stream = stream.take(MOST_PONG_BYTES);
+            loop {
+                if let Some(frame) = Frame::split_from(&mut received).ok()? {
+                    return Response::decode(&frame).ok();
+                }
+                stream.read_buf(&mut received).await.ok().filter(|&bytes| bytes > 0)?;
+            }
+        };
+        let answer = timeout(patience, answer).await.ok().flatten();
+        matches!(answer, Some(Response::Refused { error, .. }) if error.code == ErrorCode::Moved)
     }
 
     pub(crate) async fn state(&self, route: &Route) -> Result<TenantState, Error> {

@@ -35,6 +35,7 @@ pub(crate) mod kind {
     pub const TOKEN: u8 = 6;
     pub const CHECKED_APPEND: u8 = 7;
     pub const ACCEPT_PACKED_PAGES: u8 = 8;
+    pub const PING_RUN: u8 = 9;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
@@ -98,6 +99,9 @@ pub struct Target {
 pub enum Request {
     /// Asks whether the server is alive.
     Ping,
+    /// Asks whether this is the run of a server that has this boot. Any other refuses as `moved`, and
+    /// a server that predates the question as `invalid`.
+    PingRun(u64),
     /// Adds what a token allows to the rights of this connection, before any later request.
     Token(Token),
     /// Lets the server send packed pages in answer to this connection's later reads. A server that
@@ -163,7 +167,7 @@ pub struct Marks {
 /// A server's response.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
-    /// Answers [`Request::Ping`], [`Request::Token`] and [`Request::AcceptPackedPages`].
+    /// Answers every request that is not for a tenant.
     Pong,
     /// Answers [`Operation::Read`].
     Pages(Pages),
@@ -184,6 +188,9 @@ impl Request {
         let (target, wait_ms, operation) = match self {
             Request::Tenant { target, wait_ms, operation } => (target, wait_ms, operation),
             Request::Ping => return put_frame(out, kind::PING, id, |_| {}),
+            Request::PingRun(boot) => {
+                return put_frame(out, kind::PING_RUN, id, |out| out.put_u64_le(*boot));
+            }
             Request::AcceptPackedPages => {
                 return put_frame(out, kind::ACCEPT_PACKED_PAGES, id, |_| {});
             }
@@ -226,6 +233,10 @@ impl Request {
         let mut fields = Cursor::new(&frame.body);
         if frame.kind == kind::PING {
             return fields.finish().map(|()| Request::Ping);
+        }
+        if frame.kind == kind::PING_RUN {
+            let boot = fields.u64()?;
+            return fields.finish().map(|()| Request::PingRun(boot));
         }
         if frame.kind == kind::ACCEPT_PACKED_PAGES {
             return fields.finish().map(|()| Request::AcceptPackedPages);

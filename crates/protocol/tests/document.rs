@@ -83,6 +83,7 @@ fn the_requests_are_as_shown() {
     };
     for (name, id, request) in [
         ("ping", 1, Request::Ping),
+        ("ping-run", 1, Request::PingRun(5)),
         ("token", 6, Request::Token("ey.J9.x".parse().unwrap())),
         ("accept-packed-pages", 7, Request::AcceptPackedPages),
         ("append", 2, append(None)),

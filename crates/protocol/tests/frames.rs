@@ -45,7 +45,7 @@ fn request() -> impl Strategy<Value = Request> {
     let of_tenant = ("[a-z0-9][a-z0-9_-]{0,62}", any::<(u64, u64, u32)>(), operation)
         .prop_map(|(tenant, numbers, operation)| ask(&tenant, numbers, operation));
     let token = "[A-Za-z0-9._-]{1,300}".prop_map(|text| Request::Token(text.parse().unwrap()));
-    prop_oneof![1 => Just(Request::Ping), 1 => Just(Request::AcceptPackedPages), 1 => token, 8 => of_tenant]
+    prop_oneof![1 => Just(Request::Ping), 1 => any::<u64>().prop_map(Request::PingRun), 1 => Just(Request::AcceptPackedPages), 1 => token, 8 => of_tenant]
 }
 
 /// A page of bytes that are all `fill`, which is also its flags.
@@ -147,7 +147,7 @@ proptest! {
     fn garbage_never_panics(garbage in vec(any::<u8>(), 9..200)) {
         let mut buffer = BytesMut::from(&garbage[..]);
         while let Ok(Some(_)) = Frame::split_from(&mut buffer) {}
-        for kind in [1, 2, 3, 4, 5, 7, 8, 0x81, 0x82, 0x83, 0xff, garbage[0]] {
+        for kind in [1, 2, 3, 4, 5, 7, 8, 9, 0x81, 0x82, 0x83, 0xff, garbage[0]] {
             decode_every_way(&[&[kind], &garbage[1..]].concat());
         }
     }

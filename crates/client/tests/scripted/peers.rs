@@ -163,7 +163,7 @@ async fn converse(mut socket: TcpStream, connection: usize, mut wiring: Wiring) 
                         .send(frame(id, Response::Refused { error, marks: None }).freeze())
                         .ok()?;
                 }
-                Request::Ping | Request::Token(_) => {
+                Request::Ping | Request::PingRun(_) | Request::Token(_) => {
                     socket.send(frame(id, Response::Pong).freeze()).ok()?;
                     wiring.pings.send_modify(|count| *count += 1);
                 }

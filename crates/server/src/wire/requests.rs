@@ -185,6 +185,10 @@ impl Requests {
                 self.admit_operation(id, target, wait, operation, lease, now)
             }
             Ok(Request::Ping) => return self.outbox.push(id, Response::Pong),
+            Ok(Request::PingRun(boot)) if boot == self.server.boot => {
+                return self.outbox.push(id, Response::Pong);
+            }
+            Ok(Request::PingRun(_)) => Err(Error::moved("this is another process")),
             Ok(Request::AcceptPackedPages) => {
                 self.may_pack = true;
                 return self.outbox.push(id, Response::Pong);

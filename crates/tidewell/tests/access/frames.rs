@@ -18,6 +18,8 @@ enum Right {
 fn needed_for(request: &Request) -> Right {
     match request {
         Request::Ping | Request::Token(_) | Request::AcceptPackedPages => Right::None,
+        // It has no sample, since no client knows a boot. Its answer tells nothing of any tenant.
+        Request::PingRun(_) => Right::None,
         Request::Tenant { operation, .. } => match operation {
             Operation::Read { .. } | Operation::Watch { .. } => Right::Read,
             Operation::Append { .. } | Operation::Flush { .. } => Right::Write,

@@ -8,6 +8,7 @@ use tidewell_types::{ErrorCode, Lsn, PageNo, ServerId};
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
 use crate::rig::{Rig, eventually, refusal};
 
@@ -70,13 +71,24 @@ async fn the_tenants_of_another_cluster_that_has_taken_a_servers_address_are_not
     assert_eq!(refusal(rig.new_client().tenant(name).state().await), ErrorCode::NoSuchTenant);
 }
 
-/// Still open: the other server greets like any, and clients take its `moved` for a move under way.
+/// The other server greets like any, and clients take its `moved` for a move under way.
 #[tokio::test]
-#[should_panic(expected = "no client reaches the tenant")]
 async fn a_server_whose_address_for_clients_leads_to_another_is_replaced() {
     let (rig, behind) = start_behind_a_relay(2, "--advertise=").await;
     behind.send_replace(rig.cluster.address_of(Node::Server(1)).unwrap());
     let shop = rig.create("shop", 0).await;
     let read = shop.tenant.with_deadline(FAILOVERS).read_page(Lsn(0), PageNo(0)).await;
     read.expect("no client reaches the tenant");
+}
+
+#[tokio::test]
+async fn a_server_whose_address_for_clients_is_right_stays_well_however_often_it_is_looked_up() {
+    let rig = Rig::start(2).await;
+    let shop = rig.create("shop", 0).await;
+    let until = Instant::now() + REBUILD;
+    while Instant::now() < until {
+        rig.client.route(shop.tenant.name()).await.unwrap();
+        assert_ne!(rig.client.servers().await.unwrap()[0].health, Health::Clientless);
+        sleep(Duration::from_millis(100)).await;
+    }
 }

@@ -31,6 +31,10 @@ pub(super) enum Seems {
     Reported,
     /// Clients reach it, but the controller is kept from their port.
     VisitedBehindFirewall,
+    /// Its address leads to another server, so a client keeps looking up its first tenant.
+    Misaddressed,
+    /// A client keeps looking that up, but no other server answers at its address.
+    Sought,
 }
 use Seems::*;
 
@@ -71,6 +75,12 @@ impl World {
         }
         let run = self.placement.roster.run(ServerId(server)).unwrap();
         self.placement.probed(&run, probed, self.now);
+        if matches!(seems, Misaddressed | Sought) {
+            self.placement.note_misses(&[].into(), &[name(&format!("{server}-0"))], self.now);
+        }
+        if self.placement.roster.addresses_to_check(self.now).iter().any(|it| it.0 == run) {
+            self.placement.checked_address(&run, seems == Misaddressed, self.now);
+        }
         if self.placement.roster.client_ports_to_probe(self.now).iter().any(|it| it.0 == run) {
             let is_shut =
                 matches!(seems, Dead | Frozen | Missed | MissedBySome | VisitedBehindFirewall);
@@ -115,6 +125,21 @@ fn each_kind_of_failure_spreads_even_pinned_tenants_over_the_survivors() {
         world.pass(seconds - 3, &[seems, Well, Well]);
         assert_eq!(world.counts(), [0, 5, 5]);
     }
+}
+
+#[test]
+fn a_server_is_clientless_for_just_as_long_as_another_answers_at_its_address() {
+    let mut world = World::with_tenants(&[2, 2], true);
+    world.pass(20, &[Sought, Visited]);
+    world.pass(3, &[Misaddressed, Visited]);
+    world.pass(20, &[Sought, Visited]);
+    assert_eq!(world.counts(), [2, 2]);
+    world.pass(7, &[Misaddressed, Visited]);
+    assert_eq!(world.counts(), [0, 4]);
+    world.pass(600, &[Misaddressed, Visited]);
+    assert!(!world.placement.roster.is_well(ServerId(0), world.now));
+    world.pass(2, &[Well, Visited]);
+    assert!(world.placement.roster.is_well(ServerId(0), world.now));
 }
 
 #[test]
