@@ -29,8 +29,11 @@ Each flush that was left uncut is read and uploaded once more, at the pace of a 
 
 ## What remains
 
-The notes are only in memory, and a tenant keeps the newest 1,024. A new owner does not know of them, so those chains stay long until an ordinary merge takes them
-(`a_chain_that_was_flushed_uncut_is_cut_although_its_owner_ends_first`). To hand them on would take a new field in the index.
+The notes are only in memory, and a tenant keeps the newest 1,024. A new owner makes the note again when a read applies 240 records from one file that an earlier owner wrote
+(`a_chain_that_an_earlier_owner_left_uncut…`). Its own files do not count, so a chain that no merge can cut is tried once by each owner, and not for ever. That costs a read one count for each record from a file.
+
+The first read therefore still finds the chain long (`a_chain_that_was_flushed_uncut_is_cut_although_its_owner_ends_first`). Two ways to cut it before any read were considered, and not built.
+A field in the index is a new format, which earlier servers could not attach, for a fault that changes no answer. To look through the tables after each attach would make every idle tenant read the store after a restart.
 
 ## Attempts to break it
 

@@ -49,6 +49,8 @@ const CONCURRENT_TABLES: usize = 64;
 /// How many blocks one read holds at once, beside two for each layer.
 /// A chain that has been cut has at most 120 records.
 const WINDOW_BLOCKS: usize = 128;
+/// So a chain of this many records in one file has been left uncut.
+const UNCUT_RECORDS: u32 = 240;
 
 /// Refreshing a cached page costs as much as applying this many records from a memtable, if the page
 /// is quick to pack and if it is slow.
@@ -92,6 +94,8 @@ pub struct ReadStats {
     pub files: usize,
     pub records: u32,
     pub waited_on_store: bool,
+    /// A position within a chain in one file that is far longer than a cut would have left it.
+    pub uncut_at: Option<Lsn>,
 }
 
 /// Asks for the memory that [`read_cached`] will need for a few pages, so that their waits overlap.
@@ -233,7 +237,13 @@ impl<'a> RecentChains<'a> {
         let cached = usize::from(!self.0.first().is_some_and(|(_, chain)| chain.has_base));
         let records = cached + self.0.iter().map(|(_, chain)| chain.versions.len()).sum::<usize>();
         let layers = cached + self.0.len();
-        ReadStats { layers, files: 0, records: records as u32, waited_on_store: false }
+        ReadStats {
+            layers,
+            files: 0,
+            records: records as u32,
+            waited_on_store: false,
+            uncut_at: None,
+        }
     }
 }
 
@@ -528,6 +538,7 @@ impl<'a> Read<'a> {
         }
         let Read { context, slice, page, lsn, .. } = *self;
         let (redo, mut records, mut changed_at) = (&*context.redo, 0, None);
+        let mut uncut_at = None;
         let mut apply = |Version { lsn, record, .. }: Version| {
             (records, changed_at) = (records + 1, Some(lsn));
             slice.charge(1);
@@ -553,7 +564,14 @@ impl<'a> Read<'a> {
                     }
                 }
                 Step::File(step) => {
-                    let mut unapplied = step.chain.blocks.clone();
+                    let (mut unapplied, mut chain) = (step.chain.blocks.clone(), 0);
+                    let mut apply = |version: Version| {
+                        chain += 1;
+                        if chain == UNCUT_RECORDS {
+                            uncut_at = Some(version.lsn);
+                        }
+                        apply(version)
+                    };
                     while !unapplied.is_empty() {
                         if step.blocks.is_empty() {
                             let load = step.load_window(context, unapplied.clone());
@@ -573,6 +591,6 @@ impl<'a> Read<'a> {
         }
         let (layers, waited_on_store) = (self.steps.len(), self.waited_on_store);
         let (files, _) = self.files_and_blocks();
-        Ok((ReadStats { layers, files, records, waited_on_store }, changed_at))
+        Ok((ReadStats { layers, files, records, waited_on_store, uncut_at }, changed_at))
     }
 }

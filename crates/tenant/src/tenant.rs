@@ -415,6 +415,7 @@ impl Tenant {
                 self.0.traffic.record_depth(stats.files);
             }
         }
+        stats.uncut_at.inspect(|&at| compact::uncut::cut_if_inherited(&self.0, view, at));
         self.0.context.metrics.reads.record_read(&stats, wait);
         *waited_on_store = stats.waited_on_store;
         Ok(())

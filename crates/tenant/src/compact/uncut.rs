@@ -4,6 +4,8 @@
 //! A merge cuts the long chains of its inputs, so each such stratum is merged with nothing else. This
 //! is the least urgent work there is: it waits until the burst is over and no other job waits, and is
 //! not done if another merge has taken the stratum by then.
+//!
+//! The list of those strata is only in memory. A later owner finds them by the reads that they slow down.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -17,6 +19,7 @@ use tokio::time::sleep;
 use super::plan::Plan;
 use super::{is_job_due, pause_after, run_with_merges};
 use crate::state::attachment::Attachment;
+use crate::state::view::View;
 
 /// Beyond this many strata, the oldest are left as they are.
 const MOST_STRATA: usize = 1024;
@@ -35,6 +38,17 @@ pub fn cut_later(attachment: &Arc<Attachment>, stratum: &Stratum) {
         strata.pop_front();
     }
     strata.push_back(identity(stratum));
+}
+
+/// A read has met an uncut chain at `lsn`. Only an earlier owner's stratum is noted, so a chain that no
+/// merge can cut costs one merge for each attachment, and not one for each read.
+pub fn cut_if_inherited(attachment: &Arc<Attachment>, view: &View, lsn: Lsn) {
+    let mut strata = view.index.map().downward_from(lsn).take(2);
+    let Some(stratum) = strata.find(|it| it.start() < lsn && lsn <= it.end()) else { return };
+    let is_inherited = stratum.tiles()[0].layer.object.generation < attachment.generation;
+    if is_inherited && !attachment.uncut.0.lock().contains(&identity(stratum)) {
+        cut_later(attachment, stratum);
+    }
 }
 
 fn identity(stratum: &Stratum) -> (Lsn, LayerId) {

@@ -187,7 +187,8 @@ mod tests {
     #[test]
     fn the_percentile_forgets_reads_after_two_periods() {
         let (metrics, began) = (ReadMetrics::default(), Instant::now());
-        let stats = ReadStats { layers: 1, files: 0, records: 1, waited_on_store: false };
+        let stats =
+            ReadStats { layers: 1, files: 0, records: 1, waited_on_store: false, uncut_at: None };
         let record = |reads, wait| (0..reads).for_each(|_| metrics.record_read(&stats, wait));
         assert_eq!(metrics.recent_p99(began), Duration::ZERO);
         record(98, None);
@@ -205,8 +206,10 @@ mod tests {
             for (reads, wait, waited_on_store) in
                 [(3, None, false), (2, wait, false), (1, wait, true)]
             {
-                let (tally, stats) =
-                    (&tally, ReadStats { layers: 1, files: 0, records: 1, waited_on_store });
+                let (tally, stats) = (
+                    &tally,
+                    ReadStats { layers: 1, files: 0, records: 1, waited_on_store, uncut_at: None },
+                );
                 scope.spawn(move || (0..reads).for_each(|_| tally.record_read(&stats, wait)));
             }
         });

@@ -246,7 +246,32 @@ fn late_cuts_are_exact_beside_other_jobs_rising_horizons_and_refusals() {
     }
 }
 
-/// A known issue.
+#[test]
+fn a_chain_that_an_earlier_owner_left_uncut_is_cut_once_after_a_read_has_met_it() {
+    simulate(async {
+        let server = Server::new(busy().without_cache());
+        let mut checked = Checked::create(&server, "a").await;
+        checked.fill([7]).await;
+        checked.flush().await;
+        server.host.pause_compaction(false);
+        sleep(SECOND).await;
+        checked.touch([7; 1000]).await;
+        checked.flush().await;
+        let (compactions, within) = (server.metric("compactions_total"), Lsn(900));
+        for is_cut in [false, true, true] {
+            checked.reattach(&server).await;
+            let calls = server.redo.calls();
+            checked.try_check(PageNo(7), within).await.unwrap();
+            assert_eq!(server.redo.calls() - calls < 300, is_cut);
+            checked.check_at(checked.tip()).await;
+            sleep(10 * MINUTE).await;
+            assert_eq!(server.metric("compactions_total"), compactions + 1);
+        }
+        checked.check_history().await;
+    });
+}
+
+/// A known issue: the first read finds it uncut.
 #[test]
 #[should_panic(expected = "the chain is still uncut")]
 fn a_chain_that_was_flushed_uncut_is_cut_although_its_owner_ends_first() {
