@@ -42,6 +42,13 @@ cut only afterwards, by a merge. If a wait ends during the commit, the append is
 A server that has no room even for the entries and those 50 MB still refuses the append until it has. So does one whose budgets are cut by over half without it. To take it would pass `--memory-mb`, and what
 other tenants keep within their shares does not give way. `a_large_append_gets_in_without_room_even…` and `the_largest_frame_gets_in_although…` are expected to fail.
 
+Neither has a fix within the budget. A server of 500 MB aims at 437 MB, and pauses bulk work from 464 MB on.
+
+- A loan already gets all the room up to that point. Beyond it, the sorting and the upload would themselves be paused, and the rest of the margin is what keeps the process under its limit while the reclaimer works.
+  Smaller buffers would move the point of refusal and not remove it, since the order of the records alone takes over a quarter of their size.
+- A cut of 65% means that all but the cache takes 420 MB, and the cache keeps 14 MB. The largest frame takes 67 MB, which passes the limit before the 47 MB for writing it through are counted.
+  To take it in pieces would need somewhere to keep them until its digest is checked. The local disk may be gone, and a layer needs the records sorted.
+
 An upload that the store does not take used to [keep the one loan](bug-a-stuck-upload-kept-the-overdraft.md).
 
 ## Attempts to break it

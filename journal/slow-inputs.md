@@ -178,7 +178,18 @@ We then counted the waits in which the server's own threads had a background thr
 | At the read threads' priority | 151 | 33 |
 | With turns of 200 µs, and the reclaimer at the read threads' priority | 103 | 37 |
 
-None removed the long waits, so we changed nothing. Sending readers' requests to the store from threads that do no flushing has not been tried.
+None removed the long waits, so we changed nothing.
+
+We then tried one more thread, at the read threads' priority, that sends all requests which readers wait for. It needs a pool of connections of its own, since a connection's task stays on the threads that opened it.
+The two variants ran in turns from one optimised debug build, at a niceness of -10 and a load average of 60 to 150. For each slow request, `schedstat` showed which thread had waited longest for a core meanwhile.
+
+| Readers' requests run on | Runs | Over 50 ms | Median and longest run, ms | Reads of the store over 15 ms | Of those, a background thread had waited longest | Over 25 ms |
+|---|--:|--:|--:|--:|--:|--:|
+| The background threads | 34 | 5 | 35, 202 | 206 | 169 | 55 |
+| A thread of their own | 33 | 0 | 24, 44 | 155 | 54 | 19 |
+
+So that is the likely cure for reads, and yet it was not kept. It moves all downloads for readers, which can fill the link, to the read threads' priority, and we have not measured what that does to a large server or to its recovery from overloads.
+The second pool can double the idle connections to the store, which the budgets for memory and descriptors do not allow for. And requests for a tenant's state stay on the background threads, where one took 73 ms in the first variant.
 `known-issues/load/long_chains_delay.py` repeats the shape, and is expected to fail.
 
 ## Under faults
