@@ -13,7 +13,7 @@ HTTP had no checked form, and the Python example did not use the binary one. The
 
 An HTTP append may carry `end_digest`, and is then checked as a binary one is. The Python example and the benchmark's second writer
 send checked appends, as the library and the command line did already. The console appends nothing. The library's writer sends a request
-once more before it believes `invalid`.
+again after `invalid`, and [now keeps its log however often that comes](bug-garbled-appends-made-the-writer-drop-its-log.md).
 
 A plain append stays as it was, for `curl`, and no server can protect it: the garbled request is byte for byte one that another sender
 could have meant. Only redundancy from the sender helps, which is the digest or TLS. A process listens beyond loopback only with TLS, unless it is told `--insecure`.

@@ -275,7 +275,10 @@ impl Database {
         let Some(pen) = &self.pen else { return Ok(None) };
         if let Err(error) = pen.save().await {
             // The writer outlives these refusals, and may hold the only copy of a confirmed commit.
-            let may_pass = matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt);
+            let may_pass = matches!(
+                error.code,
+                ErrorCode::Unauthorized | ErrorCode::Corrupt | ErrorCode::Invalid
+            );
             if error.code.is_retryable() || may_pass && self.confirmed > Some(pen.durable().lsn) {
                 return Err(error.into());
             }

@@ -261,6 +261,26 @@ assert reader.read(writer.append(patch(7, 0, b"hello")), 7)[0].startswith(b"hell
 }
 
 #[tokio::test]
+async fn acknowledged_log_is_kept_however_often_its_resending_is_malformed() {
+    let script = r#"
+def cut_short(kind, body):
+    return Tenant._exchange(writer.tenant, kind, body[:-1] if kind == CHECKED_APPEND else body)
+
+writer.append(add(0, 0, 1))
+writer.sent = writer.durable  # As if the server had lost it.
+writer.tenant._exchange = cut_short
+for _ in range(3):
+    raises(Refused, writer.flush)
+    raises(Refused, writer.append, add(0, 0, 100))
+    assert [mark.lsn for mark, _ in writer.unsaved] == [1] and not writer.in_doubt
+del writer.tenant._exchange
+writer.flush()
+assert reader.read(writer.append(add(0, 0, 2)), 0)[0][0] == 3
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn an_append_that_arrived_is_not_dropped_because_its_repeat_was_malformed() {
     let script = r#"
 def lose_the_answer(kind, body):

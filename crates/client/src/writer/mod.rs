@@ -35,11 +35,12 @@ pub use state::{OnProgress, WriterOptions};
 /// its waits have no deadline; [`LogWriter::trouble`] tells what is holding them up.
 ///
 /// It fails for good if the server's log is not the one that it wrote (`conflict`: there is a
-/// second writer), if the tenant is deleted, or if its log is `invalid`.
+/// second writer), or if the tenant is deleted.
 ///
-/// `unauthorized` and `corrupt` may pass, as when a token is renewed. A call that is waiting returns
-/// such a refusal, but the writer keeps its log and goes on trying. So repeat the wait, and not an
-/// append that was taken.
+/// `unauthorized`, `corrupt` and a server's `invalid` may pass, as when a token is renewed or requests
+/// were garbled in transit. A call that is waiting returns such a refusal, but the writer keeps its log
+/// and goes on trying. So repeat the wait, and not an append that was taken. To give that log up, drop
+/// the writer.
 ///
 /// Dropping it stops the resending, so whatever is not durable by then may be lost.
 ///

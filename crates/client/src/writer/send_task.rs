@@ -177,15 +177,15 @@ impl SendTask {
     /// Fails only if no later request could save the log, since the writer then lets go of it.
     async fn note(&mut self, error: Error) -> Result<(), Error> {
         let may_pass = matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt);
-        // An append that is garbled in transit may be malformed, so it takes two to be believed.
-        let may_be_garbled =
-            error.code == ErrorCode::Invalid && !std::mem::replace(&mut self.was_invalid, true);
+        // A request that is garbled in transit may be malformed, so `invalid` may pass too.
+        let may_be_garbled = error.code == ErrorCode::Invalid;
         if !(error.code.is_retryable() || may_pass || may_be_garbled) {
             return Err(error);
         }
         self.in_doubt |= error.code != ErrorCode::Overloaded;
         self.state.set_trouble(Some(error.clone()));
-        if may_pass {
+        // The user hears of it only the second time.
+        if may_pass || may_be_garbled && std::mem::replace(&mut self.was_invalid, true) {
             self.state.refuse(error, REFUSAL_PAUSE).await;
         }
         Ok(())

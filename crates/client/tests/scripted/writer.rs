@@ -346,7 +346,48 @@ async fn a_writer_keeps_its_log_through_a_refusal_that_passes() {
 }
 
 #[tokio::test]
-async fn an_append_that_was_garbled_into_nonsense_is_sent_again_and_an_invalid_one_is_not() {
+async fn a_writer_keeps_its_log_however_often_an_append_is_garbled_into_nonsense() {
+    let mut scene = Scene::new().await;
+    let writer = open(&mut scene).await;
+    // The server has lost log that it had acknowledged, so the writer's is the only copy.
+    let restarted = marks(2, EMPTY, EMPTY);
+    ingest(&writer, &mut scene.server, 2).await.tell(restarted);
+    scene.server.next_work(restarted).await.appends(0, 2).refuse(Error::invalid("malformed"));
+    let garble = async {
+        loop {
+            let resent = scene.server.next_work(restarted).await.appends(0, 2);
+            resent.refuse(Error::invalid("malformed"));
+        }
+    };
+    let flush_in_vain = async {
+        for _ in 0..3 {
+            assert_eq!(soon(writer.flush()).await.unwrap_err().code, ErrorCode::Invalid);
+        }
+    };
+    tokio::select! { () = flush_in_vain => {} () = garble => {} }
+    assert_eq!(writer.progress().held_bytes, 2 * ENTRY_BYTES);
+
+    scene.server.next_work(restarted).await.appends(0, 2).tell(marks(2, mark(2), mark(2)));
+    assert_eq!(soon(writer.flush()).await.map(|saved| saved.lsn), Ok(Lsn(2)));
+}
+
+/// Given up: an answer has no checksum but that of TLS, and these marks could be a second writer's.
+#[tokio::test]
+#[should_panic(expected = "it dropped its log")]
+async fn a_garbled_answer_does_not_stop_a_writer() {
+    let mut scene = Scene::new().await;
+    let writer = open(&mut scene).await;
+    writer.append(&entry(1)).await.unwrap();
+    let garbled = Mark { digest: Digest(mark(1).digest.0 ^ 1), ..mark(1) };
+    scene.server.next().await.appends(0, 1).tell(marks(1, garbled, EMPTY));
+    tokio::select! {
+        _ = scene.server.next() => {}
+        stopped = writer.wait_ingested(Lsn(1)) => panic!("it dropped its log: {stopped:?}"),
+    }
+}
+
+#[tokio::test]
+async fn an_append_that_was_garbled_into_nonsense_is_sent_again_and_an_invalid_one_is_reported() {
     let mut scene = Scene::new().await;
     let writer = open(&mut scene).await;
     let (empty, first) = (marks(1, EMPTY, EMPTY), marks(1, mark(1), EMPTY));

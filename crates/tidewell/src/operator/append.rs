@@ -55,11 +55,9 @@ pub async fn run(args: Args) -> Result<()> {
     let writer = tenant.open_writer(WriterOptions::default()).await?;
     let start = writer.progress().appended;
     let entries = args.entries(start.lsn)?;
-    let saving = async {
-        writer.append_all(&entries).await?;
-        writer.flush().await
-    };
-    let saving = doing("appending", saving);
+    // The writer is empty, so this does not wait.
+    writer.append_all(&entries).await?;
+    let saving = doing("appending", writer.flush());
     let Ok(saved) = tokio::time::timeout(args.connect.patience(), saving).await else {
         return Err(in_doubt(writer.trouble().map_or("no answer".into(), |why| why.to_string())));
     };
@@ -74,6 +72,8 @@ pub async fn run(args: Args) -> Result<()> {
         Err(error) if matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt) => {
             return Err(anyhow!(error).context("the entries may or may not be saved"));
         }
+        // One request may have been garbled after another had been taken.
+        Err(error) if error.code == ErrorCode::Invalid => return Err(in_doubt(error)),
         Err(error) => return Err(error.into()),
     }
     let text = format!("{} is durable up to position {}", args.tenant, end.lsn);

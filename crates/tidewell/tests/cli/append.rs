@@ -11,7 +11,8 @@ use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::{Control, Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::Route;
-use tokio::io::{AsyncReadExt, copy_bidirectional, join};
+use tidewell_protocol::wire::GREETING;
+use tokio::io::{self, AsyncReadExt, AsyncWriteExt, copy_bidirectional, join};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -188,4 +189,40 @@ async fn an_append_that_is_refused_after_its_entry_was_taken_does_not_say_that_i
     let told = relaying(&door, &server, append.wait_with_output()).await.unwrap().stderr;
     let told = String::from_utf8_lossy(&told);
     assert!(told.contains("corrupt") && told.contains("may or may not be saved"), "{told}");
+}
+
+#[tokio::test]
+async fn an_append_whose_later_requests_are_garbled_does_not_say_that_it_was_not_saved() {
+    let site = Site::new(1).await;
+    site.shell.text("tenant create a").await;
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = door.local_addr().unwrap().to_string();
+    let shell = misled(&site, |route| Route { address, ..route }).await;
+    let server = site.cluster.address_of(Node::Server(0)).unwrap();
+    tokio::spawn(async move {
+        while let Ok((near, _)) = door.accept().await {
+            tokio::spawn(garble_flushes(near, TcpStream::connect(&server).await.unwrap()));
+        }
+    });
+    let told = shell.run("append a --page 7 --add 1 --timeout 2m", b"").await.stderr;
+    let told = String::from_utf8_lossy(&told);
+    assert_eq!(site.shell.json("tenant show a").await["ingested_lsn"], 1);
+    assert!(told.contains("invalid") && told.contains("may or may not be saved"), "{told}");
+    assert!(!told.contains("nothing was changed"), "{told}");
+}
+
+/// Relays a connection, and turns each flush into a request of no known kind.
+async fn garble_flushes(mut near: TcpStream, mut far: TcpStream) -> io::Result<u64> {
+    const FLUSH: u8 = 4;
+    let ((mut requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
+    let send = async {
+        io::copy(&mut (&mut requests).take(GREETING.len() as u64), &mut to_far).await?;
+        loop {
+            let mut frame = vec![0; requests.read_u32_le().await? as usize];
+            requests.read_exact(&mut frame).await?;
+            frame[0] |= if frame[0] == FLUSH { 64 } else { 0 };
+            to_far.write_all(&[&(frame.len() as u32).to_le_bytes(), &frame[..]].concat()).await?;
+        }
+    };
+    tokio::select! { ended = send => ended, ended = io::copy(&mut answers, &mut to_near) => ended }
 }

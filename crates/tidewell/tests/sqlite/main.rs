@@ -5,6 +5,7 @@ mod bank;
 mod databases;
 mod endings;
 mod expiry;
+mod garbled;
 mod past;
 mod pragmas;
 #[expect(dead_code, reason = "the tests of the promises use the rest")]

@@ -1,0 +1,34 @@
+# An append that was garbled twice made the writer drop its log
+
+## How it showed
+
+Two appends in a row were garbled in transit until they were malformed. The library's writer stopped, and let go of all its unsaved log, although a server had
+acknowledged some of that and then lost it. SQLite lost a commit that it had confirmed under `synchronous=NORMAL`, and said so. `tidewell append` said "nothing was changed" of an
+entry that the server had taken, when its flush was garbled twice.
+
+## The cause
+
+The writer [believed `invalid` the second time](bug-a-garbled-append-was-saved.md). But a link that garbles one request may garble any number, and the refusal says nothing of the log before that request.
+
+## The fix
+
+`invalid` from a server is now [a refusal that may pass](bug-the-writer-dropped-its-log-on-a-passing-refusal.md). From the second one on, a call that is waiting returns it, and the writer keeps its log and
+tries again. SQLite keeps such a writer while it holds a confirmed commit. `tidewell append` says that the entries may or may not be saved. An entry that is malformed to begin with is still refused before it is taken.
+
+The Python example needed no change. It drops only its last entry, and only if that was never sent before or its caller has been told of the doubt.
+
+## The tests
+
+`a_writer_keeps_its_log_however_often…` in `client/tests/scripted/writer.rs`. In `tidewell/tests`, through relays that garble: `sqlite/garbled.rs`, and `an_append_whose_later_requests_are_garbled…`
+in `cli/append.rs`. `acknowledged_log_is_kept…` in `python.rs` passed before.
+
+## What the fix cost
+
+A writer whose append can never be taken, as when it advances further than its token allows, holds its memory and sends that append every second until it is dropped.
+`tidewell append` then says that the entries may or may not be saved, although they were not.
+
+## What remains
+
+An answer has no checksum but that of TLS. Garbled marks look exactly like a second writer's, so the writer stops with `conflict` and drops its unsaved log. It confirms nothing that is not saved, since it believes only its own
+digests. To read the marks again would help only against one garbled answer, and not at all for a garbled generation or page. The cure is a checksum on every frame, which is what TLS is, and a process listens beyond loopback
+without that only if it is told `--insecure`. So this is given up. `a_garbled_answer_does_not_stop_a_writer` is expected to fail.
