@@ -32,3 +32,5 @@ And slow replies hid a true step back from the stored lag, so that a slow commit
 
 A second review found that a reply of over 15 minutes' delay, as to a paused process, passed for clocks that disagree. An attach then took the lag for 0, and found such a commit too early again.
 Agreement now goes by the best reply (`nor_is_one_whose_next_owner_gets_a_reply…`). By reading, it found no way from either estimate to an early expiry, which also needs the local clock and measured time.
+
+A slow reply could also [hide a step back](bug-slow-reply-hid-a-step-back.md) that a prompt one had shown.

@@ -132,6 +132,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`lsn-at` dropped small doubts, and stayed too old after a clock was right again](bug-small-doubts-were-dropped.md)
 - [A wrong clock at a start thinned out the record of earlier times](bug-wrong-clock-thinned-the-timeline.md)
 - [A late reply set the store's clock back](bug-late-reply-set-the-clock-back.md)
+- [A slow reply hid that the store's clock had stepped back](bug-slow-reply-hid-a-step-back.md)
 - [An idle tenant whose attachments were all short expired nothing](bug-short-attachments-expired-nothing.md)
 - [`lsn-at` cannot know a time that every clock gets wrong](bug-lsn-at-cannot-know-the-time.md) (given up)
 - [A time's offset from UTC was dropped](bug-utc-offset-dropped.md)

@@ -6,7 +6,7 @@ use tokio::time::Instant;
 /// A `Date` in Unix seconds, and when it arrived.
 type Dated = (u64, Instant);
 
-/// The reply that tells the time best, and the last one.
+/// The reply that tells the time best, and the last one, or of the last few the one that is furthest behind.
 #[derive(Debug, Default)]
 pub(super) struct StoreClock(Mutex<Option<(Dated, Dated)>>);
 
@@ -32,7 +32,9 @@ impl StoreClock {
         let explained = date_seconds..=date_seconds + delay_seconds + 1;
         let kept =
             known.filter(|&(best, _)| delay_seconds > 0 && explained.contains(&now_by(best)));
-        *known = Some((kept.map_or(last, |(best, _)| best), last));
+        // A reply that arrived after `sent` may have been dated after this one, and after a step back.
+        let overtaker = known.filter(|&(_, it)| it.1 > sent && now_by(it) < date_seconds);
+        *known = Some((kept.map_or(last, |(best, _)| best), overtaker.map_or(last, |(_, it)| it)));
     }
 }
 
@@ -57,6 +59,19 @@ mod tests {
             clock.note_reply(expected - 1, Instant::now());
             assert_eq!(clock.seconds(), Some(expected - 1), "a prompt reply is always believed");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_reply_from_before_a_step_back_does_not_hide_the_step() {
+        let (clock, sent) = (StoreClock::default(), Instant::now());
+        clock.note_reply(1000, sent);
+        tokio::time::sleep(Duration::from_secs(8)).await;
+        // The store's clock has gone back by 20 s since it dated the slow reply.
+        clock.note_reply(988, Instant::now());
+        clock.note_reply(1000, sent);
+        assert_eq!(clock.least_seconds(), Some(988));
+        clock.note_reply(1008, Instant::now());
+        assert_eq!(clock.least_seconds(), Some(1008), "the clock has been put right");
     }
 
     #[tokio::test(start_paused = true)]
