@@ -212,6 +212,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [While a disk hung, queued reads were refused late](bug-queued-reads-were-refused-late.md)
 - [A server did not start on a disk that was full or read-only](bug-no-start-on-a-bad-disk.md)
 - [A server that had started without its disk never used it](bug-a-mended-disk-stayed-unused.md)
+- [The cache went on beneath a disk that had been unmounted](bug-cache-went-beneath-an-unmounted-disk.md)
 - [A read-only disk lost the use of one good file for each write](bug-read-only-disk-lost-its-files.md)
 - [A deleted tenant's files stayed on the disk](bug-deleted-tenants-files-stayed.md)
 - [A log that hung stopped a server's heartbeats](bug-a-hung-log-stopped-heartbeats.md)

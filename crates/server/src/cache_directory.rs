@@ -7,11 +7,11 @@ use std::fs::{self, File};
 use std::io;
 use std::io::ErrorKind::{AlreadyExists, NotADirectory, NotFound, PermissionDenied};
 use std::path::Path;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use tidewell_cache::{FileSystem, LateFiles, LayerCache, LocalFiles};
+use tidewell_cache::{FileSystem, LateFiles, LayerCache, LocalFiles, Mount};
 use tidewell_net::acquire_when_released;
 use tidewell_remote::Store;
 use tokio::runtime::Handle;
@@ -34,10 +34,14 @@ pub async fn take(
     held: &Lock,
     pool: &Handle,
 ) -> Result<Arc<dyn FileSystem>, StartError> {
+    let mount = Arc::new(OnceLock::new());
     let attempt = || {
-        let (directory, layers, own) =
-            (config.dir.clone(), config.layers_directory(), pool.clone());
-        let take = move || Ok((lock(&directory)?, LocalFiles::with_pool(&layers, Some(own))));
+        let (directory, layers, own, mount) =
+            (config.dir.clone(), config.layers_directory(), pool.clone(), mount.clone());
+        let take = move || {
+            let _ = mount.set(Mount::of(&directory));
+            Ok((lock(&directory)?, LocalFiles::with_pool(&layers, Some(own))))
+        };
         in_time(|work| drop(pool.spawn_blocking(work)), take)
     };
     let is_in_use = |why: &io::Error| why.kind() == io::ErrorKind::WouldBlock;
@@ -57,15 +61,21 @@ pub async fn take(
         }
         Err(why) => {
             warn_of(&config.dir, &why);
-            Ok(take_later(config, Arc::downgrade(held), pool.clone()))
+            Ok(take_later(config, Arc::downgrade(held), mount, pool.clone()))
         }
     }
 }
 
 /// It must not keep the lock, since a thread inside a call to a disk that hangs outlasts the server's stop.
-fn take_later(config: &Config, held: Weak<SetOnce<File>>, pool: Handle) -> Arc<LateFiles> {
+fn take_later(
+    config: &Config,
+    held: Weak<SetOnce<File>>,
+    mount: Arc<OnceLock<Mount>>,
+    pool: Handle,
+) -> Arc<LateFiles> {
     let (directory, layers, own) = (config.dir.clone(), config.layers_directory(), pool.clone());
     let open = move || {
+        mount.get().map_or(Ok(()), Mount::check)?;
         let held = || held.upgrade().ok_or_else(|| io::Error::other("the server has stopped"));
         if !held()?.initialized() {
             let lock = lock(&directory)?;

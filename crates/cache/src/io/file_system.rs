@@ -17,6 +17,7 @@ use rustix::io::Errno;
 use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::io::aligned::ALIGNMENT;
+use crate::io::mount::Mount;
 
 /// The files hold every tenant's pages, so only the server's own user may have them.
 const FILE_MODE: u32 = 0o600;
@@ -99,6 +100,7 @@ pub struct LocalFiles {
     flags: OFlags,
     sector_bytes: usize,
     pool: Option<Handle>,
+    mount: Mount,
 }
 
 impl LocalFiles {
@@ -119,8 +121,8 @@ impl LocalFiles {
             tracing::warn!(?directory, %error, "cannot keep other users out of the cache");
         }
         let probe = directory.join("probe.tmp");
-        let mut files =
-            LocalFiles { flags: OFlags::DIRECT | OFlags::NOATIME, sector_bytes: ALIGNMENT, pool };
+        let (flags, mount) = (OFlags::DIRECT | OFlags::NOATIME, Mount::of(directory));
+        let mut files = LocalFiles { flags, sector_bytes: ALIGNMENT, pool, mount };
         let opened = files.options().append(true).create(true).open(&probe);
         if let Ok(status) = statx(CWD, &probe, AtFlags::empty(), StatxFlags::DIOALIGN)
             && status.stx_dio_offset_align > 0
@@ -194,6 +196,7 @@ impl FileSystem for LocalFiles {
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.mount.check()?;
         let create = || self.options().write(true).create(true).truncate(true).open(path);
         let file = create().or_else(|error| match path.parent() {
             Some(directory) if error.kind() == NotFound => {

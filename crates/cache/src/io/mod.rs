@@ -4,5 +4,6 @@ pub mod aligned;
 pub mod fair_queue;
 pub mod file_system;
 pub mod late_files;
+pub mod mount;
 pub mod throttle;
 pub mod uring;

@@ -179,3 +179,48 @@ async fn a_deleted_tenants_files_leave_the_disk() {
     rig.client.delete_tenant(tenant.name()).await.unwrap();
     eventually("the files were removed", async || rig.files().is_empty()).await;
 }
+
+/// To mount a disk takes privileges, so a link to another file system stands in for the mount.
+#[tokio::test]
+async fn a_server_keeps_out_of_the_directory_beneath_a_disk_that_has_been_unmounted() {
+    for starts_without_it in [false, true] {
+        let rig = Rig::launch().await;
+        let (tenant, directory) = (rig.create("shop", None).await, rig.cluster.dir_of(SERVER));
+        let disk = tempfile::tempdir_in("/dev/shm").unwrap();
+        let mount = || std::os::unix::fs::symlink(disk.path(), &directory).unwrap();
+        rig.cluster.kill(SERVER).await;
+        fs::remove_dir_all(&directory).unwrap();
+        mount();
+        fs::create_dir(disk.path().join("layers")).unwrap();
+        if starts_without_it {
+            fs::create_dir(disk.path().join("lock")).unwrap();
+        }
+        rig.start().await;
+        Pattern::DENSE.save(&tenant, 0..10).await;
+        rig.finish_writes().await;
+
+        let beneath = directory.with_extension("beneath");
+        let exchange = || renameat_with(CWD, &beneath, CWD, &directory, RenameFlags::EXCHANGE);
+        fs::create_dir(&beneath).unwrap();
+        exchange().unwrap();
+        let (failures, layers) =
+            (rig.metric("failed_disk_writes_total").await, directory.join("layers"));
+        let was_tried = async || {
+            save_one_more(&tenant).await;
+            layers.exists() || rig.metric("failed_disk_writes_total").await > failures + 2
+        };
+        eventually("writes were tried", was_tried).await;
+        assert!(!layers.exists() && !directory.join("lock").exists(), "it took up the directory");
+        Pattern::DENSE.check(&tenant, 0..10).await;
+
+        exchange().unwrap();
+        _ = fs::remove_dir(disk.path().join("lock"));
+        let old_files = rig.files();
+        let has_a_new_file = async || {
+            save_one_more(&tenant).await;
+            rig.files().iter().any(|file| !old_files.contains(file))
+        };
+        eventually("the disk was used again", has_a_new_file).await;
+        rig.cluster.kill(SERVER).await;
+    }
+}
