@@ -416,4 +416,4 @@ The extension adds these requests and faults. On a build from before their fixes
 | A read was refused with no fault on record. | 1 | An error of the check: the store's fault began after the read was sent. |
 
 The check allows reads that are refused as `overloaded`. It counted 1,811 unchanged, and 2,352 extended. We looked at those of the rolling restarts. Nearly all came during or just after a flood of waiting reads by another client, and a run without such clients had none.
-Servers whose devices hung dropped 13 local files with bad checksums, as they had in earlier runs. We did not find out what damages those files.
+Servers whose devices hung dropped 13 local files with bad checksums, as they had in earlier runs. Those were [downloads that the store's faults had garbled](bugs.md#the-local-disk).

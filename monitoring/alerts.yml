@@ -138,7 +138,9 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} loses or refuses data"
-          description: "No answer is affected. Drain the server, and replace the disk."
+          description: >-
+            No answer is affected. If writes fail or the kernel reports errors, drain the server and replace the disk.
+            Damaged files alone may also have been garbled on their way from the store.
 
       - alert: TidewellDiskStalled
         expr: tidewell_disk_stalled > 0

@@ -114,6 +114,20 @@ async fn damage_on_the_way_is_never_served_and_never_called_corrupt() {
     }
 }
 
+/// A download is not checked until it is read, so a damaged file does not prove a bad disk.
+#[tokio::test(start_paused = true)]
+async fn a_download_that_was_garbled_is_dropped_from_the_disk_by_the_read_that_meets_it() {
+    let rig = Rig::with(|config| config.cache_bytes = 0);
+    let layer = rig.remote(1, SMALL);
+    rig.bucket.set_faults(Faults { corrupt: 1.0, corrupt_first_bit: true, ..faults() });
+    rig.read(&layer, SMALL - 1).await.unwrap();
+    settle().await;
+    rig.bucket.set_faults(faults());
+    assert_eq!((rig.files().len(), rig.counter("damaged_files")), (1, 0));
+    assert!(rig.read(&layer, 0).await.unwrap(), "the store was not asked");
+    assert_eq!(rig.counter("damaged_files"), 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_sound_layer_is_not_corrupt_even_if_every_reply_is_garbled_in_the_same_way() {
     for pages in [TINY, SMALL, LARGE] {
