@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 use std::fs;
+use std::process::Stdio;
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -15,6 +16,7 @@ use tidewell_protocol::wire::Pages;
 use tidewell_types::{Entry, Error, ErrorCode, Lsn, Mark, ServerId, TenantSettings};
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
 pub const TIDEWELL: &str = env!("CARGO_BIN_EXE_tidewell");
@@ -125,6 +127,25 @@ impl Rig {
         self.cluster.kill(node).await;
         self.cluster.start(node).await.unwrap();
         self.cluster.wait_ready(node).await.unwrap();
+    }
+
+    /// Starts a server that the cluster does not manage, with a new directory and the store of
+    /// `store`, and waits until it has registered. It is killed when it is dropped.
+    pub async fn add_server(&self, id: u32, store: &Rig, flags: &[&str]) -> Child {
+        let urls = async || {
+            let servers = self.client.servers().await.unwrap().into_iter();
+            servers.filter(|it| it.server == ServerId(id)).map(|it| it.url).collect::<Vec<_>>()
+        };
+        let (before, name) = (urls().await, format!("server-{id}"));
+        let mut command = Command::new(TIDEWELL);
+        command.args(["server", "--shared-cores", "--memory-mb=256", "--id", &id.to_string()]);
+        command.args(["--controller", &self.cluster.url(), "--store", &store.cluster.store_url()]);
+        command.arg("--dir").arg(tempfile::tempdir_in(&self.dir).unwrap().keep()).args(flags);
+        command.env_clear().envs(store.cluster.store_env(&name)).stdout(Stdio::null());
+        let mut server = command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+        let is_settled = async || urls().await != before || server.try_wait().unwrap().is_some();
+        eventually("the server registered or ended", is_settled).await;
+        server
     }
 
     pub async fn wipe(&self, node: Node) {

@@ -1,0 +1,55 @@
+//! A server whose endpoint leads to a replica of the bucket, with the same name and label.
+
+use tidewell_local::Node;
+use tidewell_protocol::http::Migrate;
+use tidewell_types::{ErrorCode, ServerId};
+
+use crate::rig::{Rig, durable, eventually, refusal};
+
+/// Another store, with what the rig's holds now.
+async fn replicate(rig: &Rig) -> Rig {
+    let replica = Rig::start(0).await;
+    for object in rig.store().list("").await.unwrap() {
+        let body = rig.store().get(&object.key).await.unwrap().unwrap_or_default();
+        replica.store().put(&object.key, body).await.unwrap();
+    }
+    replica
+}
+
+#[tokio::test]
+async fn a_replica_that_lacks_a_reported_commit_does_not_serve_its_tenant() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save(20).await;
+    let replica = replicate(&rig).await;
+    let saved = shop.save(20).await;
+    // A server reports its floors as it stops.
+    rig.cluster.stop(Node::Server(0)).await;
+    let mut stray = rig.add_server(1, &replica, &[]).await;
+    assert_eq!(refusal(shop.tenant.state().await), ErrorCode::Corrupt);
+
+    stray.kill().await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    eventually("it was served again", async || shop.tenant.state().await.is_ok()).await;
+    assert_eq!(durable(&shop.state().await), saved);
+    shop.assert_exact().await;
+}
+
+/// An attach in one store fences nobody in the other.
+#[tokio::test]
+#[should_panic(expected = "durable log was lost")]
+async fn a_server_on_a_replica_of_the_bucket_loses_no_durable_log() {
+    let rig = Rig::start_with_untold_owner(1, |_| {}).await;
+    let mut shop = rig.create("shop", 0).await;
+    shop.save(20).await;
+    let (owner, replica) = (shop.owner().await, replicate(&rig).await);
+    let mut stray = rig.add_server(1, &replica, &[]).await;
+    if stray.try_wait().unwrap().is_some() {
+        return;
+    }
+    let migrate = Migrate { server: ServerId(1), force: true };
+    rig.client.migrate(shop.tenant.name(), &migrate).await.unwrap();
+    let tip = shop.append_at(&owner, 20).await;
+    assert_eq!(owner.flush(tip).await.unwrap().durable, tip);
+    assert_eq!(durable(&shop.state().await), tip, "durable log was lost");
+}
