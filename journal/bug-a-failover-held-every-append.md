@@ -23,6 +23,8 @@ To move only the point at which appends stop would not help when many small tena
 ## The test
 
 `a_failover_to_a_nearly_full_server…` and `tenants_that_fail_over_until_none_fits…`, in `tenant/tests/tenant/index_memory.rs`.
+`tidewell/tests/promises/room.rs` restarts a real server whose indexes take 99% of a small limit. It takes all of its tenants back, even if another server has room,
+since the controller answers the loss of a tenant that did not fit at first with a second attempt on the same server.
 
 ## What it cost
 

@@ -118,6 +118,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A tenant was created over the layers of one whose index was lost](bug-created-over-a-lost-index.md)
 - [A tenant whose index and records were lost was said not to exist](bug-lost-index-denied-its-tenant.md)
 - [A later format was called corrupt](bug-later-format-called-corrupt.md)
+- [A new cause of throttling broke earlier clients](bug-a-new-cause-broke-earlier-clients.md)
 
 ### Clocks and power cuts
 
@@ -191,6 +192,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [After a burst of log, a small server stayed collapsed](bug-a-small-server-stayed-collapsed.md) (partly open)
 - [The indexes of attached tenants were in no budget](bug-indexes-were-in-no-budget.md)
 - [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md) (partly open)
+- [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
+- No bug: a full server does take all of its tenants back after a restart, also with a real controller (`promises/room.rs`).
 - [A tenant that fitted on no server could not be deleted](bug-a-tenant-without-room-could-not-be-deleted.md)
 - [A list of layers, a sweep and tiny files each took memory for every layer](bug-work-on-many-layers-passed-the-budget.md)
 - [The log was admitted to memory that indexes had taken](bug-log-and-indexes-shared-no-budget.md)

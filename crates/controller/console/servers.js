@@ -117,7 +117,9 @@ function state({ health, duty, tenants, status }) {
 /** Names the tenants whose appends the server is slowing, and says why. */
 function throttling({ alive, status }) {
   if (!alive || status.throttled_tenants === 0) return [];
-  const reasons = status.throttled.map(({ tenant, cause }) => `${tenant}: ${THROTTLE_CAUSES[cause]}`);
+  const reasons = status.throttled.map(
+    ({ tenant, cause, held_for_indexes }) => `${tenant}: ${THROTTLE_CAUSES[held_for_indexes ? "index_memory" : cause]}`,
+  );
   return make("span.pill.warn", { title: reasons.join("\n") }, `throttling ${whole(status.throttled_tenants)}`);
 }
 

@@ -91,6 +91,9 @@ pub struct TenantState {
     /// Why its appends are being delayed or held, if they are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub throttled_by: Option<ThrottleCause>,
+    /// The memory that is lacking is for indexes. `throttled_by` then says `log_memory`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub held_for_indexes: bool,
     /// How many layers its index names.
     pub layers: u64,
     /// Their total size.
@@ -546,6 +549,30 @@ pub struct ThrottledTenant {
     pub tenant: TenantName,
     /// Why.
     pub cause: ThrottleCause,
+    /// The memory that is lacking is for indexes. `cause` then says `log_memory`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub held_for_indexes: bool,
+}
+
+impl ThrottledTenant {
+    /// An earlier client ignores a new field, but cannot parse an answer that has a new cause.
+    pub fn new(tenant: TenantName, cause: ThrottleCause) -> ThrottledTenant {
+        let held_for_indexes = cause == ThrottleCause::IndexMemory;
+        let cause = if held_for_indexes { ThrottleCause::LogMemory } else { cause };
+        ThrottledTenant { tenant, cause, held_for_indexes }
+    }
+
+    /// The cause that [`ThrottledTenant::new`] was given.
+    pub fn true_cause(&self) -> ThrottleCause {
+        if self.held_for_indexes { ThrottleCause::IndexMemory } else { self.cause }
+    }
+}
+
+impl TenantState {
+    /// Why its appends are being delayed or held, by both fields that tell.
+    pub fn throttle_cause(&self) -> Option<ThrottleCause> {
+        self.held_for_indexes.then_some(ThrottleCause::IndexMemory).or(self.throttled_by)
+    }
 }
 
 /// The body of a server's `PUT /v1/compaction`. A restart resumes compaction.

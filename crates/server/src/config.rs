@@ -82,6 +82,9 @@ pub struct Config {
     /// For tests: a file that says how many seconds ahead the clock is that retention goes by
     #[arg(long, hide = true)]
     pub clock_skew_file: Option<PathBuf>,
+    /// For tests: the memory for indexes, which --memory-mb never makes less than 250 MB
+    #[arg(long, hide = true)]
+    pub index_limit_bytes: Option<u64>,
     /// Answer without a serving lease, and so perhaps as a replaced owner. For tests of fencing only
     #[arg(long, hide = true)]
     pub unsafe_ignore_lease: bool,
@@ -156,6 +159,7 @@ impl Config {
             max_undurable_age: Duration::from_secs(self.max_undurable_seconds.into()),
             max_undurable_bytes,
             log_memory_bytes,
+            index_memory_bytes: self.index_limit_bytes.unwrap_or(defaults.index_memory_bytes),
             retained_memory_bytes: defaults.log_memory_bytes - log_memory_bytes,
             ..defaults
         }

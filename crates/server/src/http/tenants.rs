@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use tidewell_access::{Scope, highest_lsn_for_writer};
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, PageQuery, RaiseHorizon,
-    TargetQuery, TenantState,
+    TargetQuery, TenantState, ThrottledTenant,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
@@ -91,6 +91,7 @@ impl Asked {
     fn state(&self, tenant: &Tenant, progress: Option<Progress>) -> TenantState {
         let Progress { ingested, durable, horizon } = progress.unwrap_or_else(|| tenant.progress());
         let index = tenant.index();
+        let throttled = tenant.throttled_by().map(|it| ThrottledTenant::new(self.name.clone(), it));
         TenantState {
             tenant: self.name.clone(),
             server: self.server.config.id,
@@ -102,7 +103,8 @@ impl Asked {
             durable_digest: durable.digest,
             horizon_lsn: horizon,
             undurable_bytes: tenant.undurable_bytes(),
-            throttled_by: tenant.throttled_by(),
+            throttled_by: throttled.as_ref().map(|it| it.cause),
+            held_for_indexes: throttled.is_some_and(|it| it.held_for_indexes),
             layers: index.map().layer_count() as u64,
             layer_bytes: index.map().bytes(),
             settings: index.settings(),
