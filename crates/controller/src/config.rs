@@ -32,6 +32,10 @@ pub struct Config {
     /// Admit only servers with this bucket [default: the bucket of the first server]
     #[arg(long, value_name = "s3://BUCKET[/PREFIX]")]
     pub store: Option<String>,
+    // This spares a new cluster's first server a wait of 3 s. It is off because that wait lets a
+    // server with the right endpoint be heard before one whose endpoint leads to an empty bucket of
+    // the same name. Turn it on only where one program gives every server its endpoint, as `up`
+    // does. See journal/bug-wrong-bucket-admitted.md.
     /// For `up` and tests: every server has the same endpoint, so an empty --store is admitted at once
     #[arg(long, hide = true)]
     pub one_endpoint: bool,

@@ -11,6 +11,9 @@ const LONGEST_DELAY_S: f64 = 86_400.0;
 /// The 99th percentile of the standard normal distribution.
 const NORMAL_P99: f64 = 2.326_347_874;
 
+// Each of these faults lets a test or a workload show what Tidewell does on a store that has it.
+// None gains anything that could be measured. They are off because the emulator is also the store of
+// `tidewell up`. Turn one on only to test with it. See journal/emulator.md.
 /// How the store misbehaves. The default is not at all. An MB is 10^6 bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]

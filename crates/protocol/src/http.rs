@@ -579,6 +579,9 @@ impl TenantState {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Compaction {
+    // This leaves the disk and the cores to reads, and keeps a tenant's layers as they are. The gain
+    // was not measured. It is off because reads get deeper for as long as it is on. Turn it on only
+    // briefly, as for a test. journal/compaction.md describes the work that it stops.
     /// Whether the server starts no compaction unless it is asked for one.
     pub paused: bool,
 }

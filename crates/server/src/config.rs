@@ -50,6 +50,10 @@ pub struct Config {
     /// The memory that it may use, in MB
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(16..))]
     pub memory_mb: u32,
+    // This lets the kernel move a thread off a core that another program keeps busy. That gain was
+    // not measured. It is off because tied threads gave a p99 of 9 ms at a peak under which the
+    // same build, untied and on a busier host, collapsed. Turn it on where the server does not have
+    // its cores to itself. See journal/peak.md.
     /// Other busy programs run on its cores, so it must tie no thread to any
     #[arg(long, env = "TIDEWELL_SHARED_CORES")]
     pub shared_cores: bool,
@@ -72,9 +76,17 @@ pub struct Config {
     /// How long a small request to the store may take before it is sent again, in milliseconds
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..))]
     pub store_timeout_ms: u32,
+    // This gains only that the server starts on such a store, so there is no figure to measure. It
+    // is off because an upload that is garbled in transit would be reported durable. Turn it on
+    // only for data that may be lost, as in tests against moto. See
+    // journal/bug-garbled-upload-reported-durable.md.
     /// Runs even on a store that verifies no upload, where one that is garbled loses durable data
     #[arg(long, env = "TIDEWELL_ACCEPT_UNVERIFIED_UPLOADS")]
     pub accept_unverified_uploads: bool,
+    // This makes retention and `lsn-at` go on at once, where they would stand still until the time
+    // that an earlier owner's clocks had reached. The gain is that wait, and was not measured. It
+    // is off because a server cannot tell that case from its own clocks being behind. Turn it on
+    // for one start, after checking both clocks. See journal/bug-wrong-clock-erased-history.md.
     /// Vouch for the clocks, and date anew the commits whose time stamps are later than now. With
     /// clocks that are behind, lsn-at then gives positions that are too new
     #[arg(long)]
@@ -85,6 +97,9 @@ pub struct Config {
     /// For tests: the memory for indexes, which --memory-mb never makes less than 250 MB
     #[arg(long, hide = true)]
     pub index_limit_bytes: Option<u64>,
+    // This lets a replaced owner answer beside its successor, so that tests reach the defences
+    // behind the lease. It is not for speed, and no gain was measured. It is off because such an
+    // owner gives stale answers. Turn it on only in those tests. See journal/serving-lease.md.
     /// Answer without a serving lease, and so perhaps as a replaced owner. For tests of fencing only
     #[arg(long, hide = true)]
     pub unsafe_ignore_lease: bool,

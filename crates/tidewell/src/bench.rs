@@ -33,6 +33,9 @@ pub struct Args {
     /// Spread the reads over this many connections a server, up to one for each tenant
     #[arg(long, value_name = "N")]
     connections: Option<NonZeroUsize>,
+    // This gains a measurement of what such a client costs, and no speed. It is off because the
+    // shipped Rust client asks for packed pages: a plain answer takes 8,214 bytes, and a packed one
+    // 4,570 to 5,630. Turn it on to size a cluster for other clients. See journal/packed-pages.md.
     /// Read as a client that does not ask for packed pages
     #[arg(long)]
     plain_pages: bool,
@@ -51,6 +54,9 @@ pub struct Args {
     /// Make the cluster of this tidewell executable, and not of the one that is running
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
+    // This adds the cost of tokens and TLS to the figures, which was roughly 2 µs for each page. It
+    // is off so that figures can be compared with the recorded ones. Turn it on to size a cluster
+    // that has keys. See journal/access-control.md.
     /// Make the cluster demand tokens and speak TLS, with keys that are thrown away afterwards
     #[arg(long, conflicts_with = "url")]
     secure: bool,
@@ -63,6 +69,10 @@ pub struct Args {
     /// Start the first phase at this time, in seconds since 1970, in step with other hosts
     #[arg(long, value_name = "SECONDS", requires = "url")]
     start_at: Option<u32>,
+    // This leaves the tenants to be inspected, which is not a gain that can be measured. It is off
+    // because they take space in a cluster that outlives the run. Turn it on to scrub or read them
+    // afterwards. No journal entry is about this switch alone; journal/separate-machines.md records
+    // runs with `--url`.
     /// Leave the tenants in the cluster even if the workload passes
     #[arg(long, requires = "url")]
     keep_tenants: bool,

@@ -11,6 +11,10 @@ pub struct Args {
     /// The bucket, configured by the AWS_* variables
     #[arg(long, env = "TIDEWELL_STORE", value_name = "s3://BUCKET[/PREFIX]")]
     store: Option<String>,
+    // This finds damage inside a layer, which a listing cannot show. It is off because it downloads
+    // all that the tenants have stored. The time for that was not measured. Turn it on after a
+    // restore, or when a tenant answers `corrupt`. No journal entry is about this switch alone;
+    // journal/promise-check.md records runs with it.
     /// Download every layer, and check every checksum
     #[arg(long)]
     deep: bool,

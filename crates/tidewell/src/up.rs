@@ -34,6 +34,9 @@ pub struct Args {
     /// Keep the controller's records in this etcd, and not in DIR
     #[arg(long, value_name = "URL")]
     etcd: Option<String>,
+    // This keeps the machine's other users away from the tenants and the emulator. It is off so
+    // that a first command needs no token or certificate. It costs roughly 2 µs for each page. Turn
+    // it on where others use the machine. See journal/access-control.md.
     /// Demand tokens and speak TLS, with keys that are made in DIR/keys
     #[arg(long)]
     secure: bool,

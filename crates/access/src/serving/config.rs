@@ -9,6 +9,10 @@ use crate::files::KeyError;
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Access")]
 pub struct AccessConfig {
+    // Tokens keep each client to its own tenants, and TLS keeps tokens and pages from being read or
+    // changed on the way. Both are off until their files are named, since they need keys that only
+    // the operator can supply. Together they cost roughly 2 µs for each page. Turn both on wherever
+    // others can reach the process. See journal/access-control.md.
     /// Demand tokens, signed by a key whose public half is in this file
     #[arg(long, value_name = "FILE")]
     pub token_keys: Option<PathBuf>,
@@ -24,6 +28,10 @@ pub struct AccessConfig {
     /// Trust the authorities in this file to certify the others [default: the machine's]
     #[arg(long, value_name = "FILE")]
     pub tls_ca: Option<PathBuf>,
+    // This spares a cluster on several machines its keys, and the roughly 2 µs for each page that
+    // tokens and TLS cost. It is off because whoever reaches the port could then read, change or
+    // delete every tenant. Turn it on only on a network that is trusted as a whole, such as that of
+    // a benchmark. See journal/access-control.md.
     /// Listen beyond loopback even without tokens or without TLS
     #[arg(long)]
     pub insecure: bool,

@@ -13,6 +13,7 @@ pub struct StoreOptions {
     pub seed: u64,
     /// The local clock. Only retention and `lsn-at` use it.
     pub wall_clock: WallClock,
+    // The server's `--drop-future-stamps` sets this, and says what it gains and why it is off.
     /// Whether an earlier owner's clocks are taken to have been wrong if they had reached a later time than now.
     pub drops_future_stamps: bool,
     /// What the link carries each way. Bulk transfers leave a tenth of it to small requests.
@@ -41,6 +42,7 @@ pub struct StoreOptions {
     pub slowest_bytes_per_second: u64,
     /// The longest pause between two attempts.
     pub backoff_cap: Duration,
+    // The server's `--accept-unverified-uploads` sets this, and says what it gains and why it is off.
     /// Whether the probe passes a store that would keep a garbled upload, and so could lose data.
     pub accept_unverified_uploads: bool,
 }

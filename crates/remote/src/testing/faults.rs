@@ -9,6 +9,8 @@ use tokio::sync::watch;
 
 use crate::keys;
 
+// These gain nothing that could be measured. They are off so that a test meets only the faults that
+// it names, and are for tests alone. journal/emulator.md describes the faults of stores.
 /// Chances from 0 to 1, drawn for each request from the bucket's seed. The default is no fault.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Faults {

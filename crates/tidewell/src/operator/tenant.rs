@@ -51,6 +51,11 @@ enum Action {
     Delete {
         /// The tenant
         tenant: TenantName,
+        // This frees a name that no ordinary deletion can, which is not a gain that can be
+        // measured. It is off because it destroys a tenant that a repair or a larger server might
+        // still save. Turn it on once that has been ruled out. See
+        // journal/bug-generation-fell-after-a-forced-deletion.md and
+        // journal/bug-a-tenant-without-room-could-not-be-deleted.md.
         /// Delete it even if its index cannot be read, or fits on no server
         #[arg(long)]
         force: bool,
@@ -72,6 +77,10 @@ enum Action {
         /// The new owner
         #[arg(long, value_parser = node::number)]
         server: ServerId,
+        // This spares the waits for the warming of the target and for the old owner's flush. The
+        // gain was not measured. It is off because the target then starts cold, and log that is not
+        // durable survives only in its writer. Turn it on when the old owner cannot serve the
+        // tenant. journal/failover.md describes the steps that it leaves out.
         /// Do not have the old owner flush first; the writer resends what was not durable
         #[arg(long)]
         force: bool,
