@@ -105,7 +105,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 ### Which bucket, and which index
 
 - [A server with the wrong bucket was admitted](bug-wrong-bucket-admitted.md)
-- [A replica passes for the bucket](bug-a-replica-passes-for-the-bucket.md) (open)
+- [A replica passes for the bucket](bug-a-replica-passes-for-the-bucket.md)
 - [Two clusters on one prefix adopted each other's tenants](bug-two-clusters-on-one-prefix.md)
 - [An index that had been rolled back was adopted](bug-rolled-back-index-adopted.md)
 - [A rollback went unnoticed when no floor had survived](bug-rollback-unnoticed-without-floors.md)

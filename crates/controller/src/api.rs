@@ -30,7 +30,7 @@ use tokio::time::Instant;
 use crate::console;
 use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
-use crate::placement::no_such_tenant;
+use crate::placement::{Sighting, no_such_tenant};
 use crate::redirect::locate;
 
 /// Enough to ask for the routes of 100,000 tenants with the longest names.
@@ -87,7 +87,15 @@ async fn register(api: Shared, body: Body) -> Answer<Admission> {
     if reqwest::Url::parse(&run.url).is_err() || !run.url.bytes().all(|c| c.is_ascii_graphic()) {
         return Err(Error::invalid(format!("{:?} is not a URL", run.url)).into());
     }
-    let admission = api.lifecycle.ledger.with(|it| it.admit(&registration, Instant::now()));
+    let Lifecycle { ledger, servers, .. } = &*api.lifecycle;
+    let mut sighting = Sighting::Unknown;
+    if let Some(report) = &registration.bucket
+        && let Some(challenge) = report.challenge
+    {
+        let witnesses = ledger.with(|it| it.witnesses_for(report)).await?;
+        sighting = servers.find_challenge(&witnesses, challenge).await;
+    }
+    let admission = ledger.with(|it| it.admit(&registration, sighting, Instant::now()));
     let admission = admission.await??;
     match &admission {
         Admission::Admitted(Assignments { tenants }) => {

@@ -33,6 +33,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::balance::{Balancer, Move};
 use self::bucket::BucketRule;
+pub(crate) use self::bucket::Sighting;
 pub(crate) use self::calls::{Action, Call};
 pub(crate) use self::deletion::Deletion;
 use self::deletion::Fence;

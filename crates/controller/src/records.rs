@@ -145,6 +145,9 @@ pub struct ServerRecord {
     /// The cluster's bucket. Every server's record has it, so that any one of them tells.
     #[serde(default)]
     pub bucket: Option<BucketRecord>,
+    /// A checksum of the endpoint with which the run was admitted, if it said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endpoint: Option<u32>,
 }
 
 /// Tells a bucket from every other.

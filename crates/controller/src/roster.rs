@@ -107,6 +107,7 @@ impl Roster {
             is_leaving,
             was_removed_unseen: false,
             bucket: self.bucket().cloned(),
+            endpoint: None,
         };
         let signs = match self.servers.get(&id) {
             Some(earlier) => earlier.signs.after_restart(&self.timing, now),
@@ -131,6 +132,19 @@ impl Roster {
                 self.unsaved.insert(id);
             }
         }
+    }
+
+    pub(crate) fn set_endpoint(&mut self, id: ServerId, endpoint: Option<u32>) {
+        if let Some(server) = self.servers.get_mut(&id).filter(|it| it.record.endpoint != endpoint)
+        {
+            server.record.endpoint = endpoint;
+            self.unsaved.insert(id);
+        }
+    }
+
+    /// The runs that have said which endpoint they have, whether or not they still run.
+    pub(crate) fn endpoints(&self) -> impl Iterator<Item = (Run, u32)> {
+        self.members().filter_map(|(id, it)| Some((self.run(id)?, it.record.endpoint?)))
     }
 
     /// Notes a heartbeat if it comes from a current run, and says whether that has registered here.

@@ -5,24 +5,28 @@
 use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use reqwest::{RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use tidewell_access::Credentials;
 use tidewell_net::{Http, HttpError, HttpOptions, Network};
+use tidewell_protocol::bucket::FindChallenge;
 use tidewell_protocol::control::{
     ATTACH_PATH, Attach, BOOT_HEADER, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete,
-    Detach, ENDED_PATH, Ended, FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH, Inspect, Outcome,
-    PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Subject, WARM_PATH, Warm,
+    Detach, ENDED_PATH, Ended, FIND_CHALLENGE_PATH, FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH,
+    Inspect, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Subject, WARM_PATH,
+    Warm,
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
 use tidewell_protocol::survey::{MOST_LAYERS, Portrait};
 use tidewell_protocol::wire::{Frame, GREETING, Request, Response};
 use tidewell_types::{Error, ErrorCode, Floor, ServerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::health::Probed;
-use crate::placement::{Action, Call};
+use crate::placement::{Action, Call, Sighting};
 use crate::records::Forced;
 use crate::roster::Run;
 
@@ -31,6 +35,8 @@ const PROMPT_ANSWER: Duration = Duration::from_millis(400);
 const CALL_LIMIT: Duration = Duration::from_secs(30);
 /// A new owner that is not told of its predecessor's end opens by itself about two seconds later.
 const ENDED_LIMIT: Duration = Duration::from_millis(500);
+/// A registration waits for this, and its server gives that up after 3 s.
+const CHALLENGE_LIMIT: Duration = Duration::from_millis(1500);
 const LISTING_LIMIT: Duration = Duration::from_secs(600);
 /// Whatever listens at a wrong address may send anything.
 const MOST_PONG_BYTES: u64 = 1024;
@@ -128,6 +134,25 @@ impl Servers {
 
     pub(crate) async fn census(&self, run: &Run) -> Result<Census, Error> {
         self.send(run.server, self.post_to(run, CENSUS_PATH).timeout(LISTING_LIMIT)).await
+    }
+
+    /// Has all of `witnesses` look for a challenge, until one finds it.
+    pub(crate) async fn find_challenge(&self, witnesses: &[Run], challenge: u64) -> Sighting {
+        let deadline = Instant::now() + CHALLENGE_LIMIT;
+        let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(|run| async move {
+            let request = self.post_to(run, FIND_CHALLENGE_PATH).json(&FindChallenge { challenge });
+            (run.server, self.send(run.server, request).await)
+        }));
+        let mut missed = None;
+        loop {
+            match timeout_at(deadline, answers.next()).await {
+                Ok(Some((_, Ok(true)))) => return Sighting::Found,
+                Ok(Some((witness, Ok(false)))) => missed = Some(Sighting::MissedBy(witness)),
+                Ok(Some((_, Err(why)))) => tracing::info!(%why, "cannot look for a challenge"),
+                Ok(None) => return missed.unwrap_or(Sighting::Unknown),
+                Err(_) => return missed.unwrap_or(Sighting::Late),
+            }
+        }
     }
 
     /// A probe takes the token, as every call does, so a server that refuses it is given no tenant.

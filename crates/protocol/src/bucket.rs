@@ -28,6 +28,20 @@ pub struct BucketReport {
     /// same as `url` if this bucket is empty, since that one had a label.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub former_url: Option<String>,
+    /// A checksum of its endpoint and region. Servers of earlier versions do not say, and can
+    /// neither write a challenge nor look for one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endpoint: Option<u32>,
+    /// The key that it has just written, in answer to [`Objection::Unproven`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub challenge: Option<u64>,
+}
+
+/// Asks a server whether its store has the key that another has just written.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FindChallenge {
+    /// The number in that key.
+    pub challenge: u64,
 }
 
 /// What tells whether a bucket is the cluster's, when the records do not.
@@ -67,6 +81,8 @@ pub enum Objection {
         /// The id to use, if the bucket has lost its label.
         id: Option<String>,
     },
+    /// Its endpoint is new to the cluster, so it must first write a challenge for the others to find.
+    Unproven,
     /// Its bucket is not the cluster's.
     Wrong {
         /// Says so to an operator.

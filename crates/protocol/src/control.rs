@@ -36,6 +36,8 @@ pub const PROBE_PATH: &str = "/v1/internal/probe";
 pub const INSPECT_PATH: &str = "/v1/internal/inspect";
 /// On any server: takes nothing, lists the bucket's indexes, and answers [`Census`] or an error.
 pub const CENSUS_PATH: &str = "/v1/internal/census";
+/// On any server: takes [`FindChallenge`](crate::bucket::FindChallenge), and answers a boolean or an error.
+pub const FIND_CHALLENGE_PATH: &str = "/v1/internal/find-challenge";
 /// On a tenant's owner: takes [`PublishHeat`], answers `null` or an error.
 pub const PUBLISH_HEAT_PATH: &str = "/v1/internal/publish-heat";
 /// On any server: takes [`Warm`], answers `null` within [`WARM_LIMIT`], or an error.

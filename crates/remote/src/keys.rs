@@ -22,6 +22,11 @@ const ORIGIN: &str = "0-origin-";
 /// What the key of every chunk ends with.
 pub const CHUNK_SUFFIX: &str = ".chunk";
 
+/// The key that a server writes to show that its endpoint leads to the cluster's store.
+pub fn challenge(number: u64) -> String {
+    format!("probes/challenge-{number}")
+}
+
 /// The key of a tenant's index.
 pub fn index(tenant: &TenantName) -> String {
     format!("{INDEXES}{tenant}")

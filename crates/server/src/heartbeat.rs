@@ -163,7 +163,7 @@ impl HeartbeatLoop {
                     self.server.leader_check.wants_heartbeat(),
                 )
                 .await;
-            } else {
+            } else if !membership.has_challenge() {
                 sleep_until(began + REGISTER_RETRY).await;
             }
         }
@@ -182,7 +182,9 @@ impl HeartbeatLoop {
         let holding = self.server.host.tenants().into_iter().map(held).collect();
         let run = Register { holding, attempt, ..self.identity.clone() };
         let registration = Registration { run, bucket: Some(membership.report()) };
-        let tenants = match self.post(REGISTER_PATH, &registration, REGISTER_LIMIT).await? {
+        let admission = self.post(REGISTER_PATH, &registration, REGISTER_LIMIT).await;
+        membership.drop_challenge();
+        let tenants = match admission? {
             Admission::Admitted(Assignments { tenants }) => tenants,
             Admission::Withheld(objection) => return Ok(Some(objection)),
         };

@@ -110,6 +110,11 @@ pub struct UnfinishedUpload {
 /// A bucket, or the part of one under a prefix. Prefixes of listings end in `/`.
 #[async_trait]
 pub trait Bucket: Send + Sync + 'static {
+    /// A checksum of the settings that say where the store is, if it is reached by any.
+    fn endpoint(&self) -> Option<u32> {
+        None
+    }
+
     /// Reads an object, or a range of it that is not empty.
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure>;
 

@@ -134,6 +134,11 @@ impl Store {
         &self.0.options
     }
 
+    /// As [`Bucket::endpoint`].
+    pub fn endpoint(&self) -> Option<u32> {
+        self.0.bucket.endpoint()
+    }
+
     pub(crate) fn bucket(&self) -> &dyn Bucket {
         &*self.0.bucket
     }

@@ -56,6 +56,8 @@ pub struct S3Bucket {
     /// Empty, or ends in `/`.
     prefix: String,
     region: Arc<str>,
+    /// A checksum, since the URL may hold a password.
+    endpoint: u32,
     connector: Connector,
     signs_payloads: AtomicBool,
     /// S3's reply to a write repeats its checksum. A store may do so for PUTs and not for parts.
@@ -85,16 +87,18 @@ impl S3Bucket {
         let endpoint = (builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
             .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
         let mut connector = Connector::default();
-        if let Some(endpoint) = endpoint.filter(|endpoint| endpoint.starts_with("http://")) {
+        if let Some(endpoint) = endpoint.as_ref().filter(|endpoint| endpoint.starts_with("http://"))
+        {
             // Loading certificates is slow, and with fixed keys no other service is asked for any.
             let fixed_keys = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
-            connector.is_local = fixed_keys && http_client::is_loopback(&endpoint);
+            connector.is_local = fixed_keys && http_client::is_loopback(endpoint);
             let no_certificates = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
             builder =
                 builder.with_allow_http(true).with_config(no_certificates, fixed_keys.to_string());
         }
         let region = builder.get_config_value(&AmazonS3ConfigKey::Region);
         let region: Arc<str> = region.as_deref().unwrap_or("us-east-1").into();
+        let endpoint = format!("{region} {}", endpoint.unwrap_or_default());
         let s3 = builder
             .with_region(&*region)
             .with_bucket_name(bucket)
@@ -106,6 +110,7 @@ impl S3Bucket {
             s3,
             prefix,
             region,
+            endpoint: tidewell_layer::checksum(endpoint.as_bytes()),
             connector,
             signs_payloads: false.into(),
             put_echo: ExpectedHeader::default(),
@@ -200,6 +205,10 @@ fn split_url(url: &str) -> Option<(&str, String)> {
 
 #[async_trait]
 impl Bucket for S3Bucket {
+    fn endpoint(&self) -> Option<u32> {
+        Some(self.endpoint)
+    }
+
     async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Body, Failure> {
         let options = GetOptions::new().with_range(range);
         let reply = self.s3.get_opts(&self.path(key)?, options).await.map_err(classify)?;

@@ -12,7 +12,9 @@ use axum::http::Uri;
 use futures::future::OptionFuture;
 use tidewell_net::Network;
 use tidewell_protocol::bucket::{BucketReport, Evidence, Objection, normal_url};
-use tidewell_remote::{Label, Store, census, read_label, revise_label};
+use tidewell_remote::{
+    Label, Store, census, forget_challenge, read_label, revise_label, write_challenge,
+};
 use tidewell_types::Generation;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -59,7 +61,14 @@ impl Membership {
         note_path: Option<(PathBuf, Lock)>,
     ) -> Membership {
         let url = normal_url(&server.config.store);
-        let report = BucketReport { url, id: None, evidence: Evidence::Empty, former_url: None };
+        let report = BucketReport {
+            url,
+            id: None,
+            evidence: Evidence::Empty,
+            former_url: None,
+            endpoint: server.store.endpoint(),
+            challenge: None,
+        };
         let locked = note_path.clone().filter(|(_, lock)| lock.initialized()).map(|it| it.0);
         let is_note_unread = locked.is_none();
         let last_note = OptionFuture::from(locked.map(DirectoryNote::read)).await.flatten();
@@ -82,6 +91,18 @@ impl Membership {
 
     pub fn report(&self) -> BucketReport {
         self.report.clone()
+    }
+
+    pub fn has_challenge(&self) -> bool {
+        self.report.challenge.is_some()
+    }
+
+    /// A challenge serves one attempt to register, since replication would in time carry it anywhere.
+    pub fn drop_challenge(&mut self) {
+        if let Some(challenge) = self.report.challenge.take() {
+            let (store, background) = (self.server.store.clone(), &self.server.threads.background);
+            background.spawn(async move { forget_challenge(&store, challenge).await });
+        }
     }
 
     pub fn admitted(&mut self) {
@@ -125,6 +146,10 @@ impl Membership {
         let is_serving = self.report.evidence == Evidence::Admitted;
         match objection {
             Objection::Early => return Ok(()),
+            Objection::Unproven => {
+                self.report.challenge = Some(write_challenge(store).await);
+                return Ok(());
+            }
             Objection::Unlabelled { id } => {
                 let blank = Label::new(store, self.report.url.clone());
                 let new = signed(Label { id: id.unwrap_or(blank.id.clone()), ..blank }, config);

@@ -7,6 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use parking_lot::MutexGuard;
+use tidewell_protocol::bucket::FindChallenge;
 use tidewell_protocol::control::{
     Attach, Census, Delete, Detach, Ended, ForceDelete, Inspect, Intent, Outcome, PublishHeat,
     Subject, WARM_LIMIT, Warm,
@@ -14,8 +15,8 @@ use tidewell_protocol::control::{
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_remote::{
     DeleteError, Identity, Tombstone, announce_creation, delete_tenant, delete_unattached,
-    delete_unreadable, fence_announced_creations, forget_creation, identify, identify_with_objects,
-    purge_dead,
+    delete_unreadable, fence_announced_creations, forget_creation, has_challenge, identify,
+    identify_with_objects, purge_dead,
 };
 use tidewell_tenant::{AttachFailure, Loss};
 use tidewell_types::{Error, ErrorCode, Generation, TenantName};
@@ -216,4 +217,10 @@ pub async fn census(State(server): Shared) -> Result<Json<Census>, Refusal> {
         if is_deleted { census.deleted.push(name) } else { census.living.push(name) }
     }
     Ok(Json(census))
+}
+
+/// The call names a run that has been admitted, so it need not wait until that run has heard so.
+pub async fn find_challenge(State(server): Shared, body: Body) -> Result<Json<bool>, Refusal> {
+    let FindChallenge { challenge } = parse_body(body, SMALL_BODY_BYTES).await?;
+    Ok(Json(has_challenge(&server.store, challenge).await.map_err(Error::unavailable)?))
 }

@@ -20,8 +20,9 @@ use axum::response::Response;
 use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use tidewell_protocol::control::{
-    ATTACH_PATH, BOOT_HEADER, CENSUS_PATH, DELETE_PATH, DETACH_PATH, ENDED_PATH, FORCE_DELETE_PATH,
-    INSPECT_PATH, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
+    ATTACH_PATH, BOOT_HEADER, CENSUS_PATH, DELETE_PATH, DETACH_PATH, ENDED_PATH,
+    FIND_CHALLENGE_PATH, FORCE_DELETE_PATH, INSPECT_PATH, PROBE_PATH, PUBLISH_HEAT_PATH,
+    PURGE_PATH, WARM_PATH,
 };
 use tidewell_protocol::http::{Compaction, ServerStatus};
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, exposition, parse_body};
@@ -67,6 +68,7 @@ pub fn router(server: Arc<Server>) -> Router {
         .route(PROBE_PATH, get("ok\n"))
         .route(INSPECT_PATH, post(control::inspect))
         .route(CENSUS_PATH, post(control::census))
+        .route(FIND_CHALLENGE_PATH, post(control::find_challenge))
         .route("/v1/status", get(status))
         .route("/v1/compaction", put(set_compaction))
         .route("/healthz", get("ok\n"))

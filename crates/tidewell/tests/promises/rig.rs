@@ -132,6 +132,17 @@ impl Rig {
     /// Starts a server that the cluster does not manage, with a new directory and the store of
     /// `store`, and waits until it has registered. It is killed when it is dropped.
     pub async fn add_server(&self, id: u32, store: &Rig, flags: &[&str]) -> Child {
+        self.add_server_at(id, store, &store.cluster.url_of(Node::Emulator), flags).await
+    }
+
+    /// As [`Rig::add_server`], with another endpoint for that store.
+    pub async fn add_server_at(
+        &self,
+        id: u32,
+        store: &Rig,
+        endpoint: &str,
+        flags: &[&str],
+    ) -> Child {
         let urls = async || {
             let servers = self.client.servers().await.unwrap().into_iter();
             servers.filter(|it| it.server == ServerId(id)).map(|it| it.url).collect::<Vec<_>>()
@@ -142,6 +153,7 @@ impl Rig {
         command.args(["--controller", &self.cluster.url(), "--store", &store.cluster.store_url()]);
         command.arg("--dir").arg(tempfile::tempdir_in(&self.dir).unwrap().keep()).args(flags);
         command.env_clear().envs(store.cluster.store_env(&name)).stdout(Stdio::null());
+        command.env("AWS_ENDPOINT_URL", endpoint);
         let mut server = command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
         let is_settled = async || urls().await != before || server.try_wait().unwrap().is_some();
         eventually("the server registered or ended", is_settled).await;

@@ -22,8 +22,44 @@ impl World {
         let (server, boot) = (ServerId(url.len() as u32), 100);
         let run = Register { server, boot, attempt: 1, address, url: "http://a".into(), holding };
         let (id, former_url) = (id.map(String::from), former_url.map(String::from));
-        let bucket = Some(BucketReport { url: url.into(), id, evidence, former_url });
-        match self.placement.admit(&Registration { run, bucket }, self.now).unwrap() {
+        let bucket = Some(BucketReport {
+            url: url.into(),
+            id,
+            evidence,
+            former_url,
+            endpoint: None,
+            challenge: None,
+        });
+        match self
+            .placement
+            .admit(&Registration { run, bucket }, Sighting::Unknown, self.now)
+            .unwrap()
+        {
+            Admission::Admitted(_) => None,
+            Admission::Withheld(objection) => Some(objection),
+        }
+    }
+
+    /// A server with the cluster's label starts. It has written a challenge if there is a sighting.
+    fn start_at(
+        &mut self,
+        server: u32,
+        endpoint: Option<u32>,
+        sighting: Option<Sighting>,
+    ) -> Option<Objection> {
+        let (server, (address, holding)) = (ServerId(server), <_>::default());
+        let run =
+            Register { server, boot: 100, attempt: 1, address, url: "http://a".into(), holding };
+        let (url, id, challenge) = ("s3://b".into(), Some("1".into()), sighting.map(|_| 7));
+        let evidence = if self.placement.roster.bucket().is_some() {
+            Evidence::InUse
+        } else {
+            Evidence::Admitted
+        };
+        let bucket =
+            Some(BucketReport { url, id, evidence, former_url: None, endpoint, challenge });
+        let sighting = sighting.unwrap_or(Sighting::Unknown);
+        match self.placement.admit(&Registration { run, bucket }, sighting, self.now).unwrap() {
             Admission::Admitted(_) => None,
             Admission::Withheld(objection) => Some(objection),
         }
@@ -139,8 +175,11 @@ fn a_removed_run_that_old_records_never_knew_stays_out_though_it_sends_no_heartb
             id: Some("1".into()),
             evidence,
             former_url: None,
+            endpoint: None,
+            challenge: None,
         });
-        let admission = world.placement.admit(&Registration { run, bucket }, world.now);
+        let admission =
+            world.placement.admit(&Registration { run, bucket }, Sighting::Unknown, world.now);
         assert!(matches!(admission, Ok(Admission::Admitted(_))));
         world.placement.roster.duty(server).is_some()
     };
@@ -154,4 +193,50 @@ fn a_removed_run_that_old_records_never_knew_stays_out_though_it_sends_no_heartb
 
     assert!(!offer(&mut world, 101, Evidence::Admitted), "it joined without a restart");
     assert!(offer(&mut world, 102, Evidence::InUse));
+}
+
+#[test]
+fn only_an_endpoint_that_the_records_lack_needs_a_challenge() {
+    let mut world = World::new(0);
+    assert_eq!(world.start_at(0, None, None), None);
+    // A server of an earlier version is no witness.
+    assert_eq!(world.start_at(1, Some(10), None), None);
+    world.placement = Placement::new(world.placement.take_changed(), TIMING, world.now);
+    assert_eq!(world.start_at(2, Some(10), None), None);
+    assert_eq!(world.start_at(3, None, None), None);
+    assert_eq!(world.start_at(4, Some(11), None), Some(Objection::Unproven));
+    assert_eq!(world.start_at(4, Some(11), Some(Sighting::Found)), None);
+    assert_eq!(world.start_at(5, Some(11), None), None);
+}
+
+#[test]
+fn a_refused_endpoint_waits_a_minute_for_a_witness_and_shuts_out_no_known_one_afterwards() {
+    let (mut world, missed) = (World::new(0), Some(Sighting::MissedBy(ServerId(0))));
+    assert_eq!(world.start_at(0, Some(10), None), None);
+    for endpoint in [11, 12] {
+        assert!(matches!(world.start_at(1, Some(endpoint), missed), Some(Objection::Wrong { .. })));
+    }
+    world.now += 59 * SECOND;
+    assert_eq!(world.start_at(1, Some(11), Some(Sighting::Unknown)), Some(Objection::Early));
+    assert_eq!(world.start_at(2, Some(12), Some(Sighting::Found)), None);
+    assert_eq!(world.start_at(3, Some(13), Some(Sighting::Unknown)), None);
+    world.now += SECOND;
+    assert_eq!(world.start_at(1, Some(11), Some(Sighting::Unknown)), None);
+    assert_eq!(world.start_at(0, Some(10), None), None);
+}
+
+#[test]
+fn a_new_endpoint_waits_for_a_slow_witness_only_while_that_is_well_and_at_most_ten_seconds() {
+    for (is_heard, seconds) in [(true, 10), (false, TIMING.silence.as_secs())] {
+        let mut world = World::new(0);
+        assert_eq!(world.start_at(0, Some(10), None), None);
+        for _ in 0..seconds {
+            assert_eq!(world.start_at(1, Some(11), Some(Sighting::Late)), Some(Objection::Early));
+            world.now += SECOND;
+            if is_heard {
+                world.start_at(0, Some(10), None);
+            }
+        }
+        assert_eq!(world.start_at(1, Some(11), Some(Sighting::Late)), None);
+    }
 }
