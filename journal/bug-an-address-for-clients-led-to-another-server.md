@@ -24,3 +24,8 @@ Visits of clients do not refute the answer, since two servers whose addresses ar
 
 One new kind of frame, which clients do not send. One connection a second to each server whose tenants are being looked up all the time.
 A server's address must not lead the controller to another server, even if it leads clients to the right one.
+
+## Attempts to break it
+
+An independent tester found [a new bug and two gaps](bug-a-wrong-address-blocked-a-failover.md), which are fixed. With right addresses and constant lookups, 54 restarts moved nothing,
+also in clusters with earlier servers. One wrong address was failed over in 7 to 9 s.

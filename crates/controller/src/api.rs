@@ -1,5 +1,7 @@
 //! The leader's HTTP paths. Every refusal, of a bad path, name or body too, is a JSON error.
 
+use std::collections::BTreeSet;
+use std::slice;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -194,6 +196,7 @@ async fn routes(
 async fn route(api: Shared, Named(name): Named) -> Answer<RouteAnswer> {
     let Lifecycle { ledger, timing, .. } = &*api.lifecycle;
     let route = ledger.wait_for(&name, Instant::now() + timing.hold, |placement| {
+        placement.note_misses(&BTreeSet::new(), slice::from_ref(&name), Instant::now());
         Ok(placement.can_locate(&name).then(|| placement.answer(&name)))
     });
     let route = route.await?;

@@ -283,6 +283,11 @@ impl Signs {
         Some(health).filter(|_| lasted >= self.failover && !is_crowded)
     }
 
+    /// Whether all that ails it is that another server answers at its address for clients.
+    pub(crate) fn is_only_misaddressed(&self, now: Instant) -> bool {
+        self.is_address_wrong() && self.health(now) == Health::Clientless
+    }
+
     pub(crate) fn is_surely_dead(&self, now: Instant) -> bool {
         self.probed == Probed::Refused && self.health(now) == Health::Silent
     }

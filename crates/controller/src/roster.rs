@@ -375,15 +375,17 @@ impl Roster {
     /// The servers whose tenants should go to the others.
     ///
     /// If more servers are out of sight than in sight, it is likelier that the controller is on the
-    /// wrong side of a cut, and those that it sees could not carry the rest anyway.
+    /// wrong side of a cut, and those that it sees could not carry the rest anyway. A cut does not
+    /// explain a refused connection or another server's answer, so those need only one server that is well.
     pub(crate) fn failed(&self, now: Instant) -> BTreeMap<ServerId, Health> {
-        let is_doubtful =
-            |signs: &Signs| signs.well_for(now).is_none() && !signs.is_surely_dead(now);
+        let is_proven = |it: &Signs| it.is_surely_dead(now) || it.is_only_misaddressed(now);
+        let is_doubtful = |signs: &Signs| signs.well_for(now).is_none() && !is_proven(signs);
         let doubtful = self.owners().filter(|(_, signs)| is_doubtful(signs)).count();
         let verdict = |(id, signs): (ServerId, &Signs)| {
             let failure = signs.failure(now)?;
-            let witnesses = self.members().filter(|(_, it)| it.signs.is_witness_to(failure, now));
-            let needed = if signs.is_surely_dead(now) { 1 } else { doubtful };
+            let (lack, needed) =
+                if is_proven(signs) { (Health::Well, 1) } else { (failure, doubtful) };
+            let witnesses = self.members().filter(|(_, it)| it.signs.is_witness_to(lack, now));
             (witnesses.count() >= needed).then_some((id, failure))
         };
         self.owners().filter_map(verdict).collect()

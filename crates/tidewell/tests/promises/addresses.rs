@@ -81,6 +81,21 @@ async fn a_server_whose_address_for_clients_leads_to_another_is_replaced() {
     read.expect("no client reaches the tenant");
 }
 
+/// The Python example looks its tenant up in this way.
+#[tokio::test]
+async fn lookups_of_a_single_route_also_have_a_wrong_address_found() {
+    let (rig, behind) = start_behind_a_relay(2, "--advertise=").await;
+    behind.send_replace(rig.cluster.address_of(Node::Server(1)).unwrap());
+    rig.create("shop", 0).await;
+    let url = format!("{}/v1/tenants/shop/route", rig.cluster.url_of(Node::Controller));
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    eventually("the tenant has moved", async || {
+        let route: serde_json::Value = http.get(&url).send().await.unwrap().json().await.unwrap();
+        route["server"] == 1
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_server_whose_address_for_clients_is_right_stays_well_however_often_it_is_looked_up() {
     let rig = Rig::start(2).await;

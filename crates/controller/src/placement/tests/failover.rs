@@ -143,6 +143,23 @@ fn a_server_is_clientless_for_just_as_long_as_another_answers_at_its_address() {
 }
 
 #[test]
+fn a_server_with_a_wrong_address_keeps_no_other_from_being_failed_over() {
+    for (other, last) in [(Frozen, Visited), (Frozen, Well), (Misaddressed, Well)] {
+        let mut world = World::with_tenants(&[1, 1, 1], true);
+        world.pass(10, &[Well; 3]);
+        world.pass(10, &[Misaddressed, other, last]);
+        assert_eq!(world.counts(), [0, 0, 3]);
+    }
+}
+
+#[test]
+fn servers_that_all_have_wrong_addresses_keep_their_tenants() {
+    let mut world = World::with_tenants(&[1, 1], true);
+    world.pass(30, &[Misaddressed; 2]);
+    assert_eq!(world.counts(), [1, 1]);
+}
+
+#[test]
 fn the_busiest_go_first_and_are_spread_by_load() {
     let mut world = World::with_tenants(&[1500, 0, 0], false);
     world.pass(5, &[Well; 3]);
