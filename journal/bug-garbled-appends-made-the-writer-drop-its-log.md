@@ -29,6 +29,4 @@ A writer whose append can never be taken, as when it advances further than its t
 
 ## What remains
 
-An answer has no checksum but that of TLS. Garbled marks look exactly like a second writer's, so the writer stops with `conflict` and drops its unsaved log. It confirms nothing that is not saved, since it believes only its own
-digests. To read the marks again would help only against one garbled answer, and not at all for a garbled generation or page. The cure is a checksum on every frame, which is what TLS is, and a process listens beyond loopback
-without that only if it is told `--insecure`. So this is given up. `a_garbled_answer_does_not_stop_a_writer` is expected to fail.
+Garbled marks also made a writer drop its log, since they looked like a second writer's. Answers [now have checksums](bug-a-garbled-answer-was-believed.md).

@@ -22,6 +22,7 @@ import sys
 import time
 import urllib.error
 import urllib.request
+import zlib
 from collections import namedtuple
 
 from xxh3 import xxh3_64
@@ -29,6 +30,7 @@ from xxh3 import xxh3_64
 PAGE_BYTES = 8192
 GREETING = b"TIDEWELL" + struct.pack("<I", 1)
 READ, FLUSH, WATCH, TOKEN, CHECKED_APPEND, REFUSED = 0x02, 0x04, 0x05, 0x06, 0x07, 0xFF
+ACCEPT_CHECKSUMS, CHECKSUM = 0x0A, 0x84
 ABOVE_DURABLE = 0b10
 WAIT_MS = 2000
 RETRYABLE = ("not_yet_ingested", "unavailable", "overloaded", "moved")
@@ -150,6 +152,17 @@ class Tenant:
         self.socket.sendall(GREETING)
         if self._receive(len(GREETING)) != GREETING:
             raise ConnectionError("the server's greeting differs")
+        self.queries_sum = None  # It stays so if the server sends no checksums.
+        if not isinstance(stream, ssl.SSLSocket):  # TLS has checksums of its own.
+            self.socket.sendall(struct.pack("<IBQ", 9, ACCEPT_CHECKSUMS, 2**63))
+            length, kind, _ = struct.unpack("<IBQ", self._receive(13))
+            if (length, kind) == (25, CHECKSUM):
+                self._receive(16 + 13)  # The rest of it, and the pong.
+                self.queries_sum = 0
+            elif kind == REFUSED and length > 9:  # The server predates checksums.
+                self._receive(length - 9)
+            else:
+                raise ConnectionError("the answer was garbled in transit")
 
     def _exchange(self, kind, body):
         try:
@@ -157,13 +170,29 @@ class Tenant:
                 self._connect()
             self.last_id += 1
             self.socket.sendall(struct.pack("<IBQ", 9 + len(body), kind, self.last_id) + body)
-            length, kind, answered = struct.unpack("<IBQ", self._receive(13))
+            if kind in (READ, WATCH) and self.queries_sum is not None:
+                self.queries_sum = (self.queries_sum + self.last_id + zlib.crc32(body)) % 2**64
+            kind, answered, body = self._receive_response()
             if answered not in (self.last_id, 0):  # With id 0, the server says why it is closing.
                 raise ConnectionError("the answer is another request's")
-            return kind, self._receive(length - 9)
+            return kind, body
         except BaseException:  # Ctrl-C too: what is left of this answer must not pass for the next.
             self.close()
             raise
+
+    def _receive_response(self):
+        is_checked = self.queries_sum is not None
+        checksum = self._receive(29) if is_checked else None
+        header = self._receive(13)
+        length, kind, answered = struct.unpack("<IBQ", header)
+        start = struct.pack("<IBQI", 25, CHECKSUM, 0, length)
+        if kind == CHECKSUM or length < 9 or is_checked and not checksum.startswith(start):
+            raise ConnectionError("the answer was garbled in transit")
+        body = self._receive(length - 9)
+        sums = zlib.crc32(header + body), self.queries_sum
+        if is_checked and checksum != start + struct.pack("<IQ", *sums):
+            raise ConnectionError("the answer or the request was garbled in transit")
+        return kind, answered, body
 
     def _receive(self, count):
         data = self.stream.read(count)

@@ -22,7 +22,7 @@ pub const REQUESTS: Target = Target {
         let token = Request::Token("a.b-c.d_e".parse().unwrap());
         requests("t")
             .iter()
-            .chain([&token, &Request::AcceptPackedPages])
+            .chain([&token, &Request::AcceptPackedPages, &Request::AcceptChecksums])
             .map(encode_request)
             .collect()
     },
@@ -70,7 +70,8 @@ fn frames(stream: &[u8], piece_bytes: usize) -> Vec<Frame> {
 /// # Panics
 /// If one of them is malformed.
 pub fn has_a_tenants_answer(stream: &[u8]) -> bool {
-    let answers = frames(stream, usize::MAX).into_iter().map(|it| Response::decode(&it).unwrap());
+    let responses = frames(stream, usize::MAX).into_iter().filter(|it| !it.is_checksum());
+    let answers = responses.map(|it| Response::decode(&it).unwrap());
     answers.filter(|answer| matches!(answer, Response::Pages(_) | Response::Marks(_))).count() > 0
 }
 

@@ -36,9 +36,11 @@ pub(crate) mod kind {
     pub const CHECKED_APPEND: u8 = 7;
     pub const ACCEPT_PACKED_PAGES: u8 = 8;
     pub const PING_RUN: u8 = 9;
+    pub const ACCEPT_CHECKSUMS: u8 = 10;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
+    pub const CHECKSUM: u8 = 0x84;
     pub const REFUSED: u8 = 0xff;
 }
 
@@ -47,14 +49,19 @@ pub(crate) mod kind {
 pub struct Frame {
     /// Chosen by the client, to match responses with requests.
     pub id: u64,
-    kind: u8,
-    body: Bytes,
+    pub(crate) kind: u8,
+    pub(crate) body: Bytes,
 }
 
 impl Frame {
     /// Whether it asks for pages.
     pub fn is_read(&self) -> bool {
         self.kind == kind::READ
+    }
+
+    /// Whether it is the [checksum](crate::checksums) of the next frame, and so no response.
+    pub fn is_checksum(&self) -> bool {
+        self.kind == kind::CHECKSUM
     }
 
     /// The id and the whole size of the frame that `buffer` starts with, once its header is there.
@@ -107,6 +114,9 @@ pub enum Request {
     /// Lets the server send packed pages in answer to this connection's later reads. A server that
     /// predates them refuses this as `invalid`, and goes on sending plain pages.
     AcceptPackedPages,
+    /// Has the server put a [checksum](crate::checksums) in front of each response, from the one to
+    /// this request on. A server that predates checksums refuses this as `invalid`.
+    AcceptChecksums,
     /// Asks something of one tenant.
     Tenant {
         /// Which tenant.
@@ -194,6 +204,7 @@ impl Request {
             Request::AcceptPackedPages => {
                 return put_frame(out, kind::ACCEPT_PACKED_PAGES, id, |_| {});
             }
+            Request::AcceptChecksums => return put_frame(out, kind::ACCEPT_CHECKSUMS, id, |_| {}),
             Request::Token(token) => {
                 let text = token.expose().as_bytes();
                 return put_frame(out, kind::TOKEN, id, |out| out.put_slice(text));
@@ -240,6 +251,9 @@ impl Request {
         }
         if frame.kind == kind::ACCEPT_PACKED_PAGES {
             return fields.finish().map(|()| Request::AcceptPackedPages);
+        }
+        if frame.kind == kind::ACCEPT_CHECKSUMS {
+            return fields.finish().map(|()| Request::AcceptChecksums);
         }
         if frame.kind == kind::TOKEN {
             let token = str::from_utf8(&frame.body).ok().and_then(|text| text.parse().ok());

@@ -2,6 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use serde::de::DeserializeOwned;
+use tidewell_protocol::checksums::{Checksummer, Verifier};
 use tidewell_protocol::http::{AppendLog, ErrorBody, LayerInfo, Route, ServerInfo, TenantState};
 use tidewell_protocol::wire::{
     Frame, GREETING, Marks, Operation, Pages, Request, Response, Target,
@@ -86,6 +87,7 @@ fn the_requests_are_as_shown() {
         ("ping-run", 1, Request::PingRun(5)),
         ("token", 6, Request::Token("ey.J9.x".parse().unwrap())),
         ("accept-packed-pages", 7, Request::AcceptPackedPages),
+        ("accept-checksums", 8, Request::AcceptChecksums),
         ("append", 2, append(None)),
         ("checked-append", 2, append(Some(ends().0.digest))),
         ("read", 3, ask(5000, Operation::Read { lsn: Lsn(20), pages: vec![PageNo(7), PageNo(9)] })),
@@ -134,6 +136,24 @@ fn the_packed_pages_are_as_shown_and_unpack_to_the_plain_ones() {
     };
     assert!(packed.iter().eq(plain.iter()));
     assert_eq!(packed.frame_bytes(), hex("packed-pages").len());
+}
+
+#[test]
+fn the_checksum_is_as_shown_and_its_response_is_taken_in_any_pieces() {
+    let (mut checksummer, mut verifier) = (Checksummer::default(), Verifier::asked());
+    let mut sent = BytesMut::new();
+    for name in ["read", "flush", "watch"] {
+        checksummer.note_request(&frame(name));
+        verifier.note_requests(&hex(name));
+    }
+    checksummer.encode(&hex("pong"), &mut sent);
+    assert_eq!(sent, hex("checksum"));
+    sent.extend(hex("pong"));
+    let mut received = BytesMut::new();
+    for (count, byte) in (1..).zip(&sent) {
+        received.extend([byte]);
+        assert_eq!(verifier.split_from(&mut received).unwrap().is_some(), count == sent.len());
+    }
 }
 
 #[test]

@@ -45,7 +45,7 @@ fn request() -> impl Strategy<Value = Request> {
     let of_tenant = ("[a-z0-9][a-z0-9_-]{0,62}", any::<(u64, u64, u32)>(), operation)
         .prop_map(|(tenant, numbers, operation)| ask(&tenant, numbers, operation));
     let token = "[A-Za-z0-9._-]{1,300}".prop_map(|text| Request::Token(text.parse().unwrap()));
-    prop_oneof![1 => Just(Request::Ping), 1 => any::<u64>().prop_map(Request::PingRun), 1 => Just(Request::AcceptPackedPages), 1 => token, 8 => of_tenant]
+    prop_oneof![1 => Just(Request::Ping), 1 => any::<u64>().prop_map(Request::PingRun), 1 => Just(Request::AcceptPackedPages), 1 => Just(Request::AcceptChecksums), 1 => token, 8 => of_tenant]
 }
 
 /// A page of bytes that are all `fill`, which is also its flags.

@@ -261,6 +261,38 @@ assert reader.read(writer.append(patch(7, 0, b"hello")), 7)[0].startswith(b"hell
 }
 
 #[tokio::test]
+async fn a_read_is_made_again_whichever_byte_of_it_or_of_its_answer_is_garbled() {
+    let script = r#"
+class Garbler:
+    """Stands for a socket or its stream, and flips a bit of the byte at `offset` in what passes."""
+
+    def __init__(self, inner, offset):
+        self.inner, self.offset, self.close = inner, offset, inner.close
+
+    def garble(self, data):
+        at, self.offset = self.offset, self.offset - len(data)
+        return data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :] if 0 <= at < len(data) else data
+
+    def read(self, count):
+        return self.garble(self.inner.read(count))
+
+    def sendall(self, data):
+        self.inner.sendall(self.garble(data))
+
+writer.append(patch(7, 0, b"hello"))
+writer.flush()
+page = [b"hello".ljust(PAGE_BYTES, b"\0")]
+assert reader.read(1, 7) == page
+for side, offsets in ("stream", [*range(56), 8242]), ("socket", range(5, 54)):
+    for offset in offsets:
+        garbler = Garbler(getattr(reader, side), offset)
+        setattr(reader, side, garbler)
+        assert reader.read(1, 7) == page and getattr(reader, side) is not garbler, (side, offset)
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn acknowledged_log_is_kept_however_often_its_resending_is_malformed() {
     let script = r#"
 def cut_short(kind, body):

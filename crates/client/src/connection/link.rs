@@ -27,10 +27,11 @@ use crate::fair_queue::{Origin, QueueKey};
 
 const OUTBOX_BYTES: usize = 4 << 20;
 /// Ids that no call has, because their serial number is 0: the ping that asks whether the server is
-/// alive, the window's probe, and the request for packed pages.
+/// alive, the window's probe, and the requests for packed pages and for checksums.
 pub(super) const PING_ID: u64 = 1;
 const PROBE_ID: u64 = 2;
 const PACKED_PAGES_ID: u64 = 3;
+pub(super) const CHECKSUMS_ID: u64 = 4;
 /// Finding overdue calls visits every call. So it is not done more often than this, nor again
 /// before a microsecond for each call has passed.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);

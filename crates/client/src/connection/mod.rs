@@ -4,7 +4,8 @@
 //! it sends all that has gathered in one write, hands out responses, and keeps the only timer. So
 //! a request costs no task, no channel and no timer of its own.
 //!
-//! A connection that fails stays failed, and fails every call that was waiting on it.
+//! A connection that fails stays failed, and fails every call that was waiting on it. Without TLS it
+//! asks for [checksums](tidewell_protocol::checksums), and fails at the first that is wrong.
 
 mod driver;
 mod link;

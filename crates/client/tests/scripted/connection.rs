@@ -42,7 +42,7 @@ async fn failure(call: Call) -> String {
 }
 
 async fn connect() -> (Server, Connection) {
-    let server = Server::start().await;
+    let server = Server::start_without_checksums().await;
     let connection = Connection::open(&server.address);
     (server, connection)
 }

@@ -371,19 +371,33 @@ async fn a_writer_keeps_its_log_however_often_an_append_is_garbled_into_nonsense
     assert_eq!(soon(writer.flush()).await.map(|saved| saved.lsn), Ok(Lsn(2)));
 }
 
-/// Given up: an answer has no checksum but that of TLS, and these marks could be a second writer's.
+#[tokio::test]
+async fn a_garbled_answer_does_not_stop_a_writer() {
+    garble_an_acknowledgement(Scene::new().await).await;
+}
+
+/// Given up: such a server sends no checksum, and the garbled marks could be a second writer's.
 #[tokio::test]
 #[should_panic(expected = "it dropped its log")]
-async fn a_garbled_answer_does_not_stop_a_writer() {
+async fn an_earlier_servers_garbled_answer_does_not_stop_a_writer() {
     let mut scene = Scene::new().await;
+    scene.server = Server::start_without_checksums().await;
+    scene.controller.set(route("t", &scene.server.address, 1));
+    garble_an_acknowledgement(scene).await;
+}
+
+async fn garble_an_acknowledgement(mut scene: Scene) {
     let writer = open(&mut scene).await;
     writer.append(&entry(1)).await.unwrap();
     let garbled = Mark { digest: Digest(mark(1).digest.0 ^ 1), ..mark(1) };
-    scene.server.next().await.appends(0, 1).tell(marks(1, garbled, EMPTY));
+    let [sent, received] = [mark(1), garbled].map(|it| Response::Marks(marks(1, it, EMPTY)));
+    let asked = scene.server.next().await.appends(0, 1);
+    scene.server.answer_garbled(&asked, sent, received);
     tokio::select! {
-        _ = scene.server.next() => {}
+        again = scene.server.next() => again.tell(marks(1, mark(1), mark(1))),
         stopped = writer.wait_ingested(Lsn(1)) => panic!("it dropped its log: {stopped:?}"),
     }
+    soon(writer.wait_ingested(Lsn(1))).await.unwrap();
 }
 
 #[tokio::test]

@@ -179,6 +179,9 @@ impl Requests {
 
     fn admit_frame(&mut self, frame: &Frame, lease: Option<Lease>, now: Instant) {
         let id = frame.id;
+        if let Some(checksummer) = &mut self.outbox.checksummer {
+            checksummer.note_request(frame);
+        }
         let admitted = match Request::decode(frame) {
             Ok(Request::Tenant { target, wait_ms, operation }) => {
                 let wait = Duration::from_millis(wait_ms.into());
@@ -191,6 +194,10 @@ impl Requests {
             Ok(Request::PingRun(_)) => Err(Error::moved("this is another process")),
             Ok(Request::AcceptPackedPages) => {
                 self.may_pack = true;
+                return self.outbox.push(id, Response::Pong);
+            }
+            Ok(Request::AcceptChecksums) => {
+                self.outbox.checksummer.get_or_insert_default();
                 return self.outbox.push(id, Response::Pong);
             }
             Ok(Request::Token(token)) => (self.caller.present(&self.server.admission, &token))

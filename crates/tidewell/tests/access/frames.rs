@@ -18,6 +18,7 @@ enum Right {
 fn needed_for(request: &Request) -> Right {
     match request {
         Request::Ping | Request::Token(_) | Request::AcceptPackedPages => Right::None,
+        Request::AcceptChecksums => Right::None,
         // It has no sample, since no client knows a boot. Its answer tells nothing of any tenant.
         Request::PingRun(_) => Right::None,
         Request::Tenant { operation, .. } => match operation {
@@ -38,7 +39,8 @@ async fn samples(rig: &Rig) -> Vec<Request> {
     let middle = scan_log(tip, &entries, |_| Ok(())).unwrap();
     let end = scan_log(middle, &more, |_| Ok(())).unwrap();
     let token = Request::Token(rig.token(Scope::Write(name("other"))));
-    let mut samples = vec![Request::Ping, token, Request::AcceptPackedPages];
+    let mut samples =
+        vec![Request::Ping, token, Request::AcceptPackedPages, Request::AcceptChecksums];
     for operation in [
         Operation::Read { lsn: tip.lsn, pages: vec![PageNo(0)] },
         Operation::Watch { durable_above: Lsn(0) },
