@@ -37,6 +37,4 @@ but once they have been failed over, the last of them need a second server.
 An independent review found that the point at which appends stop stayed raised after the newcomers had left. The server's own tenants then grew past 31/32, and no longer fitted on a server as large.
 It now falls back once the indexes are under seven eighths (`what_grows_after_a_failover_has_been_undone…`).
 
-One gap is open. A server that starts is also given the tenants that were waiting for room on it, and takes them for its own. They fill the whole limit, and every append there is held again.
-To leave them out of the registration would not be enough, since they could still take their room before its own tenants do, which would then fill the rest.
-`a_restart_beside_tenants_that_fit_nowhere…` is expected to fail.
+The review also found that [a restart beside tenants that were waiting for room](bug-a-restart-took-in-waiting-tenants.md) held every append again.

@@ -25,7 +25,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`tidewell append` confirmed entries that it had not written, and failed for some that it had](bug-append-took-a-rivals-entry-for-its-own.md)
 - [An append that was garbled in transit was saved](bug-a-garbled-append-was-saved.md)
 - [An append that was garbled twice made the writer drop its log](bug-garbled-appends-made-the-writer-drop-its-log.md)
-- [An answer that was garbled in transit was believed](bug-a-garbled-answer-was-believed.md)
+- [An answer that was garbled in transit was believed](bug-a-garbled-answer-was-believed.md) (partly open)
 - [A delayed deletion that named no incarnation deleted the next tenant](bug-a-late-deletion-deleted-the-next-tenant.md)
 - [The library's writer dropped its unsaved log on a refusal that passed](bug-the-writer-dropped-its-log-on-a-passing-refusal.md)
 - [Clients read the certificate authority only once](bug-the-authority-was-read-only-once.md)
@@ -193,7 +193,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A read that computed for long was refused because "storage did not answer"](bug-computing-was-blamed-on-storage.md)
 - [After a burst of log, a small server stayed collapsed](bug-a-small-server-stayed-collapsed.md) (partly open)
 - [The indexes of attached tenants were in no budget](bug-indexes-were-in-no-budget.md)
-- [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md) (partly open)
+- [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
+- [A restarted server took in the tenants that were waiting for room, and held every append](bug-a-restart-took-in-waiting-tenants.md) (partly open)
 - [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
 - No bug: a full server does take all of its tenants back after a restart, also with a real controller (`promises/room.rs`).
 - [A tenant that fitted on no server could not be deleted](bug-a-tenant-without-room-could-not-be-deleted.md)

@@ -81,6 +81,10 @@ pub(crate) struct Placement {
     crash_loops_left: HashMap<TenantName, (u8, Instant)>,
     /// When a server last had no room for a tenant.
     refusals: HashMap<(TenantName, ServerId), Instant>,
+    /// The tenants whose attach has been refused for want of room, until one succeeds.
+    waiting_for_room: HashSet<TenantName>,
+    /// When each server last started with tenants of its own to take back.
+    restarts: HashMap<ServerId, Instant>,
 }
 
 impl Placement {
@@ -106,6 +110,8 @@ impl Placement {
             term: None,
             crash_loops_left: HashMap::new(),
             refusals: HashMap::new(),
+            waiting_for_room: HashSet::new(),
+            restarts: HashMap::new(),
         };
         for (name, mut record) in saved.tenants {
             if record.life == Life::Unknown && record.generation > record.seen {
@@ -190,6 +196,9 @@ impl Placement {
         let held: HashMap<_, _> =
             run.holding.iter().map(|it| (&it.tenant, it.generation)).collect();
         run.holding.iter().for_each(|held| self.believe(run.server, held));
+        if is_new {
+            self.note_start(run.server, now);
+        }
         let mut owned: Vec<_> = self.owned.get(&run.server).into_iter().flatten().collect();
         owned.sort_by_key(|&(_, &weight)| Reverse(weight));
         let mut tenants = Vec::new();
@@ -207,7 +216,7 @@ impl Placement {
             let attempt = None;
             let attach =
                 |intent| Attach { tenant, generation, boot, attempt, intent, floor, other_floors };
-            tenants.extend(intent.map(attach));
+            tenants.extend(intent.filter(|_| !self.must_let_residents_pass(name, now)).map(attach));
         }
         Ok(Assignments { tenants })
     }
@@ -372,6 +381,9 @@ impl Placement {
         }
         if !matches!(record.life, Life::Attaching(_) | Life::Deleting(_)) {
             self.unfenced.remove(name);
+        }
+        if !matches!(record.life, Life::Attaching(_)) {
+            self.waiting_for_room.remove(name);
         }
         if record.life != Life::Unknown {
             self.interrupted.remove(name);

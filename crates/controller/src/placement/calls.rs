@@ -90,6 +90,7 @@ impl Placement {
             return call(Action::Detach, server, generation);
         }
         match record.life {
+            Life::Attaching(_) if self.must_let_residents_pass(name, now) => None,
             Life::Creating(_) | Life::Attaching(_) => {
                 call(Action::Attach(intent(record)?), record.server, record.generation)
             }

@@ -3,6 +3,9 @@
 //! Only a server knows what an index takes, so the controller learns of a lack of room from refusals.
 //! A refused attach has fenced nobody. A tenant that fits nowhere is offered to each server in turn,
 //! for as long as that takes.
+//!
+//! A server lets the tenants that it is given as it starts fill all of its memory for indexes, which
+//! leaves none to write. So a tenant that is waiting for room is not among them, and comes after them.
 
 use std::time::Duration;
 
@@ -14,6 +17,9 @@ use crate::records::Life;
 
 /// After this long a server is asked again.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(30);
+/// The time that a restarted server has to take its own tenants back. The last of them are refused at
+/// first, and tried again 5 s later. The controller is not told when they have all been attached.
+const HEAD_START: Duration = Duration::from_secs(30);
 
 /// That refusal is `unavailable` like any passing one, so only its words tell it.
 pub(crate) fn is_lack_of_room(failure: &Error) -> bool {
@@ -23,10 +29,31 @@ pub(crate) fn is_lack_of_room(failure: &Error) -> bool {
 impl Placement {
     pub(crate) fn note_lack_of_room(&mut self, name: &TenantName, server: ServerId, now: Instant) {
         self.refusals.insert((name.clone(), server), now);
+        // A planned move is refused while its tenant is still recorded on another server.
+        let record = self.record(name).filter(|record| record.server == server);
+        if record.is_some_and(|record| matches!(record.life, Life::Attaching(_))) {
+            self.waiting_for_room.insert(name.clone());
+        }
+    }
+
+    /// Gives the tenants that a new run of a server has to take back a head start, if there are any.
+    pub(super) fn note_start(&mut self, server: ServerId, now: Instant) {
+        let mut names = self.owned.get(&server).into_iter().flat_map(|owned| owned.keys());
+        if names.any(|name| !self.waiting_for_room.contains(name)) {
+            self.restarts.insert(server, now);
+        }
+    }
+
+    /// Whether the tenant is waiting for room on a server whose own tenants still have their head start.
+    pub(super) fn must_let_residents_pass(&self, name: &TenantName, now: Instant) -> bool {
+        let record = self.waiting_for_room.get(name).and_then(|name| self.record(name));
+        let restart = record.and_then(|record| self.restarts.get(&record.server));
+        restart.is_some_and(|&at| now < at + HEAD_START)
     }
 
     pub(crate) fn forget_old_refusals(&mut self, now: Instant) {
         self.refusals.retain(|_, &mut at| now - at < REFUSAL_MEMORY);
+        self.restarts.retain(|_, &mut at| now < at + HEAD_START);
     }
 
     pub(super) fn may_have_room(&self, name: &TenantName, server: ServerId) -> bool {

@@ -289,6 +289,7 @@ fn what_grows_after_a_failover_has_been_undone_fits_on_a_server_as_large() {
 }
 
 /// Still open: a server that starts cannot tell the tenants that it had from those that were waiting for it.
+/// The controller leaves those out, unless it has only just begun to lead.
 #[test]
 #[should_panic(expected = "the restart has stopped small tenants")]
 fn a_restart_beside_tenants_that_fit_nowhere_leaves_room_to_write() {

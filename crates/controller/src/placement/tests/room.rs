@@ -74,3 +74,48 @@ fn a_tenant_that_fits_nowhere_can_be_deleted() {
     let action = world.next_call(&shop).unwrap().action;
     assert!(!matches!(action, Action::Attach(_)), "the deletion waits for an attach");
 }
+
+impl World {
+    /// Has server 0 attach a tenant and lose it, so that it is to be attached again.
+    fn create_and_lose(&mut self, name: &TenantName) {
+        self.create(name, Some(0));
+        let generation = self.attach(name).generation;
+        let lost = Lost { tenant: name.clone(), generation, stored: generation };
+        self.heartbeat(0, self.boots[0], vec![lost]);
+    }
+
+    /// The tenants that server 0 is given as it registers.
+    fn given(&mut self, boot: u64) -> Vec<TenantName> {
+        self.register(0, boot).unwrap().into_iter().map(|it| it.tenant).collect()
+    }
+}
+
+#[test]
+fn a_restarted_server_takes_its_own_tenants_back_before_one_that_is_waiting_for_room() {
+    let (mut world, [own, waiting]) = (World::new(1), ["own", "waiting"].map(name));
+    world.create(&own, None);
+    world.attach(&own);
+    world.create_and_lose(&waiting);
+    world.refuse(&waiting);
+    world.wait_until_refusals_are_forgotten();
+    // The second registration repeats one whose answer was lost.
+    assert_eq!([world.given(7), world.given(7)], [[own.clone()], [own.clone()]]);
+
+    world.now += Duration::from_secs(29);
+    let lost = Lost { tenant: own.clone(), generation: Generation(2), stored: Generation(2) };
+    world.heartbeat(0, 7, vec![lost]);
+    world.attach(&own);
+    assert!(world.next_call(&waiting).is_none());
+    world.now += Duration::from_secs(1);
+    world.attach(&waiting);
+    assert_eq!(world.given(8), [own, waiting], "it has found room, and is now the server's own");
+}
+
+#[test]
+fn a_tenant_that_is_waiting_for_room_goes_at_once_to_a_server_that_starts_with_no_other() {
+    let (mut world, shop) = (World::new(1), name("shop"));
+    world.create_and_lose(&shop);
+    world.refuse(&shop);
+    assert_eq!(world.given(7), std::slice::from_ref(&shop));
+    world.attach(&shop);
+}
