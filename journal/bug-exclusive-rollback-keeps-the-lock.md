@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Under `locking_mode=EXCLUSIVE`, a connection began to write and rolled back. Every other writer was busy until it committed a change or closed,
+Under `locking_mode=EXCLUSIVE`, a connection began to write and rolled back. Every other writer was busy until it committed or closed,
 although that mode is meant to keep nobody out. No answer is wrong, and a plain file stays locked in that mode too.
 
 ## The cause

@@ -14,6 +14,7 @@
 //! either, so everything fails until SQLite unlocks; it then drops its own cache too. In exclusive
 //! mode it never unlocks. It plays its journal back instead, which is ignored, and reads the version.
 
+use std::borrow::Cow;
 use std::mem;
 
 use tidewell_types::Lsn;
@@ -22,6 +23,7 @@ use crate::address::Address;
 use crate::database::{Confirm, Database};
 use crate::draft::Draft;
 use crate::failure::Failure;
+use crate::layout::shift_schema_cookie;
 use crate::runtime::Runtime;
 use crate::snapshot::Fetched;
 
@@ -30,6 +32,9 @@ const VERSION_OFFSET: u64 = 24;
 const VERSION_BYTES: usize = 16;
 /// As a version, this claims more pages than a database can have, all of them free.
 const NO_VERSION: u8 = 0xfe;
+/// SQLite trusts its parsed schema while the schema cookie stays the same, and two histories count
+/// that up alike. So it is shown one that is higher by this much for each history that it has left.
+const COOKIE_SHIFT: u32 = 1_000_000;
 
 /// SQLite's locks, as far as they differ here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,6 +70,17 @@ enum Stage {
     Committed,
 }
 
+/// What is known of the open write transaction. An exclusive connection makes no call as one begins.
+#[derive(Clone, Copy, Default)]
+struct Attempt {
+    /// It has made an entry, which proves that its snapshot was still the newest.
+    has_entry: bool,
+    /// The length that SQLite was told amid its writes.
+    measured_bytes: Option<u64>,
+    /// SQLite has then written within that length, which it does only to play its journal back.
+    is_undone: bool,
+}
+
 pub struct Connection {
     database: Database,
     /// Its thread resends log and renews the lock while the caller is elsewhere. Each connection
@@ -74,6 +90,7 @@ pub struct Connection {
     draft: Draft,
     is_doomed: bool,
     stage: Stage,
+    attempt: Attempt,
     /// SQLite trusts its cache while the version in the header stays the same. A writer in
     /// exclusive mode does not change it, so after anyone else's commit SQLite is shown a false one.
     is_cache_stale: bool,
@@ -94,6 +111,7 @@ impl Connection {
             draft: Draft::default(),
             is_doomed: false,
             stage: Stage::Open,
+            attempt: Attempt::default(),
             is_cache_stale: false,
             confirm: Confirm::Durable,
         })
@@ -144,7 +162,11 @@ impl Connection {
 
     pub fn file_bytes(&mut self) -> Result<u64, Failure> {
         self.check()?;
-        self.fetch(|this| this.runtime.block_on(this.draft.file_bytes(&mut this.database.snapshot)))
+        let bytes = self.fetch(|this| {
+            this.runtime.block_on(this.draft.file_bytes(&mut this.database.snapshot))
+        })?;
+        self.attempt.measured_bytes = Some(bytes).filter(|_| !self.draft.is_empty());
+        Ok(bytes)
     }
 
     /// Fills `buffer` as far as the file goes, and returns how far that is.
@@ -163,12 +185,20 @@ impl Connection {
             buffer.fill(NO_VERSION);
             return Ok(VERSION_BYTES);
         }
-        self.fetch(|this| {
+        let length = self.fetch(|this| {
             this.runtime.block_on(this.draft.read(&mut this.database.snapshot, offset, buffer))
-        })
+        })?;
+        shift_schema_cookie(&mut buffer[..length], offset, self.cookie_shift());
+        Ok(length)
     }
 
     pub fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Failure> {
+        let mut data = Cow::from(data);
+        if offset == 0 && self.cookie_shift() != 0 {
+            shift_schema_cookie(data.to_mut(), offset, self.cookie_shift().wrapping_neg());
+        }
+        let data = &*data;
+        self.attempt.is_undone |= self.attempt.measured_bytes.is_some_and(|bytes| offset < bytes);
         self.change(|this| {
             if this.stage == Stage::Committed {
                 return Err(Failure::Committed);
@@ -218,6 +248,10 @@ impl Connection {
     pub fn commit_prepared(&mut self) -> Result<(), Failure> {
         self.change(|this| {
             this.commit()?;
+            if !this.attempt.has_entry {
+                this.runtime.block_on(this.database.commit_nothing())?;
+                this.attempt.has_entry = true;
+            }
             this.stage = Stage::Committed;
             if this.confirm == Confirm::Ingested {
                 return Ok(());
@@ -230,7 +264,7 @@ impl Connection {
     /// SQLite ends every commit, also one that changed nothing and so had no sync.
     pub fn end_commit(&mut self) -> Result<(), Failure> {
         self.commit_prepared()?;
-        (self.draft, self.stage) = (Draft::default(), Stage::Open);
+        self.forget_transaction();
         Ok(())
     }
 
@@ -250,7 +284,21 @@ impl Connection {
         if self.draft.is_empty() {
             return Ok(());
         }
-        self.runtime.block_on(self.database.commit(self.draft.take(), self.confirm))
+        let has_entry =
+            self.runtime.block_on(self.database.commit(self.draft.take(), self.confirm))?;
+        // A rollback can leave changes in free pages, and their entry proves nothing for the next transaction.
+        self.attempt =
+            Attempt { has_entry: has_entry && !self.attempt.is_undone, ..Attempt::default() };
+        Ok(())
+    }
+
+    fn cookie_shift(&self) -> u32 {
+        self.database.histories_left.wrapping_mul(COOKIE_SHIFT)
+    }
+
+    fn forget_transaction(&mut self) {
+        (self.draft, self.stage, self.attempt) =
+            (Draft::default(), Stage::Open, Attempt::default());
     }
 
     /// Runs a step that may fetch pages, and once more if the position that it read has expired.
@@ -277,7 +325,7 @@ impl Connection {
     }
 
     fn end_writing(&mut self) {
-        (self.draft, self.stage) = (Draft::default(), Stage::Open);
+        self.forget_transaction();
         self.runtime.block_on(self.database.unlock());
     }
 

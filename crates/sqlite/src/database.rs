@@ -47,6 +47,8 @@ pub struct Database {
     /// The pen's last commit that was confirmed, and its last that SQLite was told had failed.
     confirmed: Option<Lsn>,
     in_doubt: Option<Lsn>,
+    /// How often the snapshot has moved to a log that may not continue its own.
+    pub histories_left: u32,
 }
 
 impl Database {
@@ -66,6 +68,7 @@ impl Database {
             pen: None,
             confirmed: None,
             in_doubt: None,
+            histories_left: 0,
         })
     }
 
@@ -89,7 +92,12 @@ impl Database {
             Err(error) if error.code == ErrorCode::Unauthorized => marks,
             newest => newest?,
         };
-        let has_changed = !self.is_unchanged_at(newest.generation, newest.durable);
+        let is_continued = self.is_continued_by(newest.generation, newest.durable).await?;
+        let has_changed = !is_continued || !self.is_unchanged_at(newest.generation, newest.durable);
+        if !is_continued {
+            self.histories_left = self.histories_left.wrapping_add(1);
+            self.snapshot.forget_history();
+        }
         self.snapshot.move_to(durable(newest), has_changed);
         self.seen = (newest.generation, newest.durable);
         Ok(has_changed)
@@ -143,11 +151,25 @@ impl Database {
         }
     }
 
-    /// Makes the draft one entry, which also gives up the write lock.
-    pub async fn commit(&mut self, draft: Draft, mut confirm: Confirm) -> Result<(), Failure> {
+    /// Ends a write transaction that changed no byte. On a newer snapshot it might have changed
+    /// some, so it too fails if it was overtaken. The entry that gives up the lock shows that.
+    pub async fn commit_nothing(&mut self) -> Result<(), Failure> {
+        let pen = self.locked_pen(None).await?;
+        let outcome = match pen.unlock(Vec::new()).await {
+            Ok(lsn) => pen.ingested(lsn).await,
+            Err(error) => Err(error),
+        };
+        match outcome {
+            Ok(()) => Ok(()),
+            Err(error) => Err(self.refused(error).await),
+        }
+    }
+
+    /// Makes the draft one entry, which also gives up the write lock. Returns whether it needed one.
+    pub async fn commit(&mut self, draft: Draft, mut confirm: Confirm) -> Result<bool, Failure> {
         let changes = draft.changes();
         if changes.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         if self.snapshot.unsaved_pages() >= MOST_UNSAVED_PAGES {
             confirm = Confirm::Durable;
@@ -181,7 +203,7 @@ impl Database {
         self.snapshot.apply(lsn, draft.into_pages());
         self.snapshot.note_saved(saved);
         self.note_saved_by_pen();
-        Ok(())
+        Ok(true)
     }
 
     pub async fn close(&mut self) -> Result<(), Failure> {
@@ -214,6 +236,12 @@ impl Database {
             && (generation == self.seen.0 || mark == self.seen.1)
     }
 
+    /// Whether a log that ends at `mark` has all the commits that this connection has read.
+    async fn is_continued_by(&self, generation: Generation, mark: Mark) -> Result<bool, Failure> {
+        let end = Position { lsn: mark.lsn, generation };
+        Ok(mark == self.seen.1 || self.snapshot.is_continued_to(end).await?)
+    }
+
     /// With a `grace`, even a lock that is held already is renewed.
     async fn locked_pen(&mut self, grace: Option<Duration>) -> Result<&mut Pen, Failure> {
         if self.is_past {
@@ -235,7 +263,9 @@ impl Database {
 
     async fn pick_up_pen(&mut self) -> Result<Pen, Failure> {
         let Marks { generation, ingested, .. } = self.link.tenant.marks().await?;
-        if !self.is_unchanged_at(generation, ingested) {
+        if !self.is_unchanged_at(generation, ingested)
+            || !self.is_continued_by(generation, ingested).await?
+        {
             return Err(Failure::Overtaken);
         }
         if ingested.lsn > Lsn(0) {

@@ -5,7 +5,9 @@
 //! histories, whatever is lost. The cache holds only pages of this very snapshot.
 //!
 //! An accepted rollback replaces even durable log, and begins a new generation. So pages from a new
-//! generation are taken only once it has shown that it has the snapshot's [`Witness`].
+//! generation are taken only once it has shown that it has the snapshot's [`Witness`]. A tenant that
+//! is created anew after its bucket was lost can even have the same generation, so every read brings
+//! the stamp with it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,6 +27,8 @@ pub struct Snapshot {
     durable: Position,
     /// No commit lies above it and at or below `durable`. `None` while no page is held.
     witness: Option<Witness>,
+    /// The last witness of an earlier snapshot, from which SQLite may still have the schema.
+    former_witness: Option<Witness>,
     /// The newest commit of this connection's own, or else `durable`.
     lsn: Lsn,
     /// Each with the position of its last change, which is above `durable`.
@@ -63,6 +67,7 @@ impl Snapshot {
             tenant,
             durable,
             witness: None,
+            former_witness: None,
             lsn: durable.lsn,
             unsaved: HashMap::new(),
             cache: new_cache(cache_pages),
@@ -85,10 +90,35 @@ impl Snapshot {
     pub fn move_to(&mut self, durable: Position, has_changed: bool) {
         if has_changed {
             self.cache.clear();
-            (self.file_bytes, self.witness) = (None, None);
+            self.file_bytes = None;
+            self.former_witness = self.witness.take().or(self.former_witness);
         }
         self.unsaved.clear();
         (self.durable, self.lsn) = (durable, durable.lsn);
+    }
+
+    /// Whether the log that ends at `end` has the last witness. Once that has expired, only an
+    /// unchanged generation vouches for the log.
+    pub async fn is_continued_to(&self, end: Position) -> Result<bool, Failure> {
+        let Some(witness) = self.witness.or(self.former_witness) else { return Ok(true) };
+        if witness.at > end.lsn {
+            return Ok(false);
+        }
+        match self
+            .tenant
+            .read_page(Position { lsn: witness.at, ..end }, STAMP_PAGE)
+            .await
+            .map_err(Error::from)
+        {
+            Err(error) if error.code == ErrorCode::BelowHorizon => {
+                Ok(end.generation == self.durable.generation)
+            }
+            stamp => Ok(Witness::new(witness.at, &stamp?) == witness),
+        }
+    }
+
+    pub fn forget_history(&mut self) {
+        (self.witness, self.former_witness) = (None, None);
     }
 
     /// Notes how far the log is saved, when nobody else has written since this snapshot.
@@ -145,10 +175,10 @@ impl Snapshot {
         Ok(*self.file_bytes.insert(bytes))
     }
 
-    /// Reads pages of this snapshot's history. The first read at a position brings its witness.
+    /// Reads pages of this snapshot's history. The first read at a position brings its witness, and
+    /// each later one must bring the same.
     async fn fetch(&mut self, wanted: &[PageNo]) -> Result<Vec<PageRead>, Failure> {
-        let lacks_witness = self.witness.is_none_or(|witness| witness.at < self.durable.lsn);
-        let wanted = [wanted, if lacks_witness { &[STAMP_PAGE] } else { &[] }].concat();
+        let wanted = [wanted, &[STAMP_PAGE]].concat();
         loop {
             let generation = self.tenant.generation();
             if let Some(witness) = self.witness
@@ -161,8 +191,14 @@ impl Snapshot {
             self.durable.generation = generation;
             let mut pages = self.read(self.durable.lsn, &wanted).await?;
             if self.tenant.generation() == generation {
-                let stamp = pages.pop_if(|_| lacks_witness);
-                self.note_witness(stamp.map(|stamp| Witness::new(self.durable.lsn, &stamp)));
+                let shown = pages.pop().map(|stamp| Witness::new(self.durable.lsn, &stamp));
+                match self.witness {
+                    Some(known) if known.at > self.durable.lsn => {}
+                    Some(known) if known.at == self.durable.lsn && shown != Some(known) => {
+                        return Err(Failure::Replaced);
+                    }
+                    _ => self.note_witness(shown),
+                }
                 return Ok(pages);
             }
         }

@@ -71,6 +71,37 @@ async fn an_exclusive_connection_that_was_overtaken_goes_on_from_the_others_comm
     assert_eq!(rig.open("shop").await.ok(ROWS).await, "1 2 3");
 }
 
+/// After `before`, an exclusive connection is overtaken, and then sets a row to what it last saw there.
+async fn overtake_a_commit_that_changes_no_byte(before: &str) {
+    let rig = Rig::for_sqlite(1).await;
+    let mut second = rig.open("shop").await;
+    second.ok("CREATE TABLE t AS SELECT 1 AS x; CREATE TABLE u(y UNIQUE);").await;
+    second.ok("CREATE TABLE gone AS SELECT zeroblob(800000); DROP TABLE gone;").await;
+    let mut first = rig.open("shop").await;
+    first.ok("PRAGMA locking_mode=EXCLUSIVE; PRAGMA cache_size=5;").await;
+    _ = first.run(before).await;
+    second.ok("UPDATE t SET x = 2;").await;
+    assert!(first.run("UPDATE t SET x = 1;").await.is_err(), "a commit without effect passed");
+    assert_eq!(first.ok(ROWS).await, "2");
+    first.ok("UPDATE t SET x = 2; UPDATE t SET x = 1;").await;
+    assert_eq!(second.ok(ROWS).await, "1");
+}
+
+#[tokio::test]
+async fn an_exclusive_connection_that_was_overtaken_confirms_no_commit_that_changes_no_byte() {
+    let spilled =
+        "BEGIN; INSERT INTO u SELECT randomblob(500) FROM generate_series(1, 500); ROLLBACK;";
+    for before in [ROWS, "INSERT INTO u VALUES (1);", spilled] {
+        overtake_a_commit_that_changes_no_byte(before).await;
+    }
+}
+
+#[tokio::test]
+async fn an_exclusive_connection_confirms_no_such_commit_after_a_large_statement_has_failed() {
+    let spilled = "INSERT INTO u SELECT printf('%500d', value % 500) FROM generate_series(1, 501);";
+    overtake_a_commit_that_changes_no_byte(spilled).await;
+}
+
 #[tokio::test]
 async fn an_exclusive_connection_that_has_only_read_goes_on_from_the_others_commit() {
     let rig = Rig::for_sqlite(1).await;

@@ -177,6 +177,72 @@ async fn a_connection_that_outlives_an_accepted_rollback_builds_on_nothing_that_
 }
 
 #[tokio::test]
+async fn a_connection_that_outlives_an_accepted_rollback_forgets_the_schema_that_was_given_up() {
+    let (rig, mut author) = start().await;
+    let earlier = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    author.ok("CREATE TABLE notes AS SELECT 'given up' AS x;").await;
+    let (mut idle, mut moved) = (rig.open("shop").await, rig.open("shop").await);
+    idle.ok("SELECT * FROM notes;").await;
+    moved.ok("SELECT * FROM notes;").await;
+    author.ok("INSERT INTO t VALUES (2);").await;
+    // This moves its snapshot, and reads no page.
+    moved.ok("PRAGMA tidewell_lsn;").await;
+    roll_back(&rig, earlier).await;
+    // Both histories now have the same schema cookie, and this table has the other's root page.
+    let mut fresh = rig.open("shop").await;
+    fresh.ok("CREATE TABLE payments AS SELECT 500 AS x;").await;
+
+    for shell in [&mut author, &mut idle, &mut moved] {
+        shell.fails("DELETE FROM notes;", "no such table").await;
+        assert_eq!(shell.ok("SELECT * FROM payments;").await, "500");
+    }
+    let cookie: u32 = fresh.ok("PRAGMA schema_version;").await.parse().unwrap();
+    idle.ok("CREATE TABLE later AS SELECT 7 AS x;").await;
+    assert_eq!(fresh.ok("PRAGMA schema_version;").await, (cookie + 1).to_string());
+    assert_eq!(moved.ok("SELECT * FROM later;").await, "7");
+    fresh.checked_contents().await;
+}
+
+#[tokio::test]
+async fn a_restart_of_the_server_changes_no_schema_version() {
+    let (rig, mut shell) = start().await;
+    let before = shell.ok("PRAGMA schema_version;").await;
+    rig.restart(Node::Server(0)).await;
+    rig.open("shop").await.ok("INSERT INTO t VALUES (2);").await;
+    assert_eq!(shell.ok("PRAGMA schema_version;").await, before);
+}
+
+/// The new tenant has the same incarnation, generation, positions and schema cookie as the old.
+#[tokio::test]
+async fn a_connection_that_outlives_its_cluster_does_not_mix_two_tenants_of_a_name() {
+    let (rig, _) = start().await;
+    let (mut idle, mut amid) = (rig.open("shop").await, rig.open("shop").await);
+    idle.ok(ROWS).await;
+    amid.ok(&format!("BEGIN; {ROWS}")).await;
+    let generation = rig.tenant("shop").marks().await.unwrap().generation;
+    let nodes = [Node::Controller, Node::Server(0)];
+    for node in nodes {
+        rig.cluster.kill(node).await;
+        rig.cluster.wipe(node).await.unwrap();
+    }
+    for object in rig.store().list("").await.unwrap() {
+        rig.store().delete(&object.key).await.unwrap();
+    }
+    for node in nodes {
+        rig.cluster.start(node).await.unwrap();
+    }
+    let other = "CREATE TABLE stock AS SELECT 5 AS value; \
+        CREATE TABLE t AS SELECT 2 AS x, zeroblob(400000);";
+    rig.open("shop").await.ok(other).await;
+    assert_eq!(rig.tenant("shop").marks().await.unwrap().generation, generation);
+
+    amid.fails(SUM, "disk I/O error").await;
+    assert_eq!(idle.ok(&format!("{SUM} {ROWS}")).await, "5\n2");
+    idle.ok("INSERT INTO stock VALUES (1);").await;
+    rig.open("shop").await.checked_contents().await;
+}
+
+#[tokio::test]
 async fn a_transaction_that_has_read_may_still_write_after_a_restart_of_the_server() {
     let (rig, mut shell) = start().await;
     shell.ok(&format!("BEGIN; {ROWS}")).await;
