@@ -41,7 +41,4 @@ Without usable times the restore goes unnoticed (`a_note_shows_a_second_restore�
 **A note of an attach that never succeeded** has the floor from its order, which has no origin, and so refuses a new tenant (`a_note_of_an_attach_that_never_succeeded…`). Leaving that floor out of the note would lose the
 only proof of a rollback once the records and the last owner are gone. Noting it under the bucket's origin, or under the latest known one, would make it void in just the cases in which it is of another. The alarm loses nothing, so it stays.
 
-**A second restore that deletes nothing** leaves both origins in the bucket, beside the first tenant's root. If that root is above the second tenant's markers, it explains them (`an_earlier_tenant_that_is_copied_over…`).
-Two origins are also what creations that raced leave, and theirs can be any time apart, since a PUT can wait out an outage. So refusing two origins that are far apart would refuse a sound tenant with no restore at all.
-A first sequence number that is taken from the clock would miss a first tenant of a later incarnation, whose root explains every marker of an earlier one. A fix needs the origin in the root and in the tombstone, which changes
-both formats. That has not been tried.
+**A second restore that deletes nothing** is now refused by [another rule](bug-an-earlier-tenant-was-copied-over-a-new-one.md), with the exceptions on that page.

@@ -119,6 +119,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A late note hid a second restore](bug-late-note-hid-a-second-restore.md)
 - [Creations that raced left a note without an origin](bug-raced-creations-left-a-note-without-origin.md)
 - [A second restore brought back an earlier tenant](bug-second-restore-brought-back-an-earlier-tenant.md)
+- [An earlier tenant was copied over a new one](bug-an-earlier-tenant-was-copied-over-a-new-one.md)
 - [`scrub` called a bucket sound whose index had gone back](bug-scrub-missed-a-rollback.md)
 - [A tenant was created over the layers of one whose index was lost](bug-created-over-a-lost-index.md)
 - [A tenant whose index and records were lost was said not to exist](bug-lost-index-denied-its-tenant.md)

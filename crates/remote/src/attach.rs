@@ -109,8 +109,9 @@ pub async fn attach_within(
     let Won { version, root, replaced, markers: first } = attach.fence(budget, &mut memory).await?;
     let markers = attach.check_inheritance(&root.head, &replaced).await?;
     let is_creation = root.head.namespace.incarnation.0 == generation.0;
-    let origins = if is_creation { first.origins() } else { markers.origins() };
-    let marked = mark(store, tenant, root.head.floor()).await;
+    let listed = if is_creation { &first } else { &markers };
+    let (origins, marking) = (listed.origins(), mark(store, tenant, root.head.floor()));
+    let (marked, ()) = tokio::join!(biased; marking, listed.mark_sole_origin(store, tenant));
     marked.map_err(|stored| AttachError::Superseded { stored })?;
     store.floors().raise(tenant, root.head.floor(), &origins);
     let tenure = Tenure::begin(store, &root.head.timeline).after_unsaved(markers.bare_attaches());

@@ -6,6 +6,7 @@ use tidewell_types::{Generation, Incarnation, TenantName};
 
 use crate::index::{Decoded, encode_tombstone};
 use crate::keys;
+use crate::markers::Markers;
 use crate::store::{Failure, Store, Tries};
 use crate::stored::{Corruption, Found, IndexKey};
 use crate::tombstone::newest_object;
@@ -73,6 +74,14 @@ pub async fn identify_with_objects(
 ) -> Result<Identity, Corruption> {
     let newest = async { Ok(newest_object(IndexKey { store, tenant }).await) };
     let (indexed, newest) = tokio::try_join!(identify(store, tenant), newest)?;
+    // The tombstone may be another tenant's than the objects. An attach will report that.
+    if let (None, Some((incarnation, generation))) = (indexed.incarnation, newest)
+        && let Some(floor) = Markers::list(store, tenant).await.floor_of_mixed_tenants()
+        && indexed.generation < floor.generation
+    {
+        let generation = generation.max(indexed.generation);
+        return Ok(Identity { incarnation: Some(incarnation), generation });
+    }
     // Every incarnation that a tombstone has ended is below its generation.
     let least = indexed.incarnation.unwrap_or(Incarnation(indexed.generation.0));
     // An accepted rollback to an earlier tenant leaves a later one's objects, of lower generations.

@@ -13,6 +13,8 @@
 //!   takes the name out of the bucket, its generations begin again, but under another origin.
 //! - An origin has the time at which it was made. That tells a late note of an earlier tenant from a
 //!   second restore that has brought the earlier tenant back, which are alike in everything else.
+//! - An attach that lists just one origin marks it as *sole*. Origins are never deleted, so creations that
+//!   race cannot make two of them sole. Two show that one tenant has been copied over another.
 
 use bytes::Bytes;
 use tidewell_types::{Floor, FloorSet, Generation, TenantName, dated_origin, origin_seconds};
@@ -26,6 +28,10 @@ use crate::store::{Condition, Failure, Lane, Operation, Payload, Request, Store,
 const DELETION_BATCH: u64 = 32;
 /// A seal is longer, so a listing tells the two apart.
 const MARKER_BODY: &[u8] = b"\n";
+/// Longer than the body that an origin is given at first, so a listing tells the two apart.
+const SOLE_ORIGIN_BODY: &[u8] = b"sole\n";
+/// Stands in for the time of origins that have none. It is in 2004, and so before every real one.
+const UNDATED_SECONDS: u64 = 1 << 30;
 /// A seal has the generation that wrote it, in decimal, and a newline.
 const MOST_SEAL_BYTES: u64 = 21;
 
@@ -37,8 +43,10 @@ const ORIGIN_DOUBT_SECONDS: u64 = 2 * TOLERANCE_SECONDS;
 pub(crate) struct Markers {
     marked: Vec<Floor>,
     sealed: Vec<Floor>,
-    /// There are several only if creations have raced.
+    /// There are several only if creations have raced, or after a restore.
     origins: Vec<u64>,
+    /// Those of them that were once the only one.
+    sole_origins: Vec<u64>,
 }
 
 impl Markers {
@@ -55,7 +63,10 @@ impl Markers {
             let kind =
                 if is_seal(object.bytes) { &mut markers.sealed } else { &mut markers.marked };
             kind.extend(keys::parse_floor(&object.key));
-            markers.origins.extend(keys::parse_origin(&object.key));
+            let origin = keys::parse_origin(&object.key);
+            markers.origins.extend(origin);
+            let is_sole = object.bytes == SOLE_ORIGIN_BODY.len() as u64;
+            markers.sole_origins.extend(origin.filter(|_| is_sole));
         }
         Ok(markers)
     }
@@ -89,8 +100,28 @@ impl Markers {
             };
             let body = Bytes::from_static(MARKER_BODY);
             store.put(Lane::Index, tenant, &keys::origin(tenant, origin), body.into()).await;
+            // Only a listing from after the PUT shows that no rival has made one too.
+            self.origins = Markers::list(store, tenant).await.origins;
+            self.origins.retain(|&listed| listed != origin);
             self.origins.push(origin);
         }
+    }
+
+    /// Records that the name has just one origin, if that is so and is not on record yet.
+    pub(crate) async fn mark_sole_origin(&self, store: &Store, tenant: &TenantName) {
+        if let ([origin], []) = (&self.origins[..], &self.sole_origins[..]) {
+            let body = Bytes::from_static(SOLE_ORIGIN_BODY);
+            store.put(Lane::Index, tenant, &keys::origin(tenant, *origin), body.into()).await;
+        }
+    }
+
+    /// If the keys of two tenants that knew nothing of each other are mixed, their numbers say nothing of
+    /// whose the index is, and their objects may have the same names. The floor is then above both,
+    /// as for a later origin.
+    pub(crate) fn floor_of_mixed_tenants(&self) -> Option<Floor> {
+        let latest = self.sole_origins.iter().filter_map(|&it| origin_seconds(it)).max();
+        let generation = Generation(latest.unwrap_or(UNDATED_SECONDS) * 1000);
+        (self.sole_origins.len() > 1).then(|| (generation, 0).into())
     }
 
     /// The name's origins, or just 0 if an earlier version created it. Of several, only one is sure to be
@@ -105,6 +136,7 @@ impl Markers {
         let own = floors.iter().filter(|floor| !floor.origin.is_some_and(is_foreign));
         own.map(Floor::without_origin)
             .chain(self.floor_of_later_origin(floors))
+            .chain(self.floor_of_mixed_tenants())
             .max()
             .unwrap_or_default()
     }

@@ -169,7 +169,12 @@ impl Audit<'_> {
         match index {
             Ok(index) => {
                 report = self.check(&index, listed).await;
-                match markers.map(|markers| markers.unexplained(index.head()).max()) {
+                let unreached = |markers: Markers| {
+                    let mixed = markers.floor_of_mixed_tenants();
+                    let mixed = mixed.filter(|&floor| index.head().floor() < floor);
+                    markers.unexplained(index.head()).max().max(mixed)
+                };
+                match markers.map(unreached) {
                     Ok(None) => {}
                     Ok(Some(floor)) => {
                         let why = format!("it has gone back from {floor} or later");

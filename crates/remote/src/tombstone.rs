@@ -139,7 +139,8 @@ pub async fn delete_unreadable<E>(
         _ => {
             let seconds =
                 store.latest_wall_seconds().max(floors.latest_origin_seconds().unwrap_or(0));
-            generation.max(Generation(seconds.saturating_mul(1000)))
+            let mixed = markers.floor_of_mixed_tenants().unwrap_or_default().generation;
+            generation.max(mixed).max(Generation(seconds.saturating_mul(1000)))
         }
     };
     let living = match found {

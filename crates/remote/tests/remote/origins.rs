@@ -1,11 +1,13 @@
 //! A floor from a note refuses every rollback of its own name, and no tenant that a restore made room for.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_remote::testing::TestBucket;
 use tidewell_remote::{
-    AttachError, DeleteError, Store, StoreOptions, delete_tenant, delete_unreadable, keys, purge,
+    AttachError, DeleteError, Expect, Store, StoreOptions, attach, delete_tenant,
+    delete_unreadable, identify_with_objects, keys, purge,
 };
 use tidewell_types::{Floor, Generation, Incarnation};
 
@@ -274,13 +276,104 @@ async fn a_late_note_refuses_no_tenant_although_both_clocks_were_wrong() {
     judge_a_late_note(-HOUR_SECONDS).await;
 }
 
-/// Still open: two origins are also what creations that raced leave, and the root names neither.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the earlier tenant is served")]
 async fn an_earlier_tenant_that_is_copied_over_a_new_one_is_refused() {
     let bucket = TestBucket::new(1);
     noted_by(&bucket, 1).await;
     noted_by(&bucket, 7).await;
+    let backup = remove_all(&bucket, HOUR_SECONDS);
+    let noted = noted_by(&bucket, 1).await;
+    put_back(&bucket, backup);
+    assert!(is_alarm(refusal(&bucket, 8, &noted).await), "the earlier tenant is served");
+}
+
+/// No floor is left outside the bucket, and the second tenant is created `seconds` after the first.
+async fn copy_over(seconds: i64, are_dated: bool) -> Arc<TestBucket> {
+    let bucket = TestBucket::new(1);
+    let create = async || {
+        let local = bucket.seconds() + if are_dated { 0 } else { 9000 };
+        let options = StoreOptions { wall_clock: Arc::new(move || local), ..bucket.options() };
+        Owner::attach(Store::new(bucket.clone(), options), 1).await.flush(1).await;
+    };
+    create().await;
+    noted_by(&bucket, 7).await;
+    let backup = remove_all(&bucket, seconds);
+    create().await;
+    put_back(&bucket, backup);
+    bucket
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_over_a_new_tenant_is_refused_whatever_the_clocks_until_it_is_accepted() {
+    for (seconds, are_dated) in [(HOUR_SECONDS, true), (0, true), (-HOUR_SECONDS, true), (0, false)]
+    {
+        let bucket = copy_over(seconds, are_dated).await;
+        assert!(is_alarm(refusal(&bucket, 8, &[]).await), "the earlier tenant is served");
+
+        let accept = async |generation| {
+            let store = bucket.store();
+            store.floors().expect(&tenant(), Generation(generation), None);
+            Owner::try_attach(store, generation).await.err()
+        };
+        let Some(AttachError::Superseded { stored }) = accept(9).await else { panic!() };
+        assert_eq!(accept(stored.0 + 1).await, None);
+        assert_eq!(refusal(&bucket, stored.0 + 2, &[]).await, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn force_frees_a_name_whose_tenants_are_mixed() {
+    let bucket = copy_over(HOUR_SECONDS, true).await;
+    bucket.set_clock(bucket.seconds() - 24 * 3600);
+    let (store, permission) = (bucket.store(), async { Ok::<_, ()>(()) });
+    let deleted = delete_unreadable(&store, &tenant(), None, Generation(8), permission).await;
+    let generation = deleted.unwrap().unwrap().generation().0;
+    assert_eq!(identify_with_objects(&store, &tenant()).await.unwrap().incarnation, None);
+    assert_eq!(refusal(&bucket, generation + 1, &[]).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_tenants_tombstone_that_is_copied_over_a_new_one_does_not_deny_it() {
+    let bucket = TestBucket::new(1);
+    noted_by(&bucket, 1).await;
+    let (store, name) = (bucket.store(), tenant());
+    let tombstone = delete_tenant(&store, &name, Incarnation(1), Generation(2)).await.unwrap();
+    purge(&store, &tombstone).await;
+    let backup = remove_all(&bucket, HOUR_SECONDS);
+    noted_by(&bucket, 1).await;
+    put_back(&bucket, backup);
+    let found = identify_with_objects(&bucket.store(), &name).await.unwrap();
+    assert_eq!(found.incarnation, Some(Incarnation(1)));
+    let expect = Expect::Existing(Incarnation(1));
+    assert!(is_alarm(attach(&bucket.store(), &name, Generation(3), expect).await.err()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn creations_that_race_raise_no_alarm() {
+    let mut has_raced = false;
+    for seed in 0..50 {
+        let bucket = TestBucket::new(seed);
+        let create = async |generation, delay_ms| {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            Owner::try_attach(bucket.store(), generation).await.err()
+        };
+        let (first, second) = tokio::join!(create(1, 0), create(2, seed / 2));
+        assert!(!is_alarm(first) && !is_alarm(second));
+        assert_eq!(refusal(&bucket, 3, &[]).await, None);
+        has_raced |= bucket.keys().iter().filter_map(|key| keys::parse_origin(key)).count() > 1;
+    }
+    assert!(has_raced);
+}
+
+/// Given up: an origin that is not marked as sole is also what a creation that lost a race leaves.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the earlier tenant is served")]
+async fn a_copy_of_a_backup_that_an_earlier_version_wrote_is_refused_too() {
+    let bucket = TestBucket::new(1);
+    noted_by(&bucket, 1).await;
+    noted_by(&bucket, 7).await;
+    let origin = bucket.keys().into_iter().find(|key| keys::parse_origin(key).is_some());
+    bucket.plant(&origin.unwrap(), "\n");
     let backup = remove_all(&bucket, HOUR_SECONDS);
     let noted = noted_by(&bucket, 1).await;
     put_back(&bucket, backup);

@@ -461,6 +461,35 @@ async fn a_second_restore_that_brings_an_earlier_tenant_back_is_refused_until_th
 }
 
 #[tokio::test]
+async fn an_earlier_tenant_that_is_copied_over_a_new_one_is_refused_until_that_is_accepted() {
+    let (rig, mut first, _) = scene(2).await;
+    rig.migrate(&first, 1, false).await;
+    rig.migrate(&first, 0, false).await;
+    rig.cluster.wipe(Node::Server(0)).await.unwrap();
+    rig.cluster.wipe(Node::Server(1)).await.unwrap();
+    let (mut backup, name) = (Vec::new(), first.tenant.name().clone());
+    for object in rig.store().list("").await.unwrap().iter().filter(|it| it.key.contains("/shop")) {
+        backup.push((object.key.clone(), rig.store().get(&object.key).await.unwrap()));
+    }
+    remove_the_name_and_the_records(&rig).await;
+    rig.create("shop", 1).await.save(20).await;
+
+    rig.cluster.wipe(Node::Server(1)).await.unwrap();
+    for (key, body) in backup {
+        rig.store().put(&key, body.unwrap_or_default()).await.unwrap();
+    }
+    rig.wipe(Node::Controller).await;
+    rig.restart(Node::Server(1)).await;
+    assert_rolled_back(&rig).await;
+
+    let client = rig.new_client();
+    client.accept_rollback(&name).await.unwrap();
+    rig.restart(Node::Server(1)).await;
+    first.tenant = client.tenant(&name);
+    first.assert_exact().await;
+}
+
+#[tokio::test]
 async fn a_server_that_could_not_lock_its_directory_leaves_no_note_there() {
     let rig = Rig::start(1).await;
     let dir = rig.cluster.dir_of(Node::Server(0));
