@@ -29,3 +29,4 @@ One more listing for each name in a scrub, and for each purge.
 An independent review found that a tombstone which had been put back over a later tenant was still called sound, with all of that tenant's layers as orphans. It is now reported if both the markers
 and the objects are of a later tenant (`it_finds_a_tombstone_that_has_been_put_back…`). Accepting that rollback writes nothing, so the report stays until the name is created again.
 A second review found that it was still called sound if the markers could not be listed. They are now reported as unchecked (`it_does_not_call_such_a_tombstone_sound…`).
+Since [a later bug](bug-old-tombstone-purged-a-living-tenant.md), the markers alone judge a tombstone too, and accepting that rollback writes a new one.

@@ -121,6 +121,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A second restore brought back an earlier tenant](bug-second-restore-brought-back-an-earlier-tenant.md)
 - [An earlier tenant was copied over a new one](bug-an-earlier-tenant-was-copied-over-a-new-one.md)
 - [`scrub` called a bucket sound whose index had gone back](bug-scrub-missed-a-rollback.md)
+- [A tombstone that a restore had put back had a living tenant purged](bug-old-tombstone-purged-a-living-tenant.md)
+- [A tombstone that a restore had put back was believed if the records agreed](bug-old-tombstone-denied-a-living-tenant.md)
 - [A tenant was created over the layers of one whose index was lost](bug-created-over-a-lost-index.md)
 - [A tenant whose index and records were lost was said not to exist](bug-lost-index-denied-its-tenant.md)
 - [A later format was called corrupt](bug-later-format-called-corrupt.md)

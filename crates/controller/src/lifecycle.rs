@@ -149,6 +149,10 @@ impl Lifecycle {
     /// Answers once the tenant is served from the index that it has, even if that has gone back.
     pub(crate) async fn accept_rollback(&self, name: &TenantName) -> Result<TenantState, Error> {
         self.know(name).await?;
+        // The operator may have put a deleted tenant's index back.
+        self.ledger.with(|placement| placement.look_up_again(name)).await?;
+        let deadline = Instant::now() + self.timing.operation;
+        self.ledger.wait_for(name, deadline, |it| Ok(it.knows(name).then_some(()))).await?;
         self.ledger.with(|placement| placement.accept_rollback(name)).await??;
         self.state_once_served(name, Instant::now() + self.timing.operation, |_| Ok(true)).await
     }

@@ -71,6 +71,8 @@ pub(crate) struct Placement {
     unfenced: HashSet<TenantName>,
     /// The names that an earlier leader's order may still create, until their index has been read.
     interrupted: HashSet<TenantName>,
+    /// The names without a tenant whose tombstone has yet to be judged by a floor that came after the lookup.
+    doubted: HashSet<TenantName>,
     /// How far this leader has got in keeping earlier creations from the names that it was to delete.
     fences: HashMap<TenantName, Fence>,
     /// The generation in which this leader last set out to create each name.
@@ -105,6 +107,7 @@ impl Placement {
             unconfirmed: saved.tenants.iter().map(|(name, _)| name.clone()).collect(),
             unfenced: HashSet::new(),
             interrupted: HashSet::new(),
+            doubted: HashSet::new(),
             fences: HashMap::new(),
             creations: HashMap::new(),
             term: None,
@@ -122,6 +125,9 @@ impl Placement {
             if is_ownerless && matches!(record.life, Life::Attaching(_) | Life::Attached(_)) {
                 release(&mut record);
                 record.life = Life::Unknown;
+            }
+            if record.life == Life::Deleted && record.floors.highest().generation > record.seen {
+                placement.doubted.insert(name.clone());
             }
             placement.put(&name, record);
         }
@@ -378,6 +384,9 @@ impl Placement {
         }
         if matches!(record.life, Life::Deleted | Life::Unknown) {
             self.unconfirmed.remove(name);
+        }
+        if record.life.is_wanted() {
+            self.doubted.remove(name);
         }
         if !matches!(record.life, Life::Attaching(_) | Life::Deleting(_)) {
             self.unfenced.remove(name);

@@ -15,7 +15,7 @@ use tidewell_protocol::bucket::FindChallenge;
 use tidewell_protocol::control::{
     ATTACH_PATH, Attach, BOOT_HEADER, CENSUS_PATH, Census, DELETE_PATH, DETACH_PATH, Delete,
     Detach, ENDED_PATH, Ended, FIND_CHALLENGE_PATH, FORCE_DELETE_PATH, ForceDelete, INSPECT_PATH,
-    Inspect, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Subject, WARM_PATH,
+    Inspect, Outcome, PROBE_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, PublishHeat, Purge, WARM_PATH,
     Warm,
 };
 use tidewell_protocol::http::{ErrorBody, LayersQuery, Route, TargetQuery, TenantState};
@@ -105,12 +105,14 @@ impl Servers {
                     .timeout(LISTING_LIMIT)
             }
             Action::Purge { .. } => {
-                post(PURGE_PATH).json(&Subject { tenant }).timeout(LISTING_LIMIT)
+                let floors = other_floors.into_iter().chain(floor).collect();
+                post(PURGE_PATH).json(&Purge { tenant, floors }).timeout(LISTING_LIMIT)
             }
             Action::Inspect { fence } => {
                 let (fence, is_accepted) = (fence.then_some(generation), floor.is_none());
+                let floors = other_floors.into_iter().chain(floor).collect();
                 post(INSPECT_PATH)
-                    .json(&Inspect { tenant, fence, is_accepted })
+                    .json(&Inspect { tenant, fence, is_accepted, floors })
                     .timeout(LISTING_LIMIT)
             }
         };

@@ -28,7 +28,7 @@ pub const ENDED_PATH: &str = "/v1/internal/ended";
 pub const DELETE_PATH: &str = "/v1/internal/delete";
 /// On any server: takes [`ForceDelete`], answers [`Outcome`] or a retryable error.
 pub const FORCE_DELETE_PATH: &str = "/v1/internal/force-delete";
-/// On any server: takes [`Subject`], and answers `null` once its dead incarnations have no objects.
+/// On any server: takes [`Purge`], and answers `null` once that is over.
 pub const PURGE_PATH: &str = "/v1/internal/purge";
 /// On any server, by GET: answers at once, to show that it takes the controller's calls.
 pub const PROBE_PATH: &str = "/v1/internal/probe";
@@ -345,22 +345,28 @@ pub struct Inspect {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fence: Option<Generation>,
     /// Whether an operator has accepted a rollback, so that objects which are newer than the index
-    /// do not count.
+    /// do not count. A tombstone that has gone back is then replaced by one above them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_accepted: bool,
+    /// The floors under the name's index. A tombstone that is below them does not show a free name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub floors: Vec<Floor>,
 }
 
-/// Names the tenant that a request is about.
+/// Tells any server to remove the objects of a name's dead incarnations.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Subject {
-    /// The tenant.
+pub struct Purge {
+    /// The name.
     pub tenant: TenantName,
+    /// The floors under the name's index. Nothing is removed if the index is below them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub floors: Vec<Floor>,
 }
 
 /// Every name that has an index or an object in the bucket.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Census {
-    /// Those that are tenants, or whose creation is announced.
+    /// Those that are tenants, or whose creation is announced, or whose tombstone has gone back.
     pub living: Vec<TenantName>,
     /// Those that are tombstones.
     pub deleted: Vec<TenantName>,

@@ -179,7 +179,7 @@ impl Attach<'_> {
         });
         // The owner may have committed between the two requests.
         first.take_if(|(_, found)| match found {
-            Found::Whole(_, Decoded::Live(root)) => markers.unexplained(&root.head).count() > 0,
+            Found::Whole(_, decoded) => markers.refuting(decoded).is_some(),
             _ => false,
         });
         loop {
@@ -298,13 +298,13 @@ impl Attach<'_> {
         floor: Option<Floor>,
     ) -> Result<(), AttachError> {
         let key = keys::index(self.key.tenant);
-        let Some((incarnation, generation)) = newest_object(self.key).await else { return Ok(()) };
+        let Some((_, generation)) = newest_object(self.key).await else { return Ok(()) };
         match tombstone {
             None => {
                 let why = Malformed("it is missing from the store, though its tenant has objects");
                 Err(Corruption { key, why }.into())
             }
-            Some(stored) if incarnation.0 < stored.generation.0 => Ok(()),
+            Some(stored) if generation < stored.generation => Ok(()),
             Some(stored) if floor.is_some() => {
                 Err(AttachError::RolledBack { key, stored, floor: (generation, 0).into() })
             }
@@ -339,9 +339,7 @@ impl Attach<'_> {
             let (key, stored) = (keys::index(key.tenant), decoded.floor());
             return Err(AttachError::RolledBack { key, stored, floor });
         }
-        if let (Decoded::Live(root), Some(_)) = (&decoded, floor)
-            && let Some(floor) = markers.unexplained(&root.head).max()
-        {
+        if let Some(floor) = floor.and(markers.refuting(&decoded)) {
             let (key, stored) = (keys::index(key.tenant), decoded.floor());
             return Err(AttachError::RolledBack { key, stored, floor });
         }

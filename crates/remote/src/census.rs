@@ -2,18 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use tidewell_types::{Generation, Incarnation, TenantName};
+use futures::StreamExt;
+use tidewell_types::{FloorSet, Generation, Incarnation, TenantName};
 
 use crate::index::{Decoded, encode_tombstone};
 use crate::keys;
-use crate::markers::Markers;
 use crate::store::{Failure, Store, Tries};
 use crate::stored::{Corruption, Found, IndexKey};
 use crate::tombstone::newest_object;
+use crate::traces::Traces;
 
-/// Every name that has an index or an object, and whether its index is a tombstone. It reads no index.
+const NAMES_IN_FLIGHT: usize = 32;
+
+/// Every name that has an index or an object, and whether its index is a tombstone. It reads only
+/// the tombstones of names that have objects.
 ///
 /// A name whose creation is announced counts as living, so that it is looked up before it is denied.
+/// So does one whose tombstone is found to have gone back.
 pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
     // This comes first, since an announcement is removed once its index is there.
     let announced = store.list(None, keys::CREATIONS, Tries::Many).await;
@@ -32,7 +37,12 @@ pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
         Some((tenant, object.bytes <= largest_tombstone))
     }));
     names.extend(announced.iter().filter_map(|it| Some((keys::parse_creation(&it.key)?.0, false))));
+    let mut unpurged = Vec::new();
     for tenant in folders.iter().filter_map(|folder| folder.parse().ok()) {
+        if names.get(&tenant) == Some(&true) {
+            unpurged.push(tenant);
+            continue;
+        }
         // A folder may hold only stray keys.
         if !names.contains_key(&tenant)
             && newest_object(IndexKey { store, tenant: &tenant }).await.is_some()
@@ -40,6 +50,11 @@ pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
             names.insert(tenant, false);
         }
     }
+    let checks = futures::stream::iter(unpurged).map(|tenant| async move {
+        let identity = identify_with_objects(store, &tenant, &FloorSet::default()).await;
+        (tenant, identity.is_ok_and(|it| it.incarnation.is_none()))
+    });
+    names.extend(checks.buffered(NAMES_IN_FLIGHT).collect::<Vec<_>>().await);
     Ok(names.into_iter().collect())
 }
 
@@ -54,7 +69,10 @@ pub struct Identity {
 
 /// Reads which tenant has this name now, however long that takes.
 pub async fn identify(store: &Store, tenant: &TenantName) -> Result<Identity, Corruption> {
-    let found = IndexKey { store, tenant }.read().await;
+    identity_in(IndexKey { store, tenant }.read().await, tenant)
+}
+
+fn identity_in(found: Found<Decoded>, tenant: &TenantName) -> Result<Identity, Corruption> {
     if matches!(found, Found::Missing) {
         return Ok(Identity { incarnation: None, generation: Generation(0) });
     }
@@ -66,27 +84,27 @@ pub async fn identify(store: &Store, tenant: &TenantName) -> Result<Identity, Co
     Ok(Identity { incarnation, generation: decoded.generation() })
 }
 
-/// As [`identify`], but it goes by the name's objects if they are newer than its index. An attachment
-/// writes objects only after its index, so that index is then lost or has gone back.
+/// As [`identify`], but it goes by the name's objects if they are newer than its index, and takes no
+/// tombstone that has gone back for a free name.
+///
+/// The incarnation is then a guess. The attach that follows reports the damage, or else finds that the
+/// index is another tenant's by now, and the name is looked up again.
 pub async fn identify_with_objects(
     store: &Store,
     tenant: &TenantName,
+    floors: &FloorSet,
 ) -> Result<Identity, Corruption> {
-    let newest = async { Ok(newest_object(IndexKey { store, tenant }).await) };
-    let (indexed, newest) = tokio::try_join!(identify(store, tenant), newest)?;
-    // The tombstone may be another tenant's than the objects. An attach will report that.
-    if let (None, Some((incarnation, generation))) = (indexed.incarnation, newest)
-        && let Some(floor) = Markers::list(store, tenant).await.floor_of_mixed_tenants()
-        && indexed.generation < floor.generation
-    {
-        let generation = generation.max(indexed.generation);
-        return Ok(Identity { incarnation: Some(incarnation), generation });
-    }
-    // Every incarnation that a tombstone has ended is below its generation.
-    let least = indexed.incarnation.unwrap_or(Incarnation(indexed.generation.0));
+    let (traces, found) = Traces::read(IndexKey { store, tenant }, floors).await;
+    let has_gone_back = matches!(&found, Found::Whole(_, index) if traces.refute(index));
+    let indexed = identity_in(found, tenant)?;
     // An accepted rollback to an earlier tenant leaves a later one's objects, of lower generations.
-    Ok(match newest.filter(|&(its, generation)| its >= least && generation > indexed.generation) {
+    Ok(match traces.newest_object.filter(|&(_, generation)| generation > indexed.generation) {
         Some((later, generation)) => Identity { incarnation: Some(later), generation },
+        None if has_gone_back && indexed.incarnation.is_none() => {
+            let next = Incarnation(indexed.generation.0.saturating_add(1));
+            let guess = traces.newest_object.map_or(next, |(incarnation, _)| incarnation);
+            Identity { incarnation: Some(guess), ..indexed }
+        }
         None => indexed,
     })
 }

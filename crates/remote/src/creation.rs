@@ -2,7 +2,7 @@
 //! still keep it out (rule D8).
 
 use bytes::Bytes;
-use tidewell_types::{Generation, TenantName};
+use tidewell_types::{FloorSet, Generation, TenantName};
 
 use crate::census::identify;
 use crate::keys;
@@ -31,13 +31,14 @@ pub async fn fence_announced_creations(
     store: &Store,
     tenant: &TenantName,
     ordered: Option<Generation>,
+    floors: &FloorSet,
 ) -> Vec<Generation> {
     let prefix = keys::creations_of(tenant);
     let listed = insist(store, || store.list(Some(tenant), &prefix, Tries::ForEver)).await;
     let announced = listed.iter().filter_map(|object| Some(keys::parse_creation(&object.key)?.1));
     let announced: Vec<_> = announced.collect();
     if let Some(&last) = announced.iter().chain(&ordered).max() {
-        fence_creations(store, tenant, last).await;
+        fence_creations(store, tenant, last, floors).await;
     }
     announced
 }

@@ -31,6 +31,7 @@ mod sweep;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tombstone;
+mod traces;
 mod upload;
 
 pub use attach::{AttachError, Expect, attach, attach_within};
@@ -57,7 +58,7 @@ pub use store::{
 pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept};
 pub use tombstone::{
-    DeleteError, Tombstone, delete_tenant, delete_unattached, delete_unreadable, fence_creations,
-    purge, purge_dead,
+    DeleteError, Tombstone, accept_tombstone, delete_tenant, delete_unattached, delete_unreadable,
+    fence_creations, purge, purge_dead,
 };
 pub use upload::{Upload, UploadError, Uploaded};

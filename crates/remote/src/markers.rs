@@ -20,7 +20,7 @@ use bytes::Bytes;
 use tidewell_types::{Floor, FloorSet, Generation, TenantName, dated_origin, origin_seconds};
 
 use crate::clock::TOLERANCE_SECONDS;
-use crate::index::Head;
+use crate::index::{Decoded, Head};
 use crate::keys;
 use crate::store::{Condition, Failure, Lane, Operation, Payload, Request, Store, Tries};
 
@@ -173,6 +173,19 @@ impl Markers {
     /// proves a rollback.
     pub(crate) fn unexplained(&self, head: &Head) -> impl Iterator<Item = Floor> {
         self.marked.iter().copied().filter(move |&it| it != head.floor() && !precedes(it, head))
+    }
+
+    /// The highest that `index` does not explain. A tombstone explains those that are not above it.
+    pub(crate) fn refuting(&self, index: &Decoded) -> Option<Floor> {
+        match index {
+            Decoded::Live(root) => self.unexplained(&root.head).max(),
+            Decoded::Tombstone { generation, .. } => self.above_tombstone(*generation),
+        }
+    }
+
+    /// The highest that is above a tombstone of `generation`.
+    pub(crate) fn above_tombstone(&self, generation: Generation) -> Option<Floor> {
+        self.marked.iter().copied().max().filter(|&newest| newest > (generation, 0).into())
     }
 
     /// The newest marker, if a seal after `stored` would not stop the owner that wrote it. Either

@@ -10,12 +10,12 @@ use foldhash::{HashMap, HashSet};
 use futures::StreamExt;
 use serde::Serialize;
 use tidewell_layer::{Layer, Stratum};
-use tidewell_types::{Generation, TenantName};
+use tidewell_types::{Floor, Generation, TenantName};
 
 use crate::index::Index;
 use crate::keys;
 use crate::markers::Markers;
-use crate::store::{Listed, Priority, ReadError, Store, Tries, UnfinishedUpload};
+use crate::store::{Failure, Listed, Priority, ReadError, Store, Tries, UnfinishedUpload};
 use crate::stored::{IndexError, read_index};
 
 const TENANTS_IN_FLIGHT: usize = 32;
@@ -69,7 +69,8 @@ pub struct Orphan {
     pub key: String,
     /// Its size.
     pub bytes: u64,
-    /// Whether its generation is over. If not, its owner may be about to commit it.
+    /// Whether its generation is over. If not, its owner may be about to commit it. Nothing is garbage
+    /// under an index that may have gone back.
     pub garbage: bool,
 }
 
@@ -169,36 +170,17 @@ impl Audit<'_> {
         match index {
             Ok(index) => {
                 report = self.check(&index, listed).await;
-                let unreached = |markers: Markers| {
-                    let mixed = markers.floor_of_mixed_tenants();
-                    let mixed = mixed.filter(|&floor| index.head().floor() < floor);
-                    markers.unexplained(index.head()).max().max(mixed)
-                };
-                match markers.map(unreached) {
-                    Ok(None) => {}
-                    Ok(Some(floor)) => {
-                        let why = format!("it has gone back from {floor} or later");
-                        report.damaged.push(finding(keys::index(self.tenant), why));
-                    }
-                    Err(why) => report.unchecked.push(finding(keys::floors_of(self.tenant), why)),
-                }
+                let head = index.head();
+                self.note_rollback(&mut report, head.floor(), markers, |it| {
+                    it.unexplained(head).max()
+                });
             }
             Err(IndexError::Deleted { stored, .. }) => {
                 report.tombstones = 1;
-                // Later objects alone may be those of a tenant that was created after the read.
-                let is_later = |object: &Listed| {
-                    keys::parse_object(&object.key)
-                        .is_some_and(|name| name.namespace.incarnation.0 > stored.0)
-                };
-                match markers.map(|it| it.generation() > stored && listed.iter().any(is_later)) {
-                    Ok(false) => {}
-                    Ok(true) => {
-                        let why = "it has gone back to the tombstone of an earlier tenant";
-                        report.damaged.push(finding(keys::index(self.tenant), why));
-                    }
-                    Err(why) => report.unchecked.push(finding(keys::floors_of(self.tenant), why)),
-                }
                 report.orphans = listed.into_iter().map(|object| orphan(object, stored)).collect();
+                self.note_rollback(&mut report, (stored, 0).into(), markers, |it| {
+                    it.above_tombstone(stored)
+                });
             }
             Err(IndexError::Missing(_)) => {
                 report.note(ReadError::Missing { key: keys::index(self.tenant) });
@@ -212,6 +194,28 @@ impl Audit<'_> {
             Err(IndexError::Unavailable(error)) => report.note(error),
         }
         report
+    }
+
+    /// Reports an index at `stored` that has gone back. Its newest version may name any orphan.
+    fn note_rollback(
+        self,
+        report: &mut ScrubReport,
+        stored: Floor,
+        markers: Result<Markers, Failure>,
+        unexplained: impl FnOnce(&Markers) -> Option<Floor>,
+    ) {
+        let unreached = |markers: Markers| {
+            unexplained(&markers).max(markers.floor_of_mixed_tenants().filter(|&it| stored < it))
+        };
+        match markers.map(unreached) {
+            Ok(None) => return,
+            Ok(Some(floor)) => {
+                let why = format!("it has gone back from {floor} or later");
+                report.damaged.push(finding(keys::index(self.tenant), why));
+            }
+            Err(why) => report.unchecked.push(finding(keys::floors_of(self.tenant), why)),
+        }
+        report.orphans.iter_mut().for_each(|orphan| orphan.garbage = false);
     }
 
     async fn check(self, index: &Index, listed: Vec<Listed>) -> ScrubReport {

@@ -4,12 +4,13 @@
 //! therefore cancels the deletion for ever, however late the deletion arrives.
 //!
 //! An incarnation is the generation that created it, so every incarnation below a tombstone's
-//! generation is dead for ever, and every later one is above it. A purge can therefore run at any
-//! time, any number of times, on any server.
+//! generation is dead, and every later one is above it. A purge can therefore run at any time, any
+//! number of times, on any server. Only a restore can bring a dead incarnation back, so a purge first
+//! checks that the index has not gone back.
 
 use std::time::Duration;
 
-use tidewell_types::{Generation, Incarnation, Malformed, TenantName};
+use tidewell_types::{FloorSet, Generation, Incarnation, Malformed, TenantName};
 
 use crate::attach::{AttachError, disown};
 use crate::index::{Decoded, encode_tombstone};
@@ -17,6 +18,7 @@ use crate::keys;
 use crate::markers::{Markers, mark};
 use crate::store::{Condition, Failure, Store, Tries};
 use crate::stored::{Corruption, Found, IndexError, IndexKey};
+use crate::traces::Traces;
 
 /// How long a purge waits before it returns to objects that the store has refused to delete.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(60);
@@ -40,8 +42,8 @@ impl Tombstone {
     }
 
     fn covers(&self, key: &str) -> bool {
-        let of_object = keys::parse_object(key).map(|name| name.namespace.incarnation);
-        of_object.or(keys::parse_heat(key)).is_some_and(|its| its.0 < self.generation.0)
+        keys::parse_object(key).is_some_and(|name| name.generation < self.generation)
+            || keys::parse_heat(key).is_some_and(|its| its.0 < self.generation.0)
             || keys::parse_floor(key).is_some_and(|its| its.generation < self.generation)
             || keys::parse_creation(key).is_some_and(|(_, its)| its < self.generation)
     }
@@ -129,23 +131,19 @@ pub async fn delete_unreadable<E>(
     let condition = found.condition();
     let has_gone_back = match &found {
         Found::Whole(_, decoded) if must_reach && decoded.floor() < floor => true,
-        Found::Whole(_, Decoded::Live(root)) => markers.unexplained(&root.head).next().is_some(),
+        Found::Whole(_, decoded) => markers.refuting(decoded).is_some(),
         _ => false,
     };
-    // Only the newest root knows the generations that wrote no object, and the caller may have forgotten
-    // them. No name goes through one in each millisecond, so the time is above them all.
     let above_all = match found {
         Found::Whole(_, Decoded::Live(_)) if !has_gone_back => generation,
         _ => {
-            let seconds =
-                store.latest_wall_seconds().max(floors.latest_origin_seconds().unwrap_or(0));
             let mixed = markers.floor_of_mixed_tenants().unwrap_or_default().generation;
-            generation.max(mixed).max(Generation(seconds.saturating_mul(1000)))
+            generation.max(mixed).max(generation_of_the_time(store, &floors))
         }
     };
     let living = match found {
         Found::Whole(_, Decoded::Tombstone { generation, .. }) => {
-            let later = newest_object(key).await.filter(|(newest, _)| newest.0 > generation.0);
+            let later = newest_object(key).await.filter(|&(_, written)| written >= generation);
             if later.is_none() && !has_gone_back {
                 return Ok(Ok(Tombstone { tenant: tenant.clone(), generation }));
             }
@@ -191,6 +189,25 @@ pub async fn delete_unreadable<E>(
     })
 }
 
+/// Only the newest root knows the generations that wrote no object, and the caller may have forgotten
+/// them. No name goes through one in each millisecond, so the time is above them all.
+fn generation_of_the_time(store: &Store, floors: &FloorSet) -> Generation {
+    let seconds = store.latest_wall_seconds().max(floors.latest_origin_seconds().unwrap_or(0));
+    Generation(seconds.saturating_mul(1000))
+}
+
+/// Carries out an operator's acceptance of a rollback, if the index is a tombstone that has gone back.
+/// The new tombstone is above all that was given up, so that is purged and raises no second alarm.
+pub async fn accept_tombstone(store: &Store, tenant: &TenantName, floors: &FloorSet) {
+    replace_with_tombstone(IndexKey { store, tenant }, floors, |traces, found| match found {
+        Found::Whole(_, old @ Decoded::Tombstone { .. }) if traces.refute(old) => {
+            Some(traces.next_generation().max(generation_of_the_time(store, floors)))
+        }
+        _ => None,
+    })
+    .await;
+}
+
 /// Deletes incarnation `meant` without reading a chunk, for an index that no server has room for (rule D9).
 ///
 /// The tenant is first fenced in `generation`, and `permission` is awaited after that. So whoever gives
@@ -220,29 +237,41 @@ pub async fn delete_unattached<E>(
 ///
 /// A creation's PUT is on condition of the free name's index as it was read, so any other tombstone
 /// keeps it out. By rule D6 its order is then refused too.
-pub async fn fence_creations(store: &Store, tenant: &TenantName, generation: Generation) {
-    let (key, body) = (IndexKey { store, tenant }, encode_tombstone(tenant, generation));
+pub async fn fence_creations(
+    store: &Store,
+    tenant: &TenantName,
+    generation: Generation,
+    floors: &FloorSet,
+) {
+    replace_with_tombstone(IndexKey { store, tenant }, floors, |traces, found| match found {
+        // A new tombstone would hide that an old one has been put back.
+        Found::Whole(_, old @ Decoded::Tombstone { .. }) => {
+            (old.generation() < generation && !traces.refute(old)).then_some(generation)
+        }
+        // Objects without an index are a damaged tenant's, and a tombstone would have them purged.
+        Found::Missing => {
+            traces.newest_object.is_none().then(|| generation.max(traces.next_generation()))
+        }
+        Found::Whole(_, Decoded::Live(_)) | Found::Unreadable(..) => None,
+    })
+    .await;
+}
+
+/// Proposes a tombstone of the generation that `decide` gives, until one is stored or it gives none.
+async fn replace_with_tombstone(
+    key: IndexKey<'_>,
+    floors: &FloorSet,
+    decide: impl Fn(&Traces, &Found<Decoded>) -> Option<Generation>,
+) {
     let mut refused = None;
     loop {
-        let found = key.read().await;
-        let is_open = match &found {
-            Found::Whole(_, Decoded::Tombstone { generation: stored, .. }) => {
-                // Objects of a later incarnation show that an old tombstone has been put back.
-                *stored < generation
-                    && newest_object(key).await.is_none_or(|(newest, _)| newest.0 < stored.0)
-            }
-            // Objects without an index are a damaged tenant's, and a tombstone would have them purged.
-            Found::Missing => newest_object(key).await.is_none(),
-            Found::Whole(_, Decoded::Live(_)) | Found::Unreadable(..) => false,
-        };
-        if !is_open {
-            return;
-        }
+        let (traces, found) = Traces::read(key, floors).await;
+        let Some(generation) = decide(&traces, &found) else { return };
         let condition = found.condition();
         if refused.as_ref() == Some(&condition) {
-            store.pause(u32::MAX).await;
+            key.store.pause(u32::MAX).await;
         }
-        if key.replace(&body, &condition).await.is_some() {
+        if key.replace(&encode_tombstone(key.tenant, generation), &condition).await.is_some() {
             return;
         }
         refused = Some(condition);
@@ -255,27 +284,28 @@ pub async fn fence_creations(store: &Store, tenant: &TenantName, generation: Gen
 /// Their floor markers give way to one for the tombstone, which keeps an old root from reviving them.
 /// An announcement of their creation is still there only if its server ended too soon to remove it.
 pub async fn purge(store: &Store, tombstone: &Tombstone) {
+    while !purge_once(store, tombstone).await {
+        tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
+    }
+}
+
+/// Says whether the store deleted all that it was asked to.
+async fn purge_once(store: &Store, tombstone: &Tombstone) -> bool {
     // No seal has the sequence number 0.
     _ = mark(store, &tombstone.tenant, (tombstone.generation, 0).into()).await;
     let (tenant, prefix) = (&tombstone.tenant, keys::objects_of(&tombstone.tenant));
-    loop {
-        // Uploads go first, so that none can complete after the objects have been listed.
-        let list = || store.list_uploads(Some(tenant), &prefix, Tries::ForEver);
-        let mut is_whole = true;
-        for upload in insist(store, list).await {
-            if tombstone.covers(&upload.key) {
-                is_whole &= store.abort_upload(tenant, &upload).await;
-            }
+    // Uploads go first, so that none can complete after the objects have been listed.
+    let list = || store.list_uploads(Some(tenant), &prefix, Tries::ForEver);
+    let mut is_whole = true;
+    for upload in insist(store, list).await {
+        if tombstone.covers(&upload.key) {
+            is_whole &= store.abort_upload(tenant, &upload).await;
         }
-        is_whole &= purge_prefix(store, tombstone, &prefix).await;
-        is_whole &= purge_prefix(store, tombstone, &keys::heat_of(tenant)).await;
-        is_whole &= purge_prefix(store, tombstone, &keys::floors_of(tenant)).await;
-        is_whole &= purge_prefix(store, tombstone, &keys::creations_of(tenant)).await;
-        if is_whole {
-            return;
-        }
-        tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
     }
+    is_whole &= purge_prefix(store, tombstone, &prefix).await;
+    is_whole &= purge_prefix(store, tombstone, &keys::heat_of(tenant)).await;
+    is_whole &= purge_prefix(store, tombstone, &keys::floors_of(tenant)).await;
+    is_whole & purge_prefix(store, tombstone, &keys::creations_of(tenant)).await
 }
 
 /// Deletes each page as it is listed, so that a purge which is cut short has still made progress.
@@ -294,14 +324,24 @@ async fn purge_prefix(store: &Store, tombstone: &Tombstone, prefix: &str) -> boo
     }
 }
 
-/// Purges whatever the name's index shows to be dead, even if the name has been created again.
-pub async fn purge_dead(store: &Store, tenant: &TenantName) {
-    let generation = match (IndexKey { store, tenant }).read().await {
-        Found::Whole(_, Decoded::Tombstone { generation, .. }) => generation,
-        Found::Whole(_, Decoded::Live(root)) => Generation(root.head.namespace.incarnation.0),
-        Found::Missing | Found::Unreadable(..) => return,
-    };
-    purge(store, &Tombstone { tenant: tenant.clone(), generation }).await;
+/// Purges whatever the name's index shows to be dead, even if the name has been created again. An index
+/// that has gone back shows nothing, and one may be put back while the purge waits for the store.
+pub async fn purge_dead(store: &Store, tenant: &TenantName, floors: &FloorSet) {
+    loop {
+        let (traces, found) = Traces::read(IndexKey { store, tenant }, floors).await;
+        let generation = match found {
+            Found::Whole(_, index) if traces.refute(&index) => {
+                return tracing::warn!(%tenant, "the index has gone back, so nothing is purged");
+            }
+            Found::Whole(_, Decoded::Tombstone { generation, .. }) => generation,
+            Found::Whole(_, Decoded::Live(root)) => Generation(root.head.namespace.incarnation.0),
+            Found::Missing | Found::Unreadable(..) => return,
+        };
+        if purge_once(store, &Tombstone { tenant: tenant.clone(), generation }).await {
+            return;
+        }
+        tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
+    }
 }
 
 /// The latest incarnation that has an object under this name, and the latest generation that has.

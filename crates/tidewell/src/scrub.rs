@@ -65,8 +65,7 @@ fn describe(report: &ScrubReport) -> String {
     report.damaged.iter().for_each(|finding| add("damaged", &finding.key, &finding.why));
     report.unchecked.iter().for_each(|finding| add("unchecked", &finding.key, &finding.why));
     for orphan in &report.orphans {
-        let note =
-            if orphan.garbage { "a sweep deletes it" } else { "its owner may yet commit it" };
+        let note = if orphan.garbage { "a sweep deletes it" } else { "a newer index may name it" };
         add("orphan", &orphan.key, note);
     }
     report.unfinished_uploads.iter().for_each(|upload| add("unfinished", &upload.key, &upload.id));

@@ -133,6 +133,9 @@ impl Placement {
                 Outcome::Ended { .. } => return,
             },
 
+            // The call may have lacked a floor, so it is made again.
+            (Action::Inspect { .. }, Life::Unknown, Some(Outcome::Deleted { .. }))
+                if self.doubted.remove(&call.tenant) => {}
             (Action::Delete(_), Life::Deleting(_), Some(outcome))
             | (Action::ForceDelete(_), Life::ForceDeleting(_), Some(outcome))
             | (Action::Inspect { .. }, Life::Unknown, Some(outcome)) => match outcome {

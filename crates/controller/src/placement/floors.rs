@@ -65,6 +65,7 @@ impl Placement {
     }
 
     fn raise_floor(&mut self, name: &TenantName, floor: Floor) {
+        self.doubt_tombstone(name, floor);
         if self.tenants.get_mut(name).is_some_and(|record| record.floors.raise(floor)) {
             if self.floors.queued.insert(name.clone()) {
                 self.floors.queue.push_back(name.clone());

@@ -7,13 +7,13 @@
 //! A replaced owner may agree with an old record. So a route is unconfirmed until its server has
 //! looked at the index.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use tidewell_protocol::control::{Census, Held};
 use tidewell_protocol::http::RouteAnswer;
-use tidewell_types::{Error, ErrorCode, Malformed, ServerId, TenantName};
+use tidewell_types::{Error, ErrorCode, Floor, Malformed, ServerId, TenantName};
 
-use super::{Placement, release};
+use super::{Fence, Placement, release};
 use crate::records::{Life, TenantRecord};
 
 /// That refusal is `unavailable` like any passing one, so only its words tell it.
@@ -117,7 +117,39 @@ impl Placement {
             let record = self.record(name).cloned().unwrap_or(TenantRecord::blank(lister));
             self.put(name, TenantRecord { life: Life::Unknown, pin: None, ..record });
         }
-        self.has_census = true;
         self.note_early_floors();
+        self.has_census = true;
+        // The lookups have yet to be sent, so they carry every floor that has come so far.
+        for name in BTreeSet::from_iter(self.doubted.drain()) {
+            self.look_up_again(&name);
+        }
+    }
+
+    /// Has a name that is on record as deleted looked up in the store, since a restore may have changed it.
+    pub(crate) fn look_up_again(&mut self, name: &TenantName) {
+        if let Some(record) = self.record(name).filter(|it| it.life == Life::Deleted).cloned() {
+            self.put(name, TenantRecord { life: Life::Unknown, pin: None, ..record });
+        }
+    }
+
+    /// Has a tombstone judged by a floor that is about to be noted, if that may be a later tenant's.
+    /// Only a server can tell, from the name's origins. As ever, owners may claim the name until the census.
+    pub(super) fn doubt_tombstone(&mut self, name: &TenantName, floor: Floor) {
+        let Some(record) = self.record(name) else { return };
+        let mut floors = record.floors.clone();
+        if !matches!(record.life, Life::Deleted | Life::Unknown) || !floors.raise(floor) {
+            return;
+        }
+        // The last report of a tenant that this leader has deleted may be the first to name its origin.
+        let has_later_origin = floors.latest_origin_seconds()
+            > record.floors.latest_origin_seconds()
+            && self.fences.get(name) != Some(&Fence::Written);
+        if has_later_origin || floor.without_origin() > (record.seen, 0).into() {
+            if self.has_census && record.life == Life::Deleted {
+                self.look_up_again(name);
+            } else {
+                self.doubted.insert(name.clone());
+            }
+        }
     }
 }

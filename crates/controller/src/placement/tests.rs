@@ -7,6 +7,7 @@ mod late_calls;
 mod rebuild;
 mod room;
 mod survey;
+mod tombstones;
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 
 use tidewell_remote::identify_with_objects;
 use tidewell_remote::testing::TestBucket;
-use tidewell_types::Generation;
+use tidewell_types::{FloorSet, Generation};
 
 use crate::owner::{Owner, tenant};
 
@@ -14,7 +14,9 @@ async fn the_leftovers_of_a_later_tenant_do_not_hide_a_rollback_of_an_earlier_on
     bucket.plant("objects/t/3/3-1", "a layer");
     Owner::attach(bucket.store(), 5).await;
     let (store, earlier) = (bucket.store(), bucket.object("indexes/t").unwrap());
-    let generation = async || identify_with_objects(&store, &tenant()).await.unwrap().generation;
+    let generation = async || {
+        identify_with_objects(&store, &tenant(), &FloorSet::default()).await.unwrap().generation
+    };
     assert_eq!(generation().await, Generation(5));
 
     Owner::attach(bucket.store(), 6).await.flush(1).await;

@@ -8,7 +8,7 @@ use tidewell_remote::{
     AttachError, CommitError, DeleteError, Deleter, Edit, Expect, Store, Tombstone, attach,
     delete_tenant, delete_unattached, delete_unreadable, fence_creations, purge, purge_dead,
 };
-use tidewell_types::{Generation, Incarnation};
+use tidewell_types::{FloorSet, Generation, Incarnation};
 use tokio_util::sync::CancellationToken;
 
 use crate::owner::{Owner, assert_tidy, hangs, kinds, start_deleter, tenant, until_caught};
@@ -196,7 +196,7 @@ async fn a_fence_against_creations_spares_a_tenant_even_if_its_index_is_unreadab
             Some(bytes) => bucket.plant("indexes/t", bytes),
             None => bucket.lose("indexes/t"),
         }
-        fence_creations(&store, &name, Generation(9)).await;
+        fence_creations(&store, &name, Generation(9), &FloorSet::default()).await;
         assert_eq!(bucket.object("indexes/t"), index);
     }
 }
@@ -206,7 +206,7 @@ async fn a_stray_key_does_not_let_a_creation_past_its_fence() {
     let bucket = TestBucket::new(1);
     let (store, name) = (bucket.store(), tenant());
     bucket.plant("objects/t/.DS_Store", "stray");
-    fence_creations(&store, &name, Generation(1)).await;
+    fence_creations(&store, &name, Generation(1), &FloorSet::default()).await;
     let late = attach(&store, &name, Generation(1), Expect::first(Default::default())).await;
     assert_eq!(late.map(drop), Err(AttachError::Deleted { stored: Generation(1) }));
 }
@@ -290,18 +290,18 @@ async fn a_purge_that_names_no_tombstone_removes_only_what_the_index_shows_to_be
     let index = bucket.object("indexes/t").unwrap();
     bucket.plant("indexes/t", "garbage");
     let before = bucket.keys();
-    purge_dead(&store, &name).await;
+    purge_dead(&store, &name, &FloorSet::default()).await;
     assert!(before.contains(&"objects/t/1/1-0".into()));
     assert_eq!(bucket.keys(), before);
 
     bucket.plant("indexes/t", index);
-    purge_dead(&store, &name).await;
+    purge_dead(&store, &name, &FloorSet::default()).await;
     let markers =
         ["floors/t/0-origin-0", "floors/t/3-0", "floors/t/3-1", "floors/t/3-2", "floors/t/4-2"];
     assert_eq!(bucket.plain_keys(), [&markers[..], &["indexes/t", "objects/t/3/3-0"]].concat());
 
     delete_tenant(&store, &name, Incarnation(3), Generation(5)).await.unwrap();
-    purge_dead(&store, &name).await;
+    purge_dead(&store, &name, &FloorSet::default()).await;
     assert_eq!(bucket.plain_keys(), ["floors/t/0-origin-0", "floors/t/5-0", "indexes/t"]);
 }
 

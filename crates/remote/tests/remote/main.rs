@@ -19,4 +19,5 @@ mod s3;
 mod scrub;
 mod seals;
 mod sweep;
+mod tombstones;
 mod transfer;

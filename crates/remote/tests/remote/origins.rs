@@ -328,7 +328,10 @@ async fn force_frees_a_name_whose_tenants_are_mixed() {
     let (store, permission) = (bucket.store(), async { Ok::<_, ()>(()) });
     let deleted = delete_unreadable(&store, &tenant(), None, Generation(8), permission).await;
     let generation = deleted.unwrap().unwrap().generation().0;
-    assert_eq!(identify_with_objects(&store, &tenant()).await.unwrap().incarnation, None);
+    assert_eq!(
+        identify_with_objects(&store, &tenant(), &<_>::default()).await.unwrap().incarnation,
+        None
+    );
     assert_eq!(refusal(&bucket, generation + 1, &[]).await, None);
 }
 
@@ -342,7 +345,7 @@ async fn an_earlier_tenants_tombstone_that_is_copied_over_a_new_one_does_not_den
     let backup = remove_all(&bucket, HOUR_SECONDS);
     noted_by(&bucket, 1).await;
     put_back(&bucket, backup);
-    let found = identify_with_objects(&bucket.store(), &name).await.unwrap();
+    let found = identify_with_objects(&bucket.store(), &name, &<_>::default()).await.unwrap();
     assert_eq!(found.incarnation, Some(Incarnation(1)));
     let expect = Expect::Existing(Incarnation(1));
     assert!(is_alarm(attach(&bucket.store(), &name, Generation(3), expect).await.err()));

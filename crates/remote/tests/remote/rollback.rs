@@ -4,7 +4,7 @@ use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_remote::{
     AttachError, CommitError, Edit, delete_tenant, fence_creations, purge, read_index,
 };
-use tidewell_types::{Generation, Incarnation};
+use tidewell_types::{FloorSet, Generation, Incarnation};
 
 use crate::owner::{Owner, start_deleter, tenant};
 
@@ -46,7 +46,7 @@ async fn a_tombstone_that_is_put_back_over_a_later_tenant_does_not_free_the_name
     Owner::attach(bucket.store(), 3).await.flush(1).await;
     bucket.plant(INDEX, tombstone);
     let store = bucket.store();
-    fence_creations(&store, &tenant(), Generation(9)).await;
+    fence_creations(&store, &tenant(), Generation(9), &FloorSet::default()).await;
     let refusal = Owner::try_attach(store.clone(), 3).await.err();
     assert!(matches!(refusal, Some(AttachError::RolledBack { .. })), "{refusal:?}");
 

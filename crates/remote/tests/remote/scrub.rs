@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewell_layer::{LayerWriter, Version};
 use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_remote::{Edit, Finding, ScrubOptions, ScrubReport, scrub};
-use tidewell_types::{Generation, Lsn, PageNo, Record};
+use tidewell_types::{FloorSet, Generation, Lsn, PageNo, Record};
 
 use crate::owner::{Owner, mark, start_deleter, stratum, tenant, until_caught};
 
@@ -145,7 +145,13 @@ async fn it_takes_no_commit_beside_it_for_a_rollback() {
 #[tokio::test(start_paused = true)]
 async fn it_finds_a_tombstone_that_has_been_put_back_over_a_later_tenant() {
     let bucket = TestBucket::new(1);
-    tidewell_remote::fence_creations(&bucket.store(), &tenant(), Generation(1)).await;
+    tidewell_remote::fence_creations(
+        &bucket.store(),
+        &tenant(),
+        Generation(1),
+        &FloorSet::default(),
+    )
+    .await;
     let tombstone = bucket.object("indexes/t").unwrap();
     assert!(audit(&bucket, false).await.is_sound());
     Owner::attach(bucket.store(), 2).await.flush(1).await;
@@ -156,7 +162,13 @@ async fn it_finds_a_tombstone_that_has_been_put_back_over_a_later_tenant() {
 #[tokio::test(start_paused = true)]
 async fn it_does_not_call_such_a_tombstone_sound_if_the_markers_cannot_be_listed() {
     let bucket = TestBucket::new(1);
-    tidewell_remote::fence_creations(&bucket.store(), &tenant(), Generation(1)).await;
+    tidewell_remote::fence_creations(
+        &bucket.store(),
+        &tenant(),
+        Generation(1),
+        &FloorSet::default(),
+    )
+    .await;
     let tombstone = bucket.object("indexes/t").unwrap();
     Owner::attach(bucket.store(), 2).await.flush(1).await;
     bucket.plant("indexes/t", tombstone);

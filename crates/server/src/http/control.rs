@@ -10,13 +10,13 @@ use parking_lot::MutexGuard;
 use tidewell_protocol::bucket::FindChallenge;
 use tidewell_protocol::control::{
     Attach, Census, Delete, Detach, Ended, ForceDelete, Inspect, Intent, Outcome, PublishHeat,
-    Subject, WARM_LIMIT, Warm,
+    Purge, WARM_LIMIT, Warm,
 };
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_remote::{
-    DeleteError, Identity, Tombstone, announce_creation, delete_tenant, delete_unattached,
-    delete_unreadable, fence_announced_creations, forget_creation, has_challenge, identify,
-    identify_with_objects, purge_dead,
+    DeleteError, Identity, Tombstone, accept_tombstone, announce_creation, delete_tenant,
+    delete_unattached, delete_unreadable, fence_announced_creations, forget_creation,
+    has_challenge, identify, identify_with_objects, purge_dead,
 };
 use tidewell_tenant::{AttachFailure, Loss};
 use tidewell_types::{Error, ErrorCode, Generation, TenantName};
@@ -186,21 +186,25 @@ fn outcome_of_deletion(deleted: Result<Tombstone, DeleteError>, ordered: Generat
 }
 
 pub async fn purge(State(server): Shared, body: Body) -> Result<Json<()>, Refusal> {
-    let Subject { tenant } = parse_body(body, SMALL_BODY_BYTES).await?;
+    let Purge { tenant, floors } = parse_body(body, SMALL_BODY_BYTES).await?;
     server.wait_until_registered(START_LIMIT).await?;
-    purge_dead(&server.store, &tenant).await;
+    purge_dead(&server.store, &tenant, &floors.into_iter().collect()).await;
     Ok(Json(()))
 }
 
 pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>, Refusal> {
-    let Inspect { tenant, fence, is_accepted } = parse_body(body, SMALL_BODY_BYTES).await?;
+    let Inspect { tenant, fence, is_accepted, floors } = parse_body(body, SMALL_BODY_BYTES).await?;
+    let floors = floors.into_iter().collect();
     server.wait_until_registered(START_LIMIT).await?;
-    for generation in fence_announced_creations(&server.store, &tenant, fence).await {
+    if is_accepted {
+        accept_tombstone(&server.store, &tenant, &floors).await;
+    }
+    for generation in fence_announced_creations(&server.store, &tenant, fence, &floors).await {
         forget_announcement(&server, tenant.clone(), generation);
     }
     let identity = match is_accepted {
         true => identify(&server.store, &tenant).await,
-        false => identify_with_objects(&server.store, &tenant).await,
+        false => identify_with_objects(&server.store, &tenant, &floors).await,
     };
     let Identity { incarnation, generation: stored } = identity.map_err(|why| why.refusal())?;
     Ok(Json(match incarnation {

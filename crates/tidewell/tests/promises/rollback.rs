@@ -228,6 +228,68 @@ async fn a_tenant_under_a_tombstone_that_was_put_back_stays_deleted_once_it_is_d
     rig.create("shop", 0).await.save(10).await;
 }
 
+/// Deletes the tenant, puts it back from a backup, and saves more log. Returns its tombstone.
+async fn delete_and_undelete(rig: &Rig, shop: &mut Subject) -> Bytes {
+    let (name, root, objects) = (shop.tenant.name().clone(), index(rig).await, layers(rig).await);
+    rig.client.delete_tenant(&name).await.unwrap();
+    // The markers go after the layers.
+    let is_purged = async || rig.store().list("floors/shop/1-").await.unwrap().is_empty();
+    eventually("the tenant was purged", is_purged).await;
+    let tombstone = index(rig).await;
+    rig.store().put(INDEX, root).await.unwrap();
+    for (key, body) in objects {
+        rig.store().put(&key, body.unwrap()).await.unwrap();
+    }
+    rig.client.accept_rollback(&name).await.unwrap();
+    shop.tenant = rig.new_client().tenant(&name);
+    shop.save(20).await;
+    tombstone
+}
+
+#[tokio::test]
+async fn a_tombstone_that_is_put_back_over_an_undeleted_tenant_costs_it_no_layer() {
+    let (rig, mut shop, _) = scene(1).await;
+    let tombstone = delete_and_undelete(&rig, &mut shop).await;
+    let newest = index(&rig).await;
+    lose_all_and_restore(&rig, Some(tombstone)).await;
+    assert_refused(rig.new_client().tenant(shop.tenant.name()).state().await, "has gone back");
+
+    lose_all_and_restore(&rig, Some(newest)).await;
+    shop.tenant = rig.new_client().tenant(shop.tenant.name());
+    shop.assert_exact().await;
+}
+
+#[tokio::test]
+async fn a_tombstone_that_was_put_back_and_accepted_raises_no_second_alarm() {
+    let (rig, mut shop, _) = scene(1).await;
+    let tombstone = delete_and_undelete(&rig, &mut shop).await;
+    lose_all_and_restore(&rig, Some(tombstone)).await;
+    let name = shop.tenant.name();
+    assert_refused(rig.new_client().tenant(name).state().await, "has gone back");
+    assert_eq!(refusal(rig.new_client().accept_rollback(name).await), ErrorCode::NoSuchTenant);
+
+    rig.wipe(Node::Controller).await;
+    assert_eq!(refusal(rig.new_client().tenant(name).state().await), ErrorCode::NoSuchTenant);
+    eventually("the layers were purged", async || layers(&rig).await.is_empty()).await;
+}
+
+#[tokio::test]
+async fn the_owners_directory_shows_a_rollback_of_the_whole_bucket_to_a_tombstone() {
+    let (rig, first, _) = scene(1).await;
+    let name = first.tenant.name();
+    rig.client.delete_tenant(name).await.unwrap();
+    let tombstone = index(&rig).await;
+    rig.create("shop", 0).await;
+    await_note(&rig.cluster, Node::Server(0), "floors/shop/3-0").await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.wipe(Node::Controller).await;
+    rig.store().put(INDEX, tombstone).await.unwrap();
+    lose_markers(&rig).await;
+    rig.restart(Node::Server(0)).await;
+    await_floors(&rig, Node::Server(0)).await;
+    assert_refused(rig.new_client().tenant(name).state().await, "has gone back");
+}
+
 #[tokio::test]
 async fn an_earlier_tenant_whose_index_was_put_back_and_accepted_outlives_the_records() {
     let (rig, mut first, _) = scene(1).await;

@@ -1,0 +1,184 @@
+//! Nothing acts on the word of a tombstone, or of a later tenant's root, that a restore has put back.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewell_remote::testing::{Kind, TestBucket};
+use tidewell_remote::{
+    AttachError, ScrubOptions, ScrubReport, accept_tombstone, census, delete_tenant,
+    delete_unreadable, fence_creations, identify_with_objects, purge_dead, scrub,
+};
+use tidewell_types::{Floor, FloorSet, Generation, Incarnation};
+
+use crate::owner::{Owner, hangs, tenant};
+
+const INDEX: &str = "indexes/t";
+
+/// A tenant with one layer is deleted in generation 2. Returns its last root and its tombstone.
+async fn delete_first(bucket: &Arc<TestBucket>) -> (Bytes, Bytes) {
+    Owner::attach(bucket.store(), 1).await.flush(1).await;
+    let root = bucket.object(INDEX).unwrap();
+    delete_tenant(&bucket.store(), &tenant(), Incarnation(1), Generation(2)).await.unwrap();
+    (root, bucket.object(INDEX).unwrap())
+}
+
+/// Puts `root` back, and accepts that in generation 4.
+async fn undelete(bucket: &Arc<TestBucket>, root: Bytes) -> Owner {
+    bucket.plant(INDEX, root);
+    let store = bucket.store();
+    store.floors().expect(&tenant(), Generation(4), None);
+    Owner::attach(store, 4).await
+}
+
+/// What alone is left to show that the undeleted tenant has outlived its tombstone.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Proof {
+    Markers,
+    Objects,
+    Floor,
+}
+
+/// Runs `check` on the old tombstone of an undeleted tenant, with the controller's floors.
+async fn with_each_proof(check: impl AsyncFn(&Arc<TestBucket>, &FloorSet, Proof)) {
+    for proof in [Proof::Markers, Proof::Objects, Proof::Floor] {
+        let bucket = TestBucket::new(1);
+        let (root, tombstone) = delete_first(&bucket).await;
+        let (mut owner, mut floors) = (undelete(&bucket, root).await, FloorSet::default());
+        match proof {
+            Proof::Markers => {}
+            Proof::Objects => _ = owner.flush(1).await,
+            Proof::Floor => _ = floors.raise(Floor::from((Generation(4), 2))),
+        }
+        if proof != Proof::Markers {
+            let markers = bucket.keys().into_iter().filter(|key| key.starts_with("floors/t/4-"));
+            markers.for_each(|key| bucket.lose(&key));
+        }
+        bucket.plant(INDEX, tombstone);
+        check(&bucket, &floors, proof).await;
+    }
+}
+
+async fn is_free(bucket: &Arc<TestBucket>, floors: &FloorSet) -> bool {
+    identify_with_objects(&bucket.store(), &tenant(), floors).await.unwrap().incarnation.is_none()
+}
+
+async fn audit(bucket: &Arc<TestBucket>) -> ScrubReport {
+    scrub(&bucket.store(), &ScrubOptions::default(), |_, _| {}).await.unwrap()
+}
+
+fn layers(bucket: &TestBucket) -> usize {
+    bucket.keys().iter().filter(|key| key.starts_with("objects/")).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_tombstone_has_no_undeleted_tenant_purged() {
+    with_each_proof(async |bucket, floors, proof| {
+        let before = bucket.keys();
+        purge_dead(&bucket.store(), &tenant(), floors).await;
+        assert_eq!(bucket.keys(), before, "{proof:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_old_root_of_a_later_tenant_has_no_undeleted_tenant_purged() {
+    let bucket = TestBucket::new(1);
+    let (root, _) = delete_first(&bucket).await;
+    Owner::attach(bucket.store(), 3).await;
+    let later = bucket.object(INDEX).unwrap();
+    undelete(&bucket, root).await.flush(1).await;
+    bucket.plant(INDEX, later);
+    purge_dead(&bucket.store(), &tenant(), &FloorSet::default()).await;
+    assert_eq!(layers(&bucket), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_that_the_store_has_held_up_spares_a_tenant_that_was_undeleted_meanwhile() {
+    let bucket = TestBucket::new(1);
+    let (root, _) = delete_first(&bucket).await;
+    let (store, name, floors) = (bucket.store(), tenant(), FloorSet::default());
+    let refusal = bucket.refuse(|request| request.kind == Kind::Delete);
+    let mut purging = pin!(purge_dead(&store, &name, &floors));
+    assert!(hangs(&mut purging).await);
+    undelete(&bucket, root).await.flush(1).await;
+    drop(refusal);
+    purging.await;
+    assert_eq!(layers(&bucket), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_tombstone_denies_no_undeleted_tenant() {
+    with_each_proof(async |bucket, floors, proof| {
+        assert!(!is_free(bucket, floors).await, "{proof:?}");
+        let is_deleted = proof == Proof::Floor;
+        assert_eq!(census(&bucket.store()).await.unwrap(), [(tenant(), is_deleted)], "{proof:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_fence_nor_a_creation_replaces_the_old_tombstone_of_an_undeleted_tenant() {
+    with_each_proof(async |bucket, floors, proof| {
+        let (store, tombstone) = (bucket.store(), bucket.object(INDEX));
+        fence_creations(&store, &tenant(), Generation(9), floors).await;
+        store.floors().expect(&tenant(), Generation(10), Some(floors.highest()));
+        let refusal = Owner::try_attach(store, 10).await.err();
+        assert!(matches!(refusal, Some(AttachError::RolledBack { .. })), "{proof:?}: {refusal:?}");
+        assert_eq!(bucket.object(INDEX), tombstone, "{proof:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scrub_reports_the_old_tombstone_of_an_undeleted_tenant_and_calls_no_layer_garbage() {
+    let bucket = TestBucket::new(1);
+    let (root, tombstone) = delete_first(&bucket).await;
+    undelete(&bucket, root).await;
+    bucket.plant(INDEX, tombstone);
+    let report = audit(&bucket).await;
+    assert_eq!(Vec::from_iter(report.damaged.iter().map(|it| &*it.key)), [INDEX]);
+    assert_eq!(Vec::from_iter(report.orphans.iter().map(|it| it.garbage)), [false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_tombstone_that_is_accepted_or_forced_frees_the_name_for_good() {
+    for is_forced in [false, true] {
+        with_each_proof(async |bucket, floors, proof| {
+            let (store, name) = (bucket.store(), tenant());
+            if is_forced {
+                store.floors().expect(&name, Generation(0), Some(floors.highest()));
+                let permission = async { Ok::<_, ()>(()) };
+                let forced = delete_unreadable(&store, &name, None, Generation(5), permission);
+                forced.await.unwrap().unwrap();
+            } else {
+                accept_tombstone(&store, &name, floors).await;
+            }
+            assert!(is_free(bucket, floors).await && audit(bucket).await.is_sound(), "{proof:?}");
+            purge_dead(&store, &name, floors).await;
+            assert_eq!(layers(bucket), 0, "{proof:?}");
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acceptance_leaves_a_sound_tombstone_and_any_root_alone() {
+    let bucket = TestBucket::new(1);
+    let (root, tombstone) = delete_first(&bucket).await;
+    purge_dead(&bucket.store(), &tenant(), &FloorSet::default()).await;
+    for index in [tombstone, root] {
+        bucket.plant(INDEX, index.clone());
+        accept_tombstone(&bucket.store(), &tenant(), &FloorSet::default()).await;
+        assert_eq!(bucket.object(INDEX), Some(index));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fence_goes_above_the_markers_of_a_name_whose_index_was_removed() {
+    let (bucket, floors) = (TestBucket::new(1), FloorSet::default());
+    Owner::attach(bucket.store(), 5).await;
+    bucket.lose(INDEX);
+    fence_creations(&bucket.store(), &tenant(), Generation(1), &floors).await;
+    assert!(is_free(&bucket, &floors).await);
+}
