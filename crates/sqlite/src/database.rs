@@ -19,7 +19,7 @@ use crate::draft::Draft;
 use crate::failure::Failure;
 use crate::layout::{STAMP_PAGE, Stamp, last_commit};
 use crate::link::Link;
-use crate::pen::{Fate, Pen, now_unix_ms};
+use crate::pen::{Fate, Pen, may_pass, now_unix_ms};
 use crate::snapshot::Snapshot;
 
 /// Past this many pages that only memory holds for us, a commit waits until they are saved.
@@ -206,9 +206,16 @@ impl Database {
         Ok(true)
     }
 
+    /// No later call could repeat the wait, so this one outlasts refusals that may pass.
     pub async fn close(&mut self) -> Result<(), Failure> {
         self.link.renew_token();
         self.unlock().await;
+        if let (Some(pen), Some(lsn)) = (&self.pen, self.confirmed)
+            && let Err(error) = pen.save_despite_refusals(lsn).await
+            && error.code.is_retryable()
+        {
+            return Err(error.into());
+        }
         self.save_confirmed().await
     }
 
@@ -304,12 +311,8 @@ impl Database {
     async fn put_down_pen(&mut self) -> Result<Option<Fate>, Failure> {
         let Some(pen) = &self.pen else { return Ok(None) };
         if let Err(error) = pen.save().await {
-            // The writer outlives these refusals, and may hold the only copy of a confirmed commit.
-            let may_pass = matches!(
-                error.code,
-                ErrorCode::Unauthorized | ErrorCode::Corrupt | ErrorCode::Invalid
-            );
-            if error.code.is_retryable() || may_pass && self.confirmed > Some(pen.durable().lsn) {
+            let has_only_copy = self.confirmed > Some(pen.durable().lsn);
+            if error.code.is_retryable() || may_pass(&error) && has_only_copy {
                 return Err(error.into());
             }
         }

@@ -17,6 +17,8 @@ use crate::snapshot::Witness;
 
 /// A fifth of the lease.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A wait that begins ends the writer's own pause after a refusal, so one that is repeated must pause.
+const REFUSAL_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Pen {
     nib: Arc<Nib>,
@@ -48,6 +50,11 @@ pub enum Fate {
 
 pub fn now_unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+}
+
+/// Whether the writer keeps its log through this refusal, and goes on trying.
+pub fn may_pass(refusal: &Error) -> bool {
+    matches!(refusal.code, ErrorCode::Unauthorized | ErrorCode::Corrupt | ErrorCode::Invalid)
 }
 
 impl Pen {
@@ -100,6 +107,20 @@ impl Pen {
     /// Waits until all its entries are durable.
     pub async fn save(&self) -> Result<(), Error> {
         self.within(self.nib.writer.flush()).await.map(drop)
+    }
+
+    /// Waits until its entry at `lsn` is durable, and repeats the wait after a refusal that may pass.
+    pub async fn save_despite_refusals(&self, lsn: Lsn) -> Result<(), Error> {
+        let save = async {
+            while self.durable().lsn < lsn {
+                match self.nib.writer.flush().await {
+                    Err(refusal) if may_pass(&refusal) => sleep(REFUSAL_PAUSE).await,
+                    outcome => return outcome.map(drop),
+                }
+            }
+            Ok(())
+        };
+        self.within(save).await
     }
 
     /// Looks in the history that is saved up to `durable` for this pen's entry at `lsn`.

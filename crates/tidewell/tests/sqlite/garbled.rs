@@ -1,5 +1,6 @@
 //! Appends that are garbled on their way to the server.
 
+use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,14 +10,15 @@ use tidewell_local::{Detour, Node};
 use tidewell_protocol::wire::GREETING;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use crate::rig::{Rig, eventually};
 
 const CHECKED_APPEND: u8 = 7;
 
-/// While it is set, each append loses its last byte.
+/// While it is set, each append loses its last byte. It counts those appends.
 #[derive(Debug, Default)]
-struct Garbler(AtomicBool);
+struct Garbler(AtomicBool, watch::Sender<usize>);
 
 impl Detour for Garbler {
     fn front(self: Arc<Self>, node: Node, back: SocketAddr) -> io::Result<SocketAddr> {
@@ -51,6 +53,7 @@ impl Garbler {
                 requests.read_exact(&mut frame).await?;
                 if frame[0] == CHECKED_APPEND && self.0.load(SeqCst) {
                     frame.pop();
+                    self.1.send_modify(|count| *count += 1);
                 }
                 let length = (frame.len() as u32).to_le_bytes();
                 to_far.write_all(&[&length, &frame[..]].concat()).await?;
@@ -86,4 +89,30 @@ async fn a_confirmed_commit_that_its_server_lost_outlasts_a_spell_of_garbled_app
     // The refusal of the last append that was garbled may still be on its way.
     eventually("a read works", async || shell.run("SELECT n FROM t;").await.is_ok()).await;
     assert_eq!(shell.ok("SELECT n FROM t;").await, "1");
+}
+
+#[tokio::test]
+async fn a_connection_that_closes_saves_its_confirmed_commit_after_a_spell_of_garbled_appends() {
+    let garbler = Arc::new(Garbler::default());
+    let rig = Rig::start_with(1, |options| {
+        options.detour = Some(garbler.clone());
+        options.servers[0].args.push("--max-undurable-seconds=1000000".into());
+    });
+    let rig = rig.await;
+    let mut shell = rig.open("shop").await;
+    shell.ok("CREATE TABLE t AS SELECT 0 AS n;").await;
+    shell.ok("PRAGMA synchronous=NORMAL; UPDATE t SET n = 1;").await;
+
+    garbler.0.store(true, SeqCst);
+    rig.restart(Node::Server(0)).await;
+    let mut garbled = garbler.1.subscribe();
+    let enough = *garbled.borrow() + 5;
+    let mend = async {
+        garbled.wait_for(|&count| count >= enough).await.unwrap();
+        garbler.0.store(false, SeqCst);
+        pending().await
+    };
+    tokio::select! { () = shell.quit() => {} () = mend => {} }
+    garbler.0.store(false, SeqCst);
+    assert_eq!(rig.open("shop").await.ok("SELECT n FROM t;").await, "1");
 }

@@ -224,3 +224,25 @@ async fn a_normal_commit_that_may_not_be_sent_again_yet_is_kept_until_the_token_
         async || shell.run("SELECT n FROM t;").await.inspect(|n| assert_eq!(n, "1")).is_ok();
     eventually("the commit was sent again", reads).await;
 }
+
+#[tokio::test]
+async fn a_connection_that_closes_saves_its_normal_commit_once_the_token_is_renewed() {
+    let (rig, shop) = start().await;
+    let mut shell = rig.open(&issue(&rig, "token", Scope::Write(shop.clone()), AN_HOUR)).await;
+    shell
+        .ok("CREATE TABLE t AS SELECT 0 AS n; PRAGMA synchronous=NORMAL; UPDATE t SET n = 1;")
+        .await;
+    issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR);
+    sleep(Duration::from_secs(2)).await;
+    shell.ok("SELECT n FROM t;").await;
+    rig.restart(tidewell_local::Node::Server(0)).await;
+    shell.fails("SELECT n FROM t;", REFUSED).await;
+
+    // A close that gives up at a refusal does so at once. A slower one only makes the test easier.
+    let renew = async {
+        sleep(Duration::from_secs(2)).await;
+        issue(&rig, "token", Scope::Write(shop), AN_HOUR)
+    };
+    let ((), name) = tokio::join!(shell.quit(), renew);
+    assert_eq!(rig.open(&name).await.ok("SELECT n FROM t;").await, "1");
+}
