@@ -41,3 +41,4 @@ These are given up. TLS covers all of them, and a process listens beyond loopbac
 - **A connection to an earlier server, or from an earlier client, has no checksums.** To refuse such a server would stop clients during an upgrade. The same holds for one connection whose request for checksums
   was itself garbled, so it takes two faults on that connection to do harm. `an_earlier_servers_garbled_answer…` is expected to fail.
 - **The target of an append or a flush is not in the sum.** Their digests keep them from changing a log that they do not continue, but the refusal of a garbled one is believed, and can stop its writer.
+  That takes a name which is garbled into that of another tenant on the server, since [a garbled incarnation is survived](bug-a-garbled-request-passed-for-a-deletion.md).

@@ -124,6 +124,8 @@ class Tenant:
         refusal = None
         if kind == REFUSED:
             code, has_marks, body = CODES[body[0]], body[1], body[2:]
+            if code == "no_such_tenant":  # Rule 3: the next lookup tells whether that is so.
+                raise Refused("moved", body.decode())
             if not has_marks:
                 raise Refused(code, body.decode())
             refusal = Refused(code, body[48:].decode(), _marks(body))

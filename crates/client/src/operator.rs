@@ -94,7 +94,8 @@ impl Tenant {
         let call = &call;
         let attempt = |owner: Arc<Owner>, _| async move {
             let answer = timeout_at(deadline, self.ask_once(call, &owner)).await;
-            let answer = answer.map_err(|_| Setback::TimedOut)??;
+            let answer = answer.map_err(|_| Setback::TimedOut)?;
+            let answer = answer.map_err(|refusal| self.setback(refusal))?;
             let generation = generation_of(&answer);
             self.accept(&owner, generation.unwrap_or_else(|| self.whereabouts.generation()))?;
             Ok(answer)

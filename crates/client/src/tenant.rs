@@ -7,7 +7,8 @@
 //! A cached route may lead to a server that still serves a deleted tenant of the name. A position
 //! with a generation rules that server out, and any other first request asks the controller.
 //! The route may also lead to a replaced owner, so a refusal that rests on the server's own log is
-//! final only once the controller has confirmed that route.
+//! final only once the controller has confirmed that route. A server's `no_such_tenant` is never final,
+//! since the request may have been garbled: a tenant is gone only once the controller says so.
 
 use std::cmp::Ordering;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -223,6 +224,17 @@ impl Tenant {
         Error::no_such_tenant(format!("{} was deleted, and its name used again", self.name()))
     }
 
+    /// The setback of a server's refusal. As `moved`, one has the route checked and is tried again,
+    /// and it is that check which ends a handle whose tenant has been deleted.
+    pub(crate) fn setback(&self, refusal: Error) -> Setback {
+        if refusal.code == ErrorCode::NoSuchTenant && self.binding.incarnation.get().is_some() {
+            let said = refusal.message;
+            return Error::moved(format!("no controller has confirmed a server's word: {said}"))
+                .into();
+        }
+        refusal.into()
+    }
+
     /// Accepts an answer that `owner` gave in `generation`, unless a higher one has been seen.
     pub(crate) fn accept(&self, owner: &Owner, generation: Generation) -> Result<(), Error> {
         let highest = self.whereabouts.see(generation);
@@ -270,7 +282,7 @@ impl Tenant {
                 self.accept(owner, marks.generation)?;
                 return Err(Setback::Refused(error, Some(marks)));
             }
-            Response::Refused { error, marks: None } => return Err(error.into()),
+            Response::Refused { error, marks: None } => return Err(self.setback(error)),
             Response::Pong => return Err(misfit(owner)),
         }
         Ok(response)

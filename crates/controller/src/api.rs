@@ -174,11 +174,13 @@ async fn routes(
     // A tenant has one name to ask for, and must not get a huge answer by repeating it.
     let most_bytes = if scope == Scope::Admin { MOST_BODY_BYTES } else { SMALL_BODY_BYTES };
     let mut names: Vec<TenantName> = parse_body(body, most_bytes).await?;
+    let query = query.map_err(Error::invalid)?;
+    query.check(&names)?;
     names.dedup();
     if let Err(error) = names.iter().try_for_each(|name| scope.allows(&Scope::Read(name.clone()))) {
         return Ok(forbidden(error));
     }
-    let missed = query.map_err(Error::invalid)?.servers()?;
+    let missed = query.servers()?;
     let located = api.lifecycle.ledger.with(|placement| {
         placement.note_misses(&missed, &names, Instant::now());
         let locate = |name| match placement.can_locate(&name) {

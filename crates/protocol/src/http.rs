@@ -400,9 +400,24 @@ pub struct RouteAnswer {
 pub struct RoutesQuery {
     /// The servers that the client has just failed to reach, with commas between them.
     pub unreachable: String,
+    /// The digest of the names in the body. A request whose names have another is refused.
+    pub names_digest: Option<Digest>,
 }
 
 impl RoutesQuery {
+    /// The `names_digest` of these names, in this order.
+    pub fn digest_of(names: &[TenantName]) -> Digest {
+        names.iter().fold(Digest(0), |digest, name| digest.then(name.as_str().as_bytes()))
+    }
+
+    /// Fails if `names` were garbled in transit.
+    pub fn check(&self, names: &[TenantName]) -> Result<(), Error> {
+        if self.names_digest.is_some_and(|digest| digest != RoutesQuery::digest_of(names)) {
+            return Err(Error::unavailable("the names do not have the digest that came with them"));
+        }
+        Ok(())
+    }
+
     /// The servers that it names.
     pub fn servers(&self) -> Result<BTreeSet<ServerId>, Error> {
         let numbers = self.unreachable.split_terminator(',');

@@ -293,6 +293,19 @@ for side, offsets in ("stream", [*range(56), 8242]), ("socket", range(5, 54)):
 }
 
 #[tokio::test]
+async fn a_garbled_incarnation_is_not_taken_for_a_deletion() {
+    let script = r#"
+def garble_once(kind, body):
+    del writer.tenant._exchange
+    return writer.tenant._exchange(kind, body[:5] + bytes(8) + body[13:])
+
+writer.tenant._exchange = garble_once
+assert writer.append(add(0, 0, 1)) == 1
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn acknowledged_log_is_kept_however_often_its_resending_is_malformed() {
     let script = r#"
 def cut_short(kind, body):

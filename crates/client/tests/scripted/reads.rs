@@ -279,6 +279,16 @@ async fn a_handle_never_follows_its_name_to_a_later_tenant() {
 }
 
 #[tokio::test]
+async fn a_read_is_repeated_if_only_a_server_says_that_its_tenant_is_deleted() {
+    let mut scene = Scene::new().await;
+    warm(&mut scene).await;
+    let waiting = read(&scene.tenant);
+    scene.server.next().await.refuse(Error::no_such_tenant("deleted"));
+    let serve = async { scene.server.next().await.serve(1) };
+    tokio::join!(async { assert_eq!(retries(waiting).await, 1) }, serve);
+}
+
+#[tokio::test]
 async fn a_tenant_that_did_not_exist_is_found_once_it_does() {
     let mut scene = Scene::new().await;
     let tenant = scene.client.tenant(&name("u"));

@@ -213,8 +213,37 @@ async fn an_overloaded_server_is_asked_again_and_a_deleted_tenant_is_not() {
     scene.server.next().await.appends(0, 1).refuse(Error::overloaded("full"));
     let again = scene.server.next().await.appends(0, 1);
     assert_eq!(writer.trouble(), Some(Error::overloaded("full")));
+    scene.controller.directory.send_modify(|directory| directory.routes.clear());
     again.refuse(Error::no_such_tenant("deleted"));
-    assert_eq!(soon(writer.wait_ingested(Lsn(1))).await.unwrap_err().code, ErrorCode::NoSuchTenant);
+    let refuse = async {
+        loop {
+            let asked = scene.server.next().await;
+            assert!(asked.is_watch(), "the log was sent again");
+            asked.refuse(Error::no_such_tenant("deleted"));
+        }
+    };
+    let ended = tokio::select! { it = soon(writer.wait_ingested(Lsn(1))) => it, it = refuse => it };
+    assert_eq!(ended.unwrap_err().code, ErrorCode::NoSuchTenant);
+}
+
+/// A server says so of a request whose incarnation was garbled in transit.
+#[tokio::test]
+async fn a_writer_keeps_its_log_while_only_a_server_says_that_its_tenant_is_deleted() {
+    for is_down in [false, true] {
+        let mut scene = Scene::new().await;
+        let writer = open(&mut scene).await;
+        scene.controller.directory.send_modify(|directory| directory.is_down = is_down);
+        writer.append(&entry(1)).await.unwrap();
+        let script = async {
+            let known = marks(1, EMPTY, EMPTY);
+            for _ in 0..3 {
+                let append = scene.server.next_work(known).await.appends(0, 1);
+                append.refuse(Error::no_such_tenant("deleted"));
+            }
+            scene.server.next_work(known).await.appends(0, 1).tell(marks(1, mark(1), EMPTY));
+        };
+        tokio::join!(async { soon(writer.wait_ingested(Lsn(1))).await.unwrap() }, script);
+    }
 }
 
 #[tokio::test]

@@ -2,10 +2,13 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use serde_json::json;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::{Control, Hold, Method};
@@ -225,4 +228,36 @@ async fn garble_flushes(mut near: TcpStream, mut far: TcpStream) -> io::Result<u
         }
     };
     tokio::select! { ended = send => ended, ended = io::copy(&mut answers, &mut to_near) => ended }
+}
+
+#[tokio::test]
+async fn a_tenant_is_not_taken_for_deleted_because_its_name_was_garbled_in_lookups() {
+    let site @ Site { cluster, .. } = &Site::new(1).await;
+    site.shell.text("tenant create lookup").await;
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", door.local_addr().unwrap());
+    let (controller, garbled) = (cluster.url().replace("http://", ""), AtomicUsize::new(0));
+    let relay = async |mut near: TcpStream| -> io::Result<u64> {
+        let mut far = TcpStream::connect(&controller).await?;
+        let ((mut requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
+        let send = async {
+            let mut bytes = Vec::new();
+            while requests.read_buf(&mut bytes).await? > 0 {
+                if let Some(at) = bytes.windows(3).position(|it| it == br#"p"]"#)
+                    && garbled.fetch_add(1, SeqCst) < 3
+                {
+                    bytes[at] ^= 1;
+                }
+                to_far.write_all(&std::mem::take(&mut bytes)).await?;
+            }
+            Ok(0)
+        };
+        tokio::select! { it = send => it, it = io::copy(&mut answers, &mut to_near) => it }
+    };
+    let callers = stream::repeat(()).then(async |()| door.accept().await.unwrap().0);
+    let relaying = callers.for_each_concurrent(None, async |near| _ = relay(near).await);
+    let client = Client::new(&url, ClientOptions::default()).unwrap();
+    let tenant = client.with_deadline(Duration::from_secs(120)).tenant(&"lookup".parse().unwrap());
+    tokio::select! { route = tenant.route() => drop(route.unwrap()), () = relaying => {} }
+    assert!(garbled.load(SeqCst) > 3);
 }
