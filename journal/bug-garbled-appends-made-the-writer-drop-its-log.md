@@ -15,7 +15,7 @@ The writer [believed `invalid` the second time](bug-a-garbled-append-was-saved.m
 `invalid` from a server is now [a refusal that may pass](bug-the-writer-dropped-its-log-on-a-passing-refusal.md). From the second one on, a call that is waiting returns it, and the writer keeps its log and
 tries again. SQLite keeps such a writer while it holds a confirmed commit. `tidewell append` says that the entries may or may not be saved. An entry that is malformed to begin with is still refused before it is taken.
 
-The Python example needed no change. It drops only its last entry, and only if that was never sent before or its caller has been told of the doubt.
+The Python example drops only its last entry. It was thought to need no change, but [could drop one that had arrived](bug-python-dropped-an-entry-that-had-arrived.md).
 
 ## The tests
 

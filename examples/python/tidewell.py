@@ -28,6 +28,7 @@ from collections import namedtuple
 from xxh3 import xxh3_64
 
 PAGE_BYTES = 8192
+MAX_APPEND_BYTES = 64 << 20
 GREETING = b"TIDEWELL" + struct.pack("<I", 1)
 READ, FLUSH, WATCH, TOKEN, CHECKED_APPEND, REFUSED = 0x02, 0x04, 0x05, 0x06, 0x07, 0xFF
 ACCEPT_CHECKSUMS, CHECKSUM = 0x0A, 0x84
@@ -67,6 +68,15 @@ def shift(page, offset, data):
 
 def _change(page, record):
     return struct.pack("<QH", page, len(record)) + record
+
+
+def _is_well_formed(changes):
+    def fits(record):
+        if record[0] == 0:  # An image.
+            return len(record) == 1 + PAGE_BYTES
+        return int.from_bytes(record[1:3], "little") + len(record[3:]) <= PAGE_BYTES
+
+    return 12 + sum(map(len, changes)) <= MAX_APPEND_BYTES and all(fits(it[10:]) for it in changes)
 
 
 def _marks(body):
@@ -310,7 +320,8 @@ class Writer:
             try:
                 self.append(*self.in_doubt)
             except Refused as error:
-                if error.code == "invalid":  # Its caller knows the doubt, and has gone on.
+                # Rule 4: of a well-formed entry, an earlier copy may have arrived, or may yet.
+                if error.code == "invalid" and not _is_well_formed(self.in_doubt):
                     self._drop()
                 raise
 

@@ -391,6 +391,47 @@ assert reader.read(2, 0)[0][0] == 3
 }
 
 #[tokio::test]
+async fn a_sound_entry_in_doubt_is_kept_through_a_spell_of_malformed_requests() {
+    let script = r#"
+def hold_then_cut_short(kind, body):
+    if not held:
+        held.extend([kind, body])
+        if arrives_at_once:
+            Tenant._exchange(writer.tenant, *held)
+        raise ConnectionError()
+    return Tenant._exchange(writer.tenant, kind, body[:-1] if kind in garbled else body)
+
+cases = [(True, (CHECKED_APPEND, WATCH, FLUSH)), (False, (CHECKED_APPEND,))]
+for done, (arrives_at_once, garbled) in enumerate(cases):
+    held, writer.tenant._exchange = [], hold_then_cut_short
+    raises(Refused, writer.append, add(0, 0, 1), patch(1, 8190, b"ab"), image(2, bytes(8192)))
+    raises(Refused, writer.flush)
+    del writer.tenant._exchange
+    writer.tenant.retry(lambda: writer.tenant._exchange(*held))
+    assert reader.read(writer.append(add(0, 0, 10)), 0)[0][0] == 11 * (done + 1)
+    writer.flush()
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn no_kind_of_malformed_entry_in_doubt_blocks_the_log() {
+    let script = r#"
+for changes in [image(0, b"short")], [add(0, 8185, 1)], [shift(0, 8191, b"ab")]:
+    def lose(kind, body):
+        del writer.tenant._exchange
+        raise KeyboardInterrupt()
+
+    writer.tenant._exchange = lose
+    raises(KeyboardInterrupt, writer.append, *changes)
+    raises(Refused, writer.flush)
+    writer.append(add(0, 0, 1))
+assert reader.read(3, 0)[0][0] == 3
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn it_reaches_the_controller_without_the_machines_proxy() {
     let script = r#"
 import os, urllib.request
