@@ -68,6 +68,8 @@ pub struct Disk {
     descriptors: Cache<Inode, Arc<dyn OpenFile>, UnitWeighter, FixedState>,
     bulk: IoThrottle,
     spares: RecycledFiles,
+    /// Temporary files that a failed write could not remove, as on a disk that is unmounted.
+    leftovers: Mutex<Vec<PathBuf>>,
     watchdog: Arc<Watchdog>,
 }
 
@@ -100,8 +102,8 @@ impl Disk {
         let options = options.build().expect("every required option is set");
         let descriptors =
             Cache::with_options(options, UnitWeighter, FixedState::default(), Default::default());
-        let (root, bulk) = (root.to_owned(), IoThrottle::default());
-        Ok((Disk { root, files, descriptors, bulk, spares, watchdog }, found))
+        let (root, bulk, leftovers) = (root.to_owned(), IoThrottle::default(), Mutex::default());
+        Ok((Disk { root, files, descriptors, bulk, spares, leftovers, watchdog }, found))
     }
 
     /// Runs `work`, which may make the calls that block, off the runtime's own threads.
@@ -154,19 +156,33 @@ impl Disk {
     /// Its new name is not synced. A rename that a power cut undoes costs a download, and a
     /// restart drops everything that was not uploaded anyway.
     pub fn write(&self, file: &ExtentFile, data: &Payload, call: &mut Call) -> io::Result<()> {
+        self.remove_leftovers();
         let path = self.path(file);
         let spare = self.spares.take_covered_by(file.bytes).map(|spare| spare.path);
         let reused = spare.as_ref().map(|spare| self.reopen(spare));
+        let is_spare = spare.is_some();
         let temporary = spare.unwrap_or_else(|| path.with_added_extension("tmp"));
         // A bundle is written in full now, so that its blocks lie together on the device.
         let bytes = file.slot.map_or(padded(file.bytes), |slot| slot.bundle_bytes) as usize;
-        let written = (reused.unwrap_or_else(|| self.files.create(&temporary)))
+        let opened = reused.unwrap_or_else(|| self.files.create(&temporary));
+        let may_exist = is_spare || opened.is_ok();
+        let written = opened
             .and_then(|descriptor| self.fill(&*descriptor, 0, data, bytes, call))
             .and_then(|()| self.files.rename(&temporary, &path));
-        if written.is_err() {
-            let _ = self.files.remove(&temporary);
+        if written.is_err() && self.unlink(&temporary).is_err() && may_exist {
+            self.leftovers.lock().push(temporary);
         }
         written
+    }
+
+    /// Their room is no longer counted, so they must go before a write takes it.
+    fn remove_leftovers(&self) {
+        let next = || self.leftovers.lock().pop();
+        while let Some(path) = next() {
+            if self.unlink(&path).is_err() {
+                return self.leftovers.lock().insert(0, path);
+            }
+        }
     }
 
     /// Writes a file into the bundle that `neighbour` is in. It gets its name last.
@@ -334,4 +350,49 @@ fn directory_of(file: &ExtentFile) -> u8 {
 
 fn directory(root: &Path, number: u8) -> PathBuf {
     root.join(format!("{number:02x}"))
+}
+
+#[cfg(all(test, not(feature = "loom")))]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::symlink;
+
+    use tidewell_layer::LayerId;
+
+    use super::*;
+    use crate::LocalFiles;
+
+    /// To mount a disk takes privileges, so a link to another file system stands in for the mount.
+    #[tokio::test]
+    async fn a_write_that_an_unmount_cuts_short_leaves_no_file_behind_for_good() {
+        let home = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap());
+        let (home, device) = (home.unwrap(), tempfile::tempdir_in("/dev/shm").unwrap());
+        let root = home.path().join("layers");
+        symlink(device.path(), &root).unwrap();
+        let (files, spares) = (LocalFiles::under(&root).unwrap(), RecycledFiles::within(0));
+        let watchdog = Watchdog::new(Handle::current(), Default::default());
+        let (disk, _) = Disk::open(files, &root, 64, spares, watchdog.clone()).unwrap();
+        let data = Payload::new(Bytes::from_static(b"data"));
+        let write = |number| {
+            let key = ExtentKey { layer: LayerId([0; 16]), number };
+            let file = ExtentFile::alone("t".parse().unwrap(), key, 4);
+            disk.write(&file, &data, &mut watchdog.begin(Lane::Changes))
+        };
+        let count_files = || fs::read_dir(directory(device.path(), 0)).unwrap().count();
+
+        thread::scope(|scope| {
+            // The write waits for its bytes, once it has made its file.
+            let (held, writing) = (data.0.lock(), scope.spawn(|| write(0)));
+            while count_files() == 0 && !writing.is_finished() {
+                thread::yield_now();
+            }
+            fs::remove_file(&root).unwrap();
+            drop(held);
+            assert!(writing.join().unwrap().is_err());
+        });
+        assert!(write(1).is_err());
+        symlink(device.path(), &root).unwrap();
+        write(2).unwrap();
+        assert_eq!(count_files(), 1);
+    }
 }

@@ -158,6 +158,7 @@ impl FileSystem for LocalFiles {
     }
 
     fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+        self.mount.check()?;
         let list = |directory: &PathBuf| -> io::Result<Vec<_>> {
             let _ = make_directory(directory);
             match fs::read_dir(directory) {
@@ -208,14 +209,17 @@ impl FileSystem for LocalFiles {
     }
 
     fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.mount.check()?;
         Ok(Arc::new(self.options().write(true).open(path)?))
     }
 
     fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.mount.check()?;
         fs::hard_link(from, to)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.mount.check()?;
         fs::rename(from, to)
     }
 
@@ -224,7 +228,9 @@ impl FileSystem for LocalFiles {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(path)
+        self.mount.check()?;
+        // If the disk has been unmounted just now, the file is not found although it is still there.
+        fs::remove_file(path).or_else(|error| self.mount.check().and(Err(error)))
     }
 }
 

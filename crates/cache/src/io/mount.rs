@@ -19,6 +19,10 @@ impl Mount {
     pub fn of(directory: &Path) -> Mount {
         let directory = path::absolute(directory).unwrap_or_else(|_| directory.to_owned());
         let mut beneath = Vec::from_iter(devices(&directory));
+        // A link's target has ancestors of its own.
+        for target in directory.ancestors().filter_map(|it| it.canonicalize().ok()) {
+            beneath.extend(devices(&target));
+        }
         let own = beneath.first().copied();
         beneath.retain(|&device| Some(device) != own);
         Mount { directory, beneath }
@@ -37,4 +41,26 @@ impl Mount {
 /// Those of `directory` and its ancestors, as far as they can be told.
 fn devices(directory: &Path) -> impl Iterator<Item = u64> {
     directory.ancestors().filter_map(|it| Some(it.metadata().ok()?.dev()))
+}
+
+#[cfg(all(test, not(feature = "loom")))]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    /// To mount a disk takes privileges, so the link is turned to where it would then lead.
+    #[test]
+    fn a_link_to_a_mount_point_shows_what_the_disk_was_mounted_over() {
+        let (home, disk) = (tempfile::tempdir().unwrap(), Path::new("/dev/shm"));
+        let link = home.path().join("link");
+        symlink(disk, &link).unwrap();
+        let mount = Mount::of(&link.join("not-made-yet"));
+        mount.check().unwrap();
+
+        fs::remove_file(&link).and_then(|()| symlink("/dev", &link)).unwrap();
+        let is_mounted = devices(disk).next() != devices(&link).next();
+        assert_eq!(mount.check().is_err(), is_mounted);
+    }
 }

@@ -1,9 +1,11 @@
 //! A real server whose disk hangs, or is of no use at its start.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{CWD, Mode, RenameFlags, mkfifoat, renameat_with};
 use serde_json::json;
+use tempfile::TempDir;
 use tidewell_client::{Tenant, WriterOptions};
 use tidewell_protocol::wire::Response;
 use tidewell_types::{Change, Entry, Lsn, PageNo};
@@ -223,4 +225,67 @@ async fn a_server_keeps_out_of_the_directory_beneath_a_disk_that_has_been_unmoun
         eventually("the disk was used again", has_a_new_file).await;
         rig.cluster.kill(SERVER).await;
     }
+}
+
+/// Restarts the server on a stand-in for a mounted disk, and returns that with what lies beneath it.
+async fn restart_on_a_disk(rig: &Rig, prepare: impl FnOnce(&Path)) -> (TempDir, PathBuf) {
+    let (directory, disk) = (rig.cluster.dir_of(SERVER), tempfile::tempdir_in("/dev/shm").unwrap());
+    let beneath = directory.with_extension("beneath");
+    rig.cluster.kill(SERVER).await;
+    fs::remove_dir_all(&directory).and(fs::create_dir(&beneath)).unwrap();
+    std::os::unix::fs::symlink(disk.path(), &directory).unwrap();
+    prepare(disk.path());
+    rig.start().await;
+    (disk, beneath)
+}
+
+/// Unmounts that stand-in, or mounts it again.
+fn exchange(rig: &Rig, beneath: &Path) {
+    renameat_with(CWD, beneath, CWD, rig.cluster.dir_of(SERVER), RenameFlags::EXCHANGE).unwrap();
+}
+
+#[tokio::test]
+async fn files_that_were_deleted_while_their_disk_was_unmounted_leave_it_once_it_is_back() {
+    let rig = Rig::launch().await;
+    let (_disk, beneath) = restart_on_a_disk(&rig, |_| ()).await;
+    let tenant = rig.create("shop", None).await;
+    Pattern::DENSE.save(&tenant, 0..100).await;
+    eventually("the layer was written", async || !rig.files().is_empty()).await;
+    rig.finish_writes().await;
+
+    exchange(&rig, &beneath);
+    rig.client.delete_tenant(tenant.name()).await.unwrap();
+    let was_tried = async || {
+        let log = fs::read_to_string(rig.cluster.log_of(SERVER)).unwrap();
+        log.contains("could not remove a local copy") || rig.metric("disk_bytes").await == 0
+    };
+    eventually("the removal was tried", was_tried).await;
+    assert!(rig.metric("disk_bytes").await > 0, "files that are still there left the accounts");
+    exchange(&rig, &beneath);
+    eventually("the files were removed", async || rig.files().is_empty()).await;
+    rig.cluster.kill(SERVER).await;
+}
+
+#[tokio::test]
+async fn a_server_that_could_not_list_its_disk_removes_nothing_beneath_it() {
+    let rig = Rig::launch().await;
+    let make_unlistable = |disk: &Path| {
+        fs::create_dir(disk.join("layers")).unwrap();
+        std::os::unix::fs::symlink("03", disk.join("layers/03")).unwrap();
+    };
+    let (_disk, beneath) = restart_on_a_disk(&rig, make_unlistable).await;
+    fs::create_dir_all(beneath.join("layers/00")).unwrap();
+    fs::write(beneath.join("layers/00/another-servers"), "").unwrap();
+    exchange(&rig, &beneath);
+
+    let (tenant, layers) =
+        (rig.create("shop", None).await, rig.cluster.dir_of(SERVER).join("layers"));
+    let was_tried = async || {
+        save_one_more(&tenant).await;
+        rig.metric("failed_disk_writes_total").await > 2
+    };
+    eventually("writes were tried", was_tried).await;
+    assert!(layers.join("00/another-servers").exists());
+    assert_eq!(fs::read_dir(layers).unwrap().count(), 1, "it made directories");
+    rig.cluster.kill(SERVER).await;
 }
