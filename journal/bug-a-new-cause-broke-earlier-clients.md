@@ -24,3 +24,7 @@ The protocol has one more optional field in two answers. An earlier client names
 
 The protocol's other changes were read for the same mistake. The commands for tenants and nodes were also run with the earlier command line, against new controllers with new, earlier and mixed servers, and against an earlier controller
 with new servers. The new command line was run against an earlier cluster. One break was not yet in [the list](../docs/operations.md#upgrading): an earlier controller cannot parse an upgraded server's answer to a detach. It repeats the call, and every command still succeeded.
+
+## Attempts to break it
+
+An independent tester attacked the fix with 36 commands of the earlier and the new command line, against earlier and new controllers. Every answer was parsed.

@@ -20,6 +20,10 @@ nor takes up the directory. Writes fail as on a broken disk, and go on once any 
 
 `a_server_keeps_out_of_the_directory_beneath…` in `tidewell/tests/scale/bad_disk.rs`, for a server that had its disk and for one that had started without it.
 
+## Attempts to break it
+
+An independent tester attacked the fix with real mounts. A replacement disk was taken up in 4 of 4 cases. The tester also found that [removals, listings and links](bug-a-remounted-disk-held-twice-its-budget.md) were not covered, which is fixed.
+
 ## What the fix cost
 
 One `stat` for each file that is created, if the directory is on a mount of its own. To use the file system beneath on purpose takes a restart.

@@ -22,6 +22,12 @@ The Python example drops only its last entry. It was thought to need no change, 
 `a_writer_keeps_its_log_however_often…` in `client/tests/scripted/writer.rs`. In `tidewell/tests`, through relays that garble: `sqlite/garbled.rs`, and `an_append_whose_later_requests_are_garbled…`
 in `cli/append.rs`. `acknowledged_log_is_kept…` in `python.rs` passed before.
 
+## Attempts to break it
+
+An independent tester attacked the fix with real processes. 5,700 confirmed SQLite commits survived 6,004 garbled requests and 14 kills. 173 flips of single bits in the requests of `tidewell append` gave
+no double entry, and none that was falsely confirmed. The tester also found three gaps, which are fixed: [a refusal during a close](bug-sqlite-close-gave-up-at-a-refusal.md),
+[a garbled incarnation or name](bug-a-garbled-request-passed-for-a-deletion.md), and [the Python example](bug-python-dropped-an-entry-that-had-arrived.md).
+
 ## What the fix cost
 
 A writer whose append can never be taken, as when it advances further than its token allows, holds its memory and sends that append every second until it is dropped.
