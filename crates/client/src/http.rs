@@ -77,9 +77,16 @@ impl Http {
         Ok(Http { client: network.http(&options).map_err(cannot_start)?, credentials })
     }
 
-    /// Sends the call to `url` alone: a redirect is returned as `moved`.
+    /// Sends the call to the process at `url` alone: a redirect to any other is returned as `moved`.
     pub async fn send<T: DeserializeOwned>(&self, call: &Call, url: Url) -> Result<T, Error> {
-        decode(self.request(call, url).await?).await
+        let origin = url.origin();
+        let mut response = self.request(call, url).await?;
+        for _ in 0..MAX_REDIRECTS {
+            let next = tidewell_net::Http::redirection(&response);
+            let Some(next) = next.filter(|next| next.origin() == origin) else { break };
+            response = self.request(call, next).await?;
+        }
+        decode(response).await
     }
 
     /// Sends the call to `base`, and on to wherever that redirects it.

@@ -47,9 +47,10 @@ impl Tenant {
         self.ask_for_state(call).await
     }
 
-    /// Replaces the tenant's settings.
+    /// Replaces the tenant's settings. A delayed copy of the request cannot undo a later change.
     pub async fn set_settings(&self, settings: TenantSettings) -> Result<TenantState, Error> {
-        self.ask_for_state(self.call(Method::POST, "/settings").with_body(&settings)).await
+        // The owner redirects this to its present ticket, which is good for one change.
+        self.ask_for_state(self.call(Method::POST, "/settings?ticket=0").with_body(&settings)).await
     }
 
     /// Deletes the tenant's objects that nothing can reach any more.

@@ -54,6 +54,11 @@ pub(crate) async fn locate(
             location.extend([pair, "&"]);
         }
     }
+    // Whoever follows this redirect will follow the owner's too, which gives the present ticket.
+    let has_ticket = uri.query().unwrap_or("").split('&').any(|pair| pair.starts_with("ticket="));
+    if uri.path().split('/').nth(4) == Some("settings") && !has_ticket {
+        location.push_str("ticket=0&");
+    }
     let (incarnation, routed) = (route.incarnation, route.generation);
     let generation = routed.max(asked.generation.unwrap_or_default());
     Ok(format!("{location}incarnation={incarnation}&generation={generation}&routed={routed}"))

@@ -53,6 +53,14 @@ pub struct TargetQuery {
     pub generation: Option<Generation>,
 }
 
+/// The query of `POST /v1/tenants/T/settings`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct SettingsQuery {
+    /// Keeps a delayed request from undoing a later one. A request with 0, which the controller's redirect
+    /// adds, or with an old ticket changes nothing, and is redirected to one with the present ticket.
+    pub ticket: Option<u64>,
+}
+
 /// The query of `DELETE /v1/tenants/T`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 pub struct DeleteQuery {

@@ -16,7 +16,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::http::{
     AppendLog, Compaction, CreateTenant, DeleteQuery, Deleted, ErrorBody, Explanation, Flush,
     LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, Migrate, PageQuery, RaiseHorizon,
-    Removed, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, TenantState,
+    Removed, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, SettingsQuery, TenantState,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -54,7 +54,7 @@ fn tenants(api: &mut Api) {
     api.add(Delete, "/v1/tenants/{tenant}", "deleteTenant", "Deletes a tenant, for good")
         .query::<DeleteQuery>().answers::<Deleted>();
     api.add(Post, "/v1/tenants/{tenant}/settings", "configure", "Replaces its settings")
-        .takes::<TenantSettings>().answers::<TenantState>();
+        .query::<SettingsQuery>().takes::<TenantSettings>().answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/migrate", "migrate", "Moves it, and pins it there")
         .takes::<Migrate>().answers::<TenantState>();
     let path = "/v1/tenants/{tenant}/accept-rollback";

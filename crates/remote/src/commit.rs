@@ -124,6 +124,7 @@ pub struct Committer {
     tenure: Tenure,
     origins: Vec<u64>,
     has_warned_of_clocks: bool,
+    settings_proposed: u64,
     /// For the index.
     memory: Charge,
 }
@@ -159,6 +160,7 @@ impl Committer {
             tenure,
             origins,
             has_warned_of_clocks: false,
+            settings_proposed: 0,
             memory,
         }
     }
@@ -166,6 +168,12 @@ impl Committer {
     /// The last index that the store confirmed.
     pub fn index(&self) -> &Arc<Index> {
         &self.index
+    }
+
+    /// A number that changes with each attach, and with each edit that has settings, even the same
+    /// ones. It is never 0.
+    pub fn settings_ticket(&self) -> u64 {
+        (self.index.head().nonce as u64 >> 1) + self.settings_proposed + 1
     }
 
     /// The source of names for new layers.
@@ -184,6 +192,7 @@ impl Committer {
     /// that first, and its answer includes what the earlier edit dropped.
     pub async fn commit(&mut self, edit: Edit) -> Result<Committed, CommitError> {
         self.settle_open().await?;
+        self.settings_proposed += u64::from(edit.settings.is_some());
         self.open = Some(Box::new(self.propose(edit)?));
         self.settle().await
     }

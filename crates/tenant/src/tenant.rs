@@ -509,6 +509,24 @@ impl Tenant {
         self.commit(Edit { settings: Some(settings), ..Edit::default() }).await
     }
 
+    /// Replaces its settings, unless they have been set or it has been attached again since `ticket`
+    /// was given out. In that case it changes nothing, and returns the present ticket.
+    pub async fn configure_with_ticket(
+        &self,
+        settings: TenantSettings,
+        ticket: u64,
+    ) -> Result<Option<u64>, Error> {
+        let configure = async move |attachment: Arc<Attachment>| {
+            let mut committer = attachment.committer.lock().await;
+            if committer.settings_ticket() != ticket {
+                return Ok(Some(committer.settings_ticket()));
+            }
+            let edit = Edit { settings: Some(settings), ..Edit::default() };
+            attachment.commit_with(&mut committer, edit, Vec::new()).await.map(|()| None)
+        };
+        self.0.spawn(configure).await
+    }
+
     /// Flushes, waiting up to `wait` for that, then makes images at the tip and collects.
     pub async fn compact(&self, wait: Duration) -> Result<(), Error> {
         let tip = self.flush(None, wait).await?.durable.lsn;

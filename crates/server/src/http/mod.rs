@@ -107,7 +107,8 @@ async fn refuse_calls_for_others(
 async fn redirect_moved(State(server): Shared, request: Request, next: Next) -> Response {
     let uri = request.uri().clone();
     let mut response = next.run(request).await;
-    if response.status() == StatusCode::TEMPORARY_REDIRECT {
+    let is_directed = response.headers().contains_key(LOCATION);
+    if response.status() == StatusCode::TEMPORARY_REDIRECT && !is_directed {
         // The query stays whole: without its incarnation it could reach a later tenant of the name.
         let controller = server.config.controller.current();
         let path = uri.path_and_query().map_or("", |path| path.as_str());

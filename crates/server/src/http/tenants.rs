@@ -1,19 +1,21 @@
 //! What users ask of a tenant over HTTP.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
-use axum::http::Uri;
+use axum::http::header::{HOST, LOCATION};
 use axum::http::request::Parts;
+use axum::http::{HeaderMap, Uri};
+use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tidewell_access::{Scope, highest_lsn_for_writer};
 use tidewell_protocol::http::{
     DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, PageQuery, RaiseHorizon,
-    TargetQuery, TenantState, ThrottledTenant,
+    SettingsQuery, TargetQuery, TenantState, ThrottledTenant,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
@@ -199,9 +201,44 @@ pub async fn raise_horizon(asked: Asked, body: Body) -> Answer {
     asked.run(async |tenant, wait| commit(wait, tenant.raise_horizon(lsn, wait)).await).await
 }
 
-pub async fn configure(asked: Asked, body: Body) -> Answer {
+/// A request with an old ticket may have been delayed past a later one. It is redirected to the present
+/// ticket, so it takes effect only if its sender is still waiting. Earlier clients send no ticket, and
+/// would not follow that redirect.
+pub async fn configure(
+    asked: Asked,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refusal> {
     let settings = parse_body(body, SMALL_BODY_BYTES).await?;
-    asked.run(async |tenant, wait| commit(wait, tenant.configure(settings)).await).await
+    let SettingsQuery { ticket } = query(&uri)?;
+    let (server, present) = (asked.server.clone(), &OnceLock::new());
+    let configure = |tenant: Tenant| async move {
+        let Some(ticket) = ticket else { return tenant.configure(settings).await };
+        if let Some(other) = tenant.configure_with_ticket(settings, ticket).await? {
+            _ = present.set(other);
+        }
+        Ok(())
+    };
+    let state = asked.run(|tenant, wait| commit(wait, configure(tenant))).await?;
+    let Some(present) = present.get() else { return Ok(state.into_response()) };
+
+    let mut location = format!("{}{}?", own_url(&server, &headers), uri.path());
+    let pairs = uri.query().unwrap_or("").split('&');
+    location.extend(pairs.filter(|it| !it.starts_with("ticket=")).flat_map(|it| [it, "&"]));
+    location += &format!("ticket={present}");
+    let moved = Refusal::from(Error::moved(format!("follow the redirect (curl -L) to {location}")));
+    Ok(([(LOCATION, location)], moved).into_response())
+}
+
+/// Where the sender of a request reaches this server. Empty if that is not known.
+fn own_url(server: &Server, headers: &HeaderMap) -> String {
+    if let Some(advertised) = &server.config.advertise_url {
+        return advertised.trim_end_matches('/').to_owned();
+    }
+    let scheme = if server.config.access.tls_cert.is_some() { "https" } else { "http" };
+    let host = headers.get(HOST).and_then(|host| host.to_str().ok());
+    host.map(|host| format!("{scheme}://{host}")).unwrap_or_default()
 }
 
 pub async fn lsn_at(asked: Asked, uri: Uri) -> Result<Json<LsnAt>, Refusal> {
