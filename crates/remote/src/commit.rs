@@ -19,6 +19,7 @@ use tidewell_types::{Generation, Lsn, Mark, TenantSettings};
 use tokio::time::Instant;
 
 use crate::clock::Tenure;
+use crate::grounds::Grounds;
 use crate::index::{Change, Decoded, ImageUses, Index, Plan, Rejection, encode_root, plan};
 use crate::keys;
 use crate::ledger::{Ledger, Names, NewObject};
@@ -83,7 +84,7 @@ impl Committed {
 
     /// What may now be deleted.
     pub fn into_dropped(self) -> Dropped {
-        self.dropped
+        Dropped { grounds: Some(Grounds::of(self.index.head())), ..self.dropped }
     }
 }
 
@@ -93,10 +94,12 @@ pub struct Dropped {
     pub(crate) layers: Vec<Arc<Layer>>,
     /// The keys of chunks and floor markers, which no reader holds.
     pub(crate) unpinned: Vec<String>,
+    /// `None` until it leaves its [`Committed`].
+    pub(crate) grounds: Option<Grounds>,
 }
 
 impl Dropped {
-    const NOTHING: Dropped = Dropped { layers: Vec::new(), unpinned: Vec::new() };
+    const NOTHING: Dropped = Dropped { layers: Vec::new(), unpinned: Vec::new(), grounds: None };
 
     /// The layers among them.
     pub fn layers(&self) -> &[Arc<Layer>] {

@@ -3,17 +3,24 @@
 //! A reader pins a layer by holding its `Arc`, and letting go does nothing but lower a count. So
 //! the deleter looks again from time to time, but only while something is waiting. It remembers
 //! nothing across a restart: what it did not get to is an orphan, and the sweep's to find.
+//!
+//! A deletion that has waited is sent only if its commit still holds, since a restore may have put the
+//! objects back. Otherwise they are left to the sweep of whoever owns the tenant now.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
+use futures::StreamExt;
 use parking_lot::Mutex;
 use tidewell_layer::Layer;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::commit::Dropped;
+use crate::grounds::Grounds;
 use crate::store::{DELETE_BATCH_KEYS, Store};
 
 /// How long dropped layers are gathered before they are looked at, which makes batches.
@@ -24,6 +31,8 @@ const SLOWEST_LOOK: Duration = Duration::from_secs(1);
 const MOST_QUEUED_KEYS: usize = 1_000_000;
 /// One commit can drop tens of thousands of layers, and releasing each starts the removal of its files.
 const LAYERS_PER_TURN: usize = 64;
+/// One batch may have the keys of hundreds of tenants, and a review of each takes two small reads.
+const REVIEWS_IN_FLIGHT: usize = 16;
 
 /// One for a whole server. Clones share the queue.
 #[derive(Clone)]
@@ -34,7 +43,7 @@ struct Shared {
     /// Bounded by the layers that the tenants had in memory anyway.
     arrived: Mutex<Vec<Pinned>>,
     has_arrived: Notify,
-    released: Mutex<VecDeque<(String, Arc<DropGuard>)>>,
+    released: Mutex<VecDeque<(String, Arc<Order>)>>,
     has_released: Notify,
     unfinished: Mutex<VecDeque<Deletion>>,
 }
@@ -43,8 +52,14 @@ struct Shared {
 struct Pinned {
     layers: Vec<Arc<Layer>>,
     on_released: Box<dyn Fn(&Layer) + Send>,
-    /// Its last clone goes when the last of the objects has.
-    done: Arc<DropGuard>,
+    order: Arc<Order>,
+}
+
+/// What the objects of one [`Dropped`] have in common. Its last clone goes when the last of them has.
+struct Order {
+    grounds: Grounds,
+    queued: Instant,
+    _done: DropGuard,
 }
 
 /// Follows the deletion of one [`Dropped`]. Ignoring it changes nothing.
@@ -80,10 +95,11 @@ impl Deleter {
         on_released: impl Fn(&Layer) + Send + 'static,
     ) -> Deletion {
         let deletion = Deletion(CancellationToken::new());
-        let done = Arc::new(deletion.0.clone().drop_guard());
-        if dropped.is_empty() {
+        let _done = deletion.0.clone().drop_guard();
+        let Some(grounds) = dropped.grounds.clone().filter(|_| !dropped.is_empty()) else {
             return deletion;
-        }
+        };
+        let order = Arc::new(Order { grounds, queued: Instant::now(), _done });
         {
             let mut unfinished = self.0.unfinished.lock();
             if unfinished.len() == unfinished.capacity() {
@@ -91,10 +107,10 @@ impl Deleter {
             }
             unfinished.push_back(deletion.clone());
         }
-        dropped.unpinned.into_iter().for_each(|key| self.release(key, &done));
+        dropped.unpinned.into_iter().for_each(|key| self.release(key, &order));
         self.0.has_released.notify_one();
         let on_released = Box::new(on_released);
-        self.0.arrived.lock().push(Pinned { layers: dropped.layers, on_released, done });
+        self.0.arrived.lock().push(Pinned { layers: dropped.layers, on_released, order });
         self.0.has_arrived.notify_one();
         deletion
     }
@@ -134,13 +150,13 @@ impl Deleter {
         }
     }
 
-    async fn release_unpinned(&self, Pinned { layers, on_released, done }: &mut Pinned) {
+    async fn release_unpinned(&self, Pinned { layers, on_released, order }: &mut Pinned) {
         for (count, layer) in (1usize..).zip(std::mem::take(layers)) {
             // Unwrapping, unlike counting, cannot race with the upgrade of a weak reference.
             match Arc::try_unwrap(layer) {
                 Ok(layer) => {
                     on_released(&layer);
-                    self.release(layer.object.to_string(), done);
+                    self.release(layer.object.to_string(), order);
                 }
                 Err(layer) => layers.push(layer),
             }
@@ -150,26 +166,52 @@ impl Deleter {
         }
     }
 
-    fn release(&self, key: String, done: &Arc<DropGuard>) {
+    fn release(&self, key: String, order: &Arc<Order>) {
         let mut released = self.0.released.lock();
         if released.len() < MOST_QUEUED_KEYS {
-            released.push_back((key, done.clone()));
+            released.push_back((key, order.clone()));
         }
     }
 
     async fn delete_released(&self) {
         loop {
-            let (keys, _done): (Vec<_>, Vec<_>) = {
+            let (keys, orders): (Vec<_>, Vec<_>) = {
                 let mut released = self.0.released.lock();
                 let batch = released.len().min(DELETE_BATCH_KEYS);
                 released.drain(..batch).unzip()
             };
-            if keys.is_empty() {
-                self.0.has_released.notified().await;
+            if let Some(oldest) = orders.iter().map(|order| order.queued).min() {
+                let review = |left| self.still_garbage(left, &keys, &orders);
+                // What is spared, and what the store refuses to delete, is left to the sweep.
+                self.0.store.delete_garbage(None, &keys, oldest, review).await;
             } else {
-                // What the store refuses to delete is left to the sweep.
-                self.0.store.delete(None, &keys).await;
+                self.0.has_released.notified().await;
             }
         }
+    }
+
+    /// Those of `left` whose commits still hold. `orders` has one entry for each of `keys`.
+    async fn still_garbage(
+        &self,
+        left: Vec<String>,
+        keys: &[String],
+        orders: &[Arc<Order>],
+    ) -> Vec<String> {
+        let left: HashSet<String> = left.into_iter().collect();
+        // An attachment's latest commit holds only if its earlier ones do, so one review does for all.
+        let mut groups = Vec::<(Grounds, Vec<String>)>::new();
+        for (key, order) in keys.iter().zip(orders).filter(|(key, _)| left.contains(*key)) {
+            match groups.iter_mut().rfind(|(grounds, _)| grounds.same_owner(&order.grounds)) {
+                Some((grounds, keys)) => {
+                    grounds.raise_to(&order.grounds);
+                    keys.push(key.clone());
+                }
+                None => groups.push((order.grounds.clone(), vec![key.clone()])),
+            }
+        }
+        let review = |(grounds, keys): (Grounds, Vec<String>)| async move {
+            if grounds.still_hold(&self.0.store).await { keys } else { Vec::new() }
+        };
+        futures::stream::iter(groups).map(review).buffered(REVIEWS_IN_FLIGHT).concat().await
     }
 }

@@ -18,6 +18,7 @@ mod commit;
 mod creation;
 mod deleter;
 mod floors;
+mod grounds;
 mod heat;
 mod index;
 pub mod keys;

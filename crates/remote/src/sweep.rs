@@ -3,6 +3,7 @@
 //! The sweep judges by the owner's ledger, never by an object's age. Every later index descends
 //! from the ledger's confirmed one or from its open proposal, and adds only objects of higher
 //! generations. So what the ledger calls garbage is garbage even if this owner has been fenced.
+//! Only a restore breaks that descent, so a deletion that has waited looks at the index again.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -13,7 +14,9 @@ use serde::Serialize;
 use tidewell_layer::{ObjectName, Stratum};
 use tidewell_types::Generation;
 use tokio::task::yield_now;
+use tokio::time::Instant;
 
+use crate::grounds::Grounds;
 use crate::keys;
 use crate::ledger::{Ledger, Needs};
 use crate::markers::Markers;
@@ -83,7 +86,8 @@ impl Sweeper {
         let markers =
             markers.map_err(|why| ReadError::unavailable(&keys::floors_of(tenant), why))?;
 
-        let needs = self.ledger.needs();
+        let (needs, judged) = (self.ledger.needs(), Instant::now());
+        let grounds = &Grounds::of(needs.index.head());
         match check_owner(store, &needs.index).await? {
             Ownership::Current => {}
             Ownership::Fenced { stored, deleted } => {
@@ -102,7 +106,10 @@ impl Sweeper {
         }
         let keys = orphans.iter().map(|orphan| orphan.key.clone());
         let keys: Vec<_> = keys.chain(old_markers).collect();
-        let refused = HashSet::from_iter(store.delete(Some(tenant), &keys).await);
+        let review =
+            |keys| async move { if grounds.still_hold(store).await { keys } else { Vec::new() } };
+        let refused = store.delete_garbage(Some(tenant), &keys, judged, review).await;
+        let refused = HashSet::from_iter(refused);
         let deleted = orphans.iter().filter(|orphan| !refused.contains(&orphan.key));
         Ok(Swept {
             objects: deleted.clone().count() as u64,

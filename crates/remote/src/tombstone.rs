@@ -11,6 +11,7 @@
 use std::time::Duration;
 
 use tidewell_types::{FloorSet, Generation, Incarnation, Malformed, TenantName};
+use tokio::time::Instant;
 
 use crate::attach::{AttachError, disown};
 use crate::index::{Decoded, encode_tombstone};
@@ -39,6 +40,17 @@ impl Tombstone {
     /// The tombstone's generation, which may differ from the one asked for if it was there already.
     pub fn generation(&self) -> Generation {
         self.generation
+    }
+
+    /// Whether the index still shows that what this covers is dead. A restore may have revived it.
+    async fn still_stands(&self, store: &Store) -> bool {
+        match (IndexKey { store, tenant: &self.tenant }).read().await {
+            Found::Whole(_, Decoded::Tombstone { generation, .. }) => generation >= self.generation,
+            Found::Whole(_, Decoded::Live(root)) => {
+                root.head.namespace.incarnation.0 >= self.generation.0
+            }
+            Found::Missing | Found::Unreadable(..) => false,
+        }
     }
 
     fn covers(&self, key: &str) -> bool {
@@ -309,7 +321,7 @@ async fn purge_once(store: &Store, tombstone: &Tombstone) -> bool {
 }
 
 /// Deletes each page as it is listed, so that a purge which is cut short has still made progress.
-/// Says whether the store deleted all that it was asked to.
+/// Says whether the store deleted all that it was asked to. It stops if the tombstone no longer stands.
 async fn purge_prefix(store: &Store, tombstone: &Tombstone, prefix: &str) -> bool {
     let (tenant, mut after, mut is_whole) = (Some(&tombstone.tenant), None::<String>, true);
     loop {
@@ -317,7 +329,14 @@ async fn purge_prefix(store: &Store, tombstone: &Tombstone, prefix: &str) -> boo
         let (page, more) = insist(store, list).await;
         after = page.last().map(|object| object.key.clone());
         let dead = page.into_iter().map(|object| object.key).filter(|key| tombstone.covers(key));
-        is_whole &= store.delete(tenant, &dead.collect::<Vec<_>>()).await.is_empty();
+        let (dead, judged) = (dead.collect::<Vec<_>>(), Instant::now());
+        if !dead.is_empty() && !tombstone.still_stands(store).await {
+            return true;
+        }
+        let review = |keys| async move {
+            if tombstone.still_stands(store).await { keys } else { Vec::new() }
+        };
+        is_whole &= store.delete_garbage(tenant, &dead, judged, review).await.is_empty();
         if !more {
             return is_whole;
         }

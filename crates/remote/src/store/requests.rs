@@ -1,4 +1,4 @@
-//! Whole-object reads, writes, listings and deletions, with their retries.
+//! Whole-object reads, writes and listings, with their retries.
 
 use std::collections::BTreeSet;
 
@@ -13,14 +13,9 @@ use super::metrics::Operation;
 use super::payload::Payload;
 use super::turns::REQUEST_BYTES;
 
-/// The most keys that one request may delete.
-pub(crate) const DELETE_BATCH_KEYS: usize = 1000;
-/// The store may also fail one key of a batch by chance.
-const DELETE_ATTEMPTS: u32 = 4;
-
 impl<'a> Request<'a> {
     /// A request that nobody waits for.
-    fn chore(
+    pub(super) fn chore(
         operation: Operation,
         tenant: Option<&'a TenantName>,
         key: &'a str,
@@ -97,33 +92,6 @@ impl Store {
             }
             self.pause(u32::MAX).await;
         }
-    }
-
-    /// Deletes objects, however long the store takes to answer. Returns the keys that it refused
-    /// several times, as it does for a locked object, so that those hold up no others.
-    pub(crate) async fn delete(&self, tenant: Option<&TenantName>, keys: &[String]) -> Vec<String> {
-        let mut refused = Vec::new();
-        for batch in keys.chunks(DELETE_BATCH_KEYS) {
-            let mut left = self.delete_batch(tenant, batch).await;
-            for failures in 1..DELETE_ATTEMPTS {
-                if !left.is_empty() {
-                    self.pause(failures).await;
-                    left = self.delete_batch(tenant, &left).await;
-                }
-            }
-            refused.append(&mut left);
-        }
-        if let Some(key) = refused.first() {
-            tracing::warn!(key, keys = refused.len(), "the store refuses to delete some objects");
-        }
-        refused
-    }
-
-    async fn delete_batch(&self, tenant: Option<&TenantName>, batch: &[String]) -> Vec<String> {
-        let request = Request::chore(Operation::Delete, tenant, &batch[0], Tries::UntilDenied);
-        // The store does a piece of work for each key, so a batch is given time like a transfer.
-        let request = Request { bytes: 4096 * batch.len() as u64, ..request };
-        self.send(request, || self.bucket().delete(batch)).await.unwrap_or_else(|_| batch.to_vec())
     }
 
     /// Discards an unfinished upload, however long the store takes to answer. False if it refuses.

@@ -13,6 +13,7 @@ mod link;
 mod map;
 mod origins;
 mod owner;
+mod restored;
 mod retention;
 mod rollback;
 mod s3;

@@ -1,0 +1,103 @@
+//! A deletion that has waited spares what a restore has put back meanwhile.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewell_remote::testing::{Faults, Kind, TestBucket};
+use tidewell_remote::{delete_tenant, purge};
+use tidewell_types::{Generation, Incarnation};
+
+use crate::owner::{Owner, assert_tidy, hangs, start_deleter, tenant, until_caught};
+
+/// An owner with two layers, and a backup of its bucket.
+async fn backed_up() -> (Arc<TestBucket>, Owner, Vec<(String, Bytes)>) {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    owner.flush(2).await;
+    let copy = |key: String| (key.clone(), bucket.object(&key).unwrap());
+    let backup = bucket.keys().into_iter().map(copy).collect();
+    (bucket, owner, backup)
+}
+
+/// Copies the backup over the bucket. An operator takes longer for that than a lease lasts.
+async fn restore(bucket: &TestBucket, backup: Vec<(String, Bytes)>) {
+    backup.into_iter().for_each(|(key, body)| bucket.plant(&key, body));
+    tokio::time::advance(Duration::from_secs(3)).await;
+}
+
+/// Cuts `work` off from the store at its first deletion, restores, and then lets it go on.
+async fn restore_during(bucket: &TestBucket, backup: Vec<(String, Bytes)>, work: impl Future) {
+    let (held, mut work) = (bucket.hold_replies(|it| it.kind == Kind::Delete), pin!(work));
+    until_caught(&held, &mut work).await;
+    bucket.set_down(true);
+    assert!(hangs(&mut work).await);
+    held.release();
+    restore(bucket, backup).await;
+    bucket.set_down(false);
+    assert!(!hangs(work).await);
+    assert_eq!(bucket.dangling(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queued_deletion_spares_restored_layers() {
+    let (bucket, mut owner, backup) = backed_up().await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    let dropped = owner.merge(0, 20).await;
+    restore_during(&bucket, backup, async { deleter.enqueue(dropped, |_| {}).done().await }).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_waited_for_a_reader_spares_restored_layers() {
+    let (bucket, mut owner, backup) = backed_up().await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    let pinned = owner.strata();
+    deleter.enqueue(owner.merge(0, 20).await, |_| {});
+    restore(&bucket, backup).await;
+    drop(pinned);
+    deleter.drained().await;
+    assert_eq!(bucket.dangling(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_that_waited_spares_restored_layers() {
+    let (bucket, mut owner, backup) = backed_up().await;
+    drop(owner.merge(0, 20).await);
+    restore_during(&bucket, backup, owner.committer.sweeper().sweep()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_that_waited_spares_a_restored_tenant() {
+    let (bucket, owner, backup) = backed_up().await;
+    let tombstone =
+        delete_tenant(&owner.store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
+    restore_during(&bucket, backup, purge(&owner.store, &tombstone)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_owner_leaves_a_deletion_that_waited_to_the_sweep() {
+    let (bucket, mut old, _) = backed_up().await;
+    let (deleter, _running) = start_deleter(&old.store);
+    let pinned = old.strata();
+    deleter.enqueue(old.merge(0, 20).await, |_| {});
+    let new = Owner::attach(bucket.store(), 2).await;
+    assert!(hangs(deleter.drained()).await);
+    drop(pinned);
+    deleter.drained().await;
+    assert_eq!(new.committer.sweeper().sweep().await.unwrap().objects, 2);
+    assert_tidy(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_slower_than_a_verdict_lasts_is_still_sent_deletions() {
+    let (bucket, mut owner, _) = backed_up().await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    let pinned = owner.strata();
+    deleter.enqueue(owner.merge(0, 20).await, |_| {});
+    assert!(hangs(deleter.drained()).await);
+    bucket.set_faults(Faults { latency: Duration::from_secs(5), ..Faults::default() });
+    drop(pinned);
+    assert!(!hangs(deleter.drained()).await);
+    assert_tidy(&bucket);
+}
