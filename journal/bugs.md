@@ -59,6 +59,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Any process at a server's URL was taken for that server](bug-another-process-answered-for-a-server.md)
 - [A server stayed well although its address for clients led to another](bug-an-address-for-clients-led-to-another-server.md)
 - [A server with a wrong address kept a frozen one from being failed over](bug-a-wrong-address-blocked-a-failover.md)
+- [A server whose path to the store carried only small messages stayed well](bug-a-narrow-path-to-the-store-passed-its-trial.md) (partly open)
+- [A lone controller believed a damaged database, or would not start on it](bug-damaged-records-were-believed.md) (partly open)
 - [A fill just after a restart moved tenants to the run that had ended](bug-fill-moved-tenants-to-an-ended-run.md)
 - [A forced deletion put an index that had gone back into service](bug-forced-deletion-accepted-a-rollback.md)
 - [A stray key let a creation past its fence](bug-stray-key-let-a-creation-past-its-fence.md)

@@ -1,8 +1,14 @@
 //! Keeps the records as JSON in one `redb` file, which it locks against other processes.
+//!
+//! The records can be rebuilt from the bucket. So a file that is damaged is set aside at the start,
+//! and the controller goes on as if it had been lost.
 
+use std::cell::Cell;
 use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::panic;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
 use async_trait::async_trait;
 use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
@@ -28,7 +34,16 @@ impl Embedded {
     pub fn open(dir: &Path) -> Result<Embedded, StorageError> {
         let path = dir.join("placement.redb");
         fs::create_dir_all(dir).map_err(|why| failed(&path, why))?;
-        let database = Database::create(&path).map_err(|why| match why {
+        let mut opened = open_verified(&path);
+        if let Err(why) = &opened
+            && is_damage(why)
+        {
+            let aside = dir.join("placement.redb.damaged");
+            tracing::error!(%why, aside = %aside.display(), "the records are damaged, and will be rebuilt");
+            fs::rename(&path, aside).map_err(|why| failed(&path, why))?;
+            opened = Database::create(&path);
+        }
+        let database = opened.map_err(|why| match why {
             DatabaseError::DatabaseAlreadyOpen => StorageError::InUse(dir.into()),
             why => failed(&path, why),
         })?;
@@ -63,6 +78,39 @@ impl Storage for Embedded {
 
     async fn save(&mut self, records: Records) -> Result<(), StorageError> {
         self.blocking(move |database| save(database, &records)).await
+    }
+}
+
+/// By itself, `redb` verifies its checksums only after a crash. It can panic on a damaged page before
+/// it has done so. That panic is hidden from the process's hook, which would abort.
+fn open_verified(path: &Path) -> Result<Database, DatabaseError> {
+    thread_local!(static IS_VERIFYING: Cell<bool> = const { Cell::new(false) });
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            if !IS_VERIFYING.get() {
+                usual(panic)
+            }
+        }));
+    });
+    IS_VERIFYING.set(true);
+    let opened = panic::catch_unwind(|| {
+        let mut database = Database::create(path)?;
+        database.check_integrity().map(|_| database)
+    });
+    IS_VERIFYING.set(false);
+    opened.unwrap_or_else(|_| Err(redb::StorageError::Corrupted("it cannot be read".into()).into()))
+}
+
+/// A disk that fails, or a file of another version, is not known to be damaged.
+fn is_damage(error: &DatabaseError) -> bool {
+    match error {
+        DatabaseError::Storage(redb::StorageError::Corrupted(_)) => true,
+        DatabaseError::Storage(redb::StorageError::Io(why)) => {
+            matches!(why.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
+        }
+        _ => false,
     }
 }
 

@@ -2,8 +2,10 @@
 
 mod scripted;
 
+use std::fs;
+
 use tempfile::TempDir;
-use tidewell_controller::{Embedded, Storage, StorageError};
+use tidewell_controller::{Embedded, Records, Storage, StorageError};
 
 use self::scripted::rig::{Rig, TIMELESS};
 
@@ -16,6 +18,45 @@ impl Backend {
 
     fn open(&self) -> Box<dyn Storage> {
         Box::new(Embedded::open(self.0.path()).unwrap())
+    }
+}
+
+/// A closed database with the records of 20 tenants, as bytes and as text.
+async fn sound_database() -> (Vec<u8>, String) {
+    let (backend, mut records) = (Backend::new().await, Records::default());
+    for number in 0..20 {
+        let record =
+            r#"{"life":"deleted","server":0,"generation":1,"floor":[1,1],"former":[],"purges":0}"#;
+        records
+            .tenants
+            .push((format!("t{number}").parse().unwrap(), serde_json::from_str(record).unwrap()));
+    }
+    backend.open().save(records).await.unwrap();
+    let text = format!("{:?}", backend.open().load().await.unwrap().tenants);
+    (fs::read(backend.0.path().join("placement.redb")).unwrap(), text)
+}
+
+#[tokio::test]
+async fn a_damaged_database_is_set_aside_and_never_believed() {
+    let (sound, expected) = sound_database().await;
+    let mut garbled = sound.clone();
+    let floors = (0..sound.len()).filter(|&at| sound[at..].starts_with(b"[1,1]"));
+    floors.for_each(|at| garbled[at + 1] ^= 8);
+    assert!(garbled != sound);
+    let mut damaged = vec![garbled, sound[..sound.len() / 4].to_vec()];
+    for seed in 0..30 {
+        let (mut bytes, mut random) = (sound.clone(), fastrand::Rng::with_seed(seed));
+        for block in bytes.chunks_mut(4096).filter(|it| it.iter().any(|&byte| byte != 0)) {
+            block[random.usize(..64)] ^= u8::from(random.u8(..3) == 0) << random.u8(..8);
+        }
+        damaged.push(bytes);
+    }
+    for bytes in damaged {
+        let backend = Backend::new().await;
+        fs::write(backend.0.path().join("placement.redb"), bytes).unwrap();
+        let tenants = backend.open().load().await.unwrap().tenants;
+        let is_set_aside = backend.0.path().join("placement.redb.damaged").exists();
+        assert_eq!(format!("{tenants:?}"), if is_set_aside { "[]" } else { &expected });
     }
 }
 

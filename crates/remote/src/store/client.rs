@@ -3,6 +3,7 @@
 //! A retry sends the same request. Whoever wants to send a different one starts over.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use super::hedge::Hedging;
 use super::link::{Lane, Link, Slot};
 use super::metrics::{Metrics, Operation};
 use super::options::StoreOptions;
-use super::outage::Outage;
+use super::outage::{FAILURES_IN_A_DOUBT, Outage};
 use super::pace::Pace;
 use super::pins::Pins;
 use super::s3::{OpenError, S3Bucket};
@@ -43,6 +44,7 @@ pub(super) struct Shared {
     /// Reads and writes are judged apart: a store that takes no writes may still serve readers.
     read_outage: Outage,
     write_outage: Outage,
+    has_struggled: AtomicBool,
     pub(super) hedging: Mutex<Hedging>,
     pub(super) metrics: Metrics,
     pins: Pins,
@@ -102,6 +104,7 @@ impl Store {
             outbound: Pace::new(options.link_bytes_per_second),
             read_outage: Outage::default(),
             write_outage: Outage::default(),
+            has_struggled: AtomicBool::new(false),
             hedging: Mutex::new(Hedging::new(options.hedge_percent)),
             metrics: Metrics::new(),
             pins: Pins::default(),
@@ -127,6 +130,11 @@ impl Store {
     /// Whether the last few reads or writes have failed, which may be chance.
     pub fn is_in_doubt(&self) -> bool {
         self.0.read_outage.may_be_on() || self.0.write_outage.may_be_on()
+    }
+
+    /// Whether some request has failed again and again since the last call, whatever became of the others.
+    pub fn take_struggle(&self) -> bool {
+        self.0.has_struggled.swap(false, Ordering::Relaxed)
     }
 
     /// The limits that it was given.
@@ -264,6 +272,9 @@ impl Store {
             Tries::UntilDenied => matches!(failure, Failure::Denied(_)),
             Tries::ForEver => false,
         };
+        if setbacks.failures >= FAILURES_IN_A_DOUBT && !failure.is_answer() {
+            self.0.has_struggled.store(true, Ordering::Relaxed);
+        }
         if spent || failure.is_answer() {
             return Err(failure);
         }

@@ -18,7 +18,7 @@ use super::link::{SHARES, share_of};
 /// So many failures in a row do not happen by chance, even when every second request fails.
 const FAILURES_IN_AN_OUTAGE: u32 = 32;
 /// So many are a reason to try the store out.
-const FAILURES_IN_A_DOUBT: u32 = 3;
+pub(super) const FAILURES_IN_A_DOUBT: u32 = 3;
 const TURN: Duration = Duration::from_millis(50);
 
 pub(super) struct Outage {

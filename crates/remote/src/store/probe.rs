@@ -27,6 +27,9 @@ use super::payload::Payload;
 const KEY: &str = "probe";
 /// A completion changes an object's version, so multipart uploads are tried on another key.
 const PARTS_KEY: &str = "probes/parts";
+/// Some broken paths carry small messages only, so a trial moves more than a few packets.
+const TRIAL_KEY: &str = "probes/trial";
+static TRIAL_BODY: [u8; 64 << 10] = [0; _];
 const PARTS_PREFIX: &str = "probes/";
 /// An upload is begun again if the reply to its completion was lost, which is never this often.
 const UPLOAD_TRIALS: u32 = 64;
@@ -80,12 +83,16 @@ fn wrong_payload() -> Payload {
 impl Store {
     /// Whether the store takes a write and answers a read, within a few attempts.
     pub async fn answers(&self) -> bool {
-        let put = || self.bucket().put(KEY, BODY.into(), Condition::None);
-        let (written, read) = tokio::join!(
-            self.send(probe(Operation::Put, Tries::Few), put),
-            self.get(probe(Operation::Get, Tries::Few), 0),
-        );
-        written.is_ok() && read.is_ok()
+        let (body, bytes) =
+            (Payload::from(Bytes::from_static(&TRIAL_BODY)), TRIAL_BODY.len() as u64);
+        let trial = |operation| Request { key: TRIAL_KEY, bytes, ..probe(operation, Tries::Few) };
+        let put = || self.bucket().put(TRIAL_KEY, body.clone(), Condition::None);
+        let get = || self.get(trial(Operation::Get), bytes);
+        match tokio::join!(self.send(trial(Operation::Put), put), get()) {
+            // This is the bucket's first trial.
+            (Ok(_), Err(Failure::Missing)) => get().await.is_ok(),
+            (written, read) => written.is_ok() && read.is_ok(),
+        }
     }
 
     /// Tries the store out. It fails as [`Store::prove_conditions`] does, or if the store would keep

@@ -34,7 +34,9 @@ impl StoreWatch {
 
     pub async fn keep_watching(&self, store: &Store) {
         loop {
-            let is_tried = self.asked.load(Relaxed) || store.is_in_doubt();
+            let is_doubted = store.take_struggle() || store.is_in_doubt();
+            let is_tried =
+                is_doubted || self.asked.load(Relaxed) || self.reach() == StoreReach::Lost;
             let reach = if is_tried { try_out(store).await } else { StoreReach::Untested };
             self.reach.send_replace(reach);
             sleep(TRIAL_PAUSE).await;
@@ -45,6 +47,8 @@ impl StoreWatch {
 async fn try_out(store: &Store) -> StoreReach {
     match timeout(TRIAL_LIMIT, store.answers()).await {
         Ok(true) => StoreReach::Proved,
+        // Smaller requests may get through, and end the doubt.
+        Ok(false) => StoreReach::Lost,
         _ if store.seems_down() || store.is_in_doubt() => StoreReach::Lost,
         // Other requests get through, so the link is only busy.
         _ => StoreReach::Untested,

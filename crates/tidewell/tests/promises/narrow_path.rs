@@ -1,0 +1,95 @@
+//! A server whose path to the store carries only small messages.
+
+use std::io;
+use std::time::Duration;
+
+use tidewell_local::Node;
+use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo, ServerId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+
+use crate::rig::{PATIENCE, Rig, eventually};
+
+/// Ends the connection once `most_bytes` have gone one way, up or down, with nothing going the other.
+async fn relay(
+    mut outer: TcpStream,
+    store: String,
+    (cuts_uploads, most_bytes): (bool, usize),
+) -> io::Result<()> {
+    let mut inner = TcpStream::connect(store).await?;
+    let (mut up, mut down, mut run_bytes) = ([0; 4096], [0; 4096], 0);
+    loop {
+        let (is_upload, piece, to) = tokio::select! {
+            bytes = outer.read(&mut up) => (true, &up[..bytes?], &mut inner),
+            bytes = inner.read(&mut down) => (false, &down[..bytes?], &mut outer),
+        };
+        run_bytes = if is_upload == cuts_uploads { run_bytes + piece.len() } else { 0 };
+        if piece.is_empty() || run_bytes > most_bytes {
+            return Ok(());
+        }
+        to.write_all(piece).await?;
+    }
+}
+
+async fn assert_failed_over(limit: (bool, usize), patience: Duration) {
+    let rig = Rig::start(1).await;
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", door.local_addr().unwrap());
+    let store = rig.cluster.url_of(Node::Emulator).replace("http://", "");
+    tokio::spawn(async move {
+        while let Ok((outer, _)) = door.accept().await {
+            tokio::spawn(relay(outer, store.clone(), limit));
+        }
+    });
+    let _narrow = rig.add_server_at(1, &rig, &endpoint, &[]).await;
+    let tenant = rig.create("shop", 1).await.tenant;
+
+    let mut random = fastrand::Rng::with_seed(1);
+    let image = Vec::from_iter((0..PAGE_BYTES).map(|_| random.u8(..)));
+    let pages = Vec::from_iter((0..50).map(PageNo));
+    let image_of = |page: &PageNo| {
+        let mut data = image.clone();
+        data.iter_mut().for_each(|byte| *byte = byte.wrapping_add(page.0 as u8));
+        data
+    };
+    let changes = pages.iter().map(|page| (*page, Change::Image { data: image_of(page) }));
+    let writer = tenant.open_writer(Default::default()).await.unwrap();
+    writer.append(&Entry { lsn: Lsn(1), changes: changes.collect() }).await.unwrap();
+    let work = async {
+        writer.flush().await.unwrap();
+        loop {
+            _ = tenant.evict().await;
+            _ = tenant.read(Lsn(1), &pages).await;
+        }
+    };
+    let has_moved = async || {
+        let servers = rig.client.servers().await.unwrap();
+        servers.iter().any(|it| it.server == ServerId(0) && it.tenants == 1)
+    };
+    tokio::select! {
+        () = work => {}
+        () = eventually("it was failed over", has_moved) => {}
+        () = sleep(patience) => panic!("it kept its tenant"),
+    }
+    eventually("its log is saved", async || writer.flush().await.is_ok()).await;
+    let read = tenant.read(Lsn(1), &pages).await.unwrap().pages;
+    assert!(pages.iter().zip(read).all(|(page, read)| read.bytes == image_of(page)));
+}
+
+#[tokio::test]
+async fn a_server_that_can_upload_nothing_large_is_failed_over() {
+    assert_failed_over((true, 16_000), PATIENCE).await;
+}
+
+#[tokio::test]
+async fn a_server_that_can_download_nothing_large_is_failed_over() {
+    assert_failed_over((false, 16_000), PATIENCE).await;
+}
+
+/// Still open: the trial of the store is smaller than this limit, and the layer is larger.
+#[tokio::test]
+#[should_panic(expected = "it kept its tenant")]
+async fn a_server_that_can_upload_only_a_little_more_than_its_trial_is_failed_over() {
+    assert_failed_over((true, 100_000), Duration::from_secs(15)).await;
+}
