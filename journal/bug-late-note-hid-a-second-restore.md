@@ -30,3 +30,8 @@ try every order of the reports. The simulation has no restore that removes a nam
 
 Format and protocol: a tenant's record and the orders to attach and to delete by force have an optional list, `other_floors`, and a report may name a tenant several times.
 `floor` is still the highest. So earlier versions read all of these, behave as they did, and keep the bug until both the leader and the servers are upgraded.
+
+## The attack on it
+
+An independent tester attacked this fix and [the dated origins](bug-second-restore-brought-back-an-earlier-tenant.md) together. They held through 684 steps and 2,683 checked reads in clusters that were mixed with b87f49a.
+After a single restore, with all servers started together, 90 of 90 tenants were refused. The tester also found an older bug in the same code: [a note was void](bug-a-late-note-was-void-after-another-attach.md) if another server had attached first.

@@ -29,6 +29,11 @@ The time is the store's, and is used only if the server's clock is within a minu
 - After such a rollback has been accepted, the tenant's generations have 13 digits.
 - The false alarm with two wrong clocks, below, is new.
 
+## The attack on it
+
+An independent tester attacked this fix and [the floor for each origin](bug-late-note-hid-a-second-restore.md) together. They held through 684 steps and 2,683 checked reads in clusters that were mixed with b87f49a.
+After a single restore, with all servers started together, 90 of 90 tenants were refused.
+
 ## What remains
 
 Each of these needs a restore that has removed a name, and a new tenant of that name. Each has a test in `origins.rs` that is expected to fail.

@@ -128,6 +128,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Creations that raced left a note without an origin](bug-raced-creations-left-a-note-without-origin.md)
 - [A second restore brought back an earlier tenant](bug-second-restore-brought-back-an-earlier-tenant.md)
 - [An earlier tenant was copied over a new one](bug-an-earlier-tenant-was-copied-over-a-new-one.md)
+- [A late note was void after another server's attach](bug-a-late-note-was-void-after-another-attach.md)
 - [`scrub` called a bucket sound whose index had gone back](bug-scrub-missed-a-rollback.md)
 - [A tombstone that a restore had put back had a living tenant purged](bug-old-tombstone-purged-a-living-tenant.md)
 - [A tombstone that a restore had put back was believed if the records agreed](bug-old-tombstone-denied-a-living-tenant.md)

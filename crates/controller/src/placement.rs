@@ -16,6 +16,7 @@ mod duty;
 mod failover;
 mod floors;
 mod leases;
+mod lineage;
 mod rebuild;
 mod room;
 mod survey;

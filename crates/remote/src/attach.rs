@@ -204,6 +204,12 @@ impl Attach<'_> {
             };
             let demand = markers.demand_of(&floors);
             let floor = must_reach.then_some(demand);
+            let era_start = match &found {
+                Found::Whole(_, Decoded::Live(root)) if !must_reach => {
+                    markers.sequence_to_accept(&root.head, &floors)
+                }
+                _ => None,
+            };
             let root = match self.decide(found, floor, &markers)? {
                 Step::Won(version, root) => {
                     proposals.retain(|&(proposed, _)| proposed == root.head.floor());
@@ -211,7 +217,10 @@ impl Attach<'_> {
                     let replaced = proposals.into_iter().filter_map(|(_, over)| over).collect();
                     return Ok(Won { version, root, replaced, markers });
                 }
-                Step::Propose(root) => root,
+                Step::Propose(mut root) => {
+                    root.head.sequence = era_start.unwrap_or(root.head.sequence);
+                    root
+                }
             };
             let is_creation = root.head.namespace.incarnation.0 == self.generation.0;
             if is_creation && let Err(refusal) = self.check_name_is_free(replaced, floor).await {

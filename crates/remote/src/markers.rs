@@ -169,6 +169,14 @@ impl Markers {
         marked.fold(head.sequence, u64::max).wrapping_add(1)
     }
 
+    /// The sequence number for the root that replaces `head`, if that has gone back. It begins an era.
+    pub(crate) fn sequence_to_accept(&self, head: &Head, floors: &FloorSet) -> Option<u64> {
+        let has_gone_back =
+            head.floor() < self.demand_of(floors) || self.unexplained(head).next().is_some();
+        let known = floors.iter().chain(self.marked.iter().copied()).chain([head.floor()]);
+        known.map(Floor::start_of_next_era).max().filter(|_| has_gone_back)
+    }
+
     /// Those that `head` does not descend from. If it was read after they were listed, each one
     /// proves a rollback.
     pub(crate) fn unexplained(&self, head: &Head) -> impl Iterator<Item = Floor> {

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Generation;
 
+/// More commits than a tenant makes, and round, so that a sequence number is easy to read.
+const ERA_SEQUENCES: u64 = 1_000_000_000_000;
+
 /// A point that a name's index is known to have reached. Every later version of the index is at or
 /// above it, through deletions and creations too, so one that is below it has been rolled back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,6 +67,17 @@ impl Floor {
     /// The same point, to hold whatever the origin.
     pub fn without_origin(self) -> Floor {
         Floor { origin: None, ..self }
+    }
+
+    /// Each accepted rollback begins an *era* of sequence numbers. So it goes above the floors of all
+    /// that it gives up, even those that nobody has heard of yet.
+    pub fn era(self) -> u64 {
+        self.sequence / ERA_SEQUENCES
+    }
+
+    /// The first sequence number of the era after this floor's.
+    pub fn start_of_next_era(self) -> u64 {
+        (self.era() + 1).saturating_mul(ERA_SEQUENCES)
     }
 }
 

@@ -10,6 +10,7 @@ use tidewell_protocol::control::FloorReport;
 use tidewell_types::{Error, Floor, FloorSet, Generation, TenantName};
 use tokio::time::Instant;
 
+use super::lineage::Lineages;
 use super::{Placement, reissue};
 use crate::records::{Life, TenantRecord};
 
@@ -30,6 +31,7 @@ pub(super) struct FloorKeeping {
     /// The floors of names that have no record. Attaches follow the census at once. A name that the census
     /// lacks too has been taken out of the bucket, by a restore for example, and may be created again.
     early: BTreeMap<TenantName, FloorSet>,
+    pub(super) lineages: Lineages,
 }
 
 impl Placement {
@@ -66,12 +68,14 @@ impl Placement {
 
     fn raise_floor(&mut self, name: &TenantName, floor: Floor) {
         self.doubt_tombstone(name, floor);
+        self.trace_floor(name, floor);
         if self.tenants.get_mut(name).is_some_and(|record| record.floors.raise(floor)) {
             if self.floors.queued.insert(name.clone()) {
                 self.floors.queue.push_back(name.clone());
             }
             self.go_above_noted_floor(name);
         }
+        self.judge_lineage(name);
     }
 
     /// A noted floor that is above the tenant's own is void, or else shows a rollback. An attach judges
@@ -110,6 +114,11 @@ impl Placement {
         let is_waived = self.floors.accepted.get(name).is_some_and(|&it| floor.generation < it);
         let floor = Some(floor).filter(|_| !is_waived);
         (floor, floors.other_than(floor))
+    }
+
+    /// The generations before this one are given up, by a request to this leader.
+    pub(super) fn accepted_generation(&self, name: &TenantName) -> Generation {
+        self.floors.accepted.get(name).copied().unwrap_or_default()
     }
 
     /// Has the tenant attached with whatever index it has. The new generation is above the floor, so

@@ -101,6 +101,23 @@ async fn the_bucket_alone_shows_every_rollback_until_one_is_accepted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn each_accepted_rollback_begins_an_era_and_a_needless_acceptance_begins_none() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let (earlier, store) = (bucket.object(INDEX).unwrap(), owner.store.clone());
+    owner.flush(1).await;
+    for (generation, goes_back, era) in [(2, false, 0), (3, true, 1), (4, true, 2), (5, false, 2)] {
+        if goes_back {
+            bucket.plant(INDEX, earlier.clone());
+            markers(&bucket).iter().for_each(|key| bucket.lose(key));
+        }
+        store.floors().expect(&tenant(), Generation(generation), None);
+        Owner::attach(store.clone(), generation).await;
+        assert_eq!(store.floors().to_hand_on().last().unwrap().1.era(), era);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_crash_is_taken_for_a_rollback() {
     for (seed, requests) in (0..10).flat_map(|seed| (0..30).map(move |count| (seed, count))) {
         let bucket = TestBucket::new(seed);

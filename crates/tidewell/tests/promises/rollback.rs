@@ -7,6 +7,7 @@ use rustix::fs::{CWD, Mode, mkfifoat};
 use tidewell_client::WriterOptions;
 use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
+use tidewell_remote::keys;
 use tidewell_types::{Error, ErrorCode, Lsn, dated_origin};
 
 use crate::rig::{Rig, Subject, await_note, durable, eventually, refusal};
@@ -377,6 +378,50 @@ async fn roll_back_all_but_the_directory(has_origin: bool) {
     client.accept_rollback(name).await.unwrap();
     rig.restart(Node::Server(0)).await;
     client.tenant(name).state().await.unwrap();
+}
+
+/// Server 1 attaches the old index in a later generation than the note's, and may save past the note.
+#[tokio::test]
+async fn the_owners_directory_shows_a_rollback_although_another_server_has_attached_first() {
+    for saves_meanwhile in [0, 3] {
+        let (rig, mut shop, _) = scene(2).await;
+        let (first, earlier) = (shop.tip, index(&rig).await);
+        let kept = rig.store().list("floors/").await.unwrap();
+        shop.save(20).await;
+        shop.save(20).await;
+        shop.save(20).await;
+        let markers = rig.store().list("floors/").await.unwrap();
+        let newest = markers.iter().max_by_key(|it| keys::parse_floor(&it.key)).unwrap();
+        await_note(&rig.cluster, Node::Server(0), &newest.key).await;
+        rig.cluster.kill(Node::Server(0)).await;
+        rig.cluster.kill(Node::Server(1)).await;
+        rig.wipe(Node::Controller).await;
+        rig.store().put(INDEX, earlier).await.unwrap();
+        for marker in rig.store().list("floors/").await.unwrap() {
+            if kept.iter().all(|it| it.key != marker.key) {
+                rig.store().delete(&marker.key).await.unwrap();
+            }
+        }
+        rig.restart(Node::Server(1)).await;
+        let name = shop.tenant.name().clone();
+        (shop.tenant, shop.tip) = (rig.new_client().tenant(&name), first);
+        assert_eq!(durable(&shop.state().await), first);
+        await_floors(&rig, Node::Server(1)).await;
+        for _ in 0..saves_meanwhile {
+            shop.save(20).await;
+        }
+        rig.restart(Node::Server(0)).await;
+        await_floors(&rig, Node::Server(0)).await;
+        assert_rolled_back(&rig).await;
+
+        // Server 0 repeats its note to the next leader, which knows of no acceptance.
+        rig.new_client().accept_rollback(&name).await.unwrap();
+        await_floors(&rig, Node::Server(1)).await;
+        rig.restart(Node::Controller).await;
+        shop.tenant = rig.new_client().tenant(&name);
+        shop.save(20).await;
+        shop.assert_exact().await;
+    }
 }
 
 /// Of the two servers, only server 1 is started again.

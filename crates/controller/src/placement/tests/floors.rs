@@ -162,3 +162,86 @@ fn records_are_shared_with_versions_that_keep_one_floor_or_none() {
     let written = text(r#""floor":[7,3,9],"other_floors":[[1,9]],"#);
     assert_eq!(serde_json::to_string(&record).unwrap(), written);
 }
+
+fn witnessed(generation: u64, sequence: u64) -> Floor {
+    (Generation(generation), sequence).into()
+}
+
+fn noted(generation: u64, sequence: u64) -> Floor {
+    Floor { origin: Some(9), ..witnessed(generation, sequence) }
+}
+
+/// A leader without records, to which server 0 has brought that incarnation in generation 3.
+fn holding(incarnation: u64) -> World {
+    let mut world = World::new(1);
+    world.claim(0, (incarnation, 3));
+    world
+}
+
+/// The floor that an attach is ordered with once these have been reported, if one is ordered.
+fn verdict(world: &mut World, floors: &[Floor]) -> Option<Floor> {
+    for &floor in floors {
+        world.placement.note_floors(&report(&[name("a")], floor), world.now);
+    }
+    let heartbeat = Heartbeat { is_sure: true, ..world.plain_heartbeat(0) };
+    world.placement.heartbeat(&heartbeat, world.now);
+    assert!(world.placement.is_confirmed(&name("a")));
+    world.placement.judge_lineages();
+    world.next_call(&name("a")).and(world.placement.floors_to_order(&name("a")).0)
+}
+
+#[test]
+fn a_floor_that_a_later_generation_does_not_descend_from_refuses_it_in_any_order_of_reports() {
+    for (lost, place) in [noted(1, 6), witnessed(1, 6), noted(2, 2)].into_iter().zip(0..) {
+        for shift in 0..3 {
+            let mut floors = vec![witnessed(3, 2), witnessed(3, 50)];
+            floors.insert((place + shift) % 3, lost);
+            let expected = Floor { generation: Generation(4), ..lost };
+            assert_eq!(verdict(&mut holding(1), &floors), Some(expected), "{floors:?}");
+        }
+    }
+}
+
+#[test]
+fn the_floors_of_an_ancestor_an_earlier_incarnation_or_an_earlier_era_refuse_nothing() {
+    let accepted = witnessed(3, noted(1, 6).start_of_next_era());
+    for (incarnation, floors) in [
+        (1, vec![witnessed(3, 7), noted(1, 6), witnessed(2, 0)]),
+        (3, vec![witnessed(3, 1), noted(1, 6)]),
+        (1, vec![noted(1, 6), witnessed(2, 2), accepted]),
+    ] {
+        assert_eq!(verdict(&mut holding(incarnation), &floors), None, "{floors:?}");
+    }
+}
+
+#[test]
+fn a_record_from_before_a_deletion_does_not_make_two_tenants_one_lineage() {
+    let mut world = holding(1);
+    let records = world.placement.take_changed();
+    world.restore(records);
+    for floor in [noted(1, 6), witnessed(3, 1)] {
+        world.placement.note_floors(&report(&[name("a")], floor), world.now);
+    }
+    world.claim(0, (3, 3));
+    assert_eq!(verdict(&mut world, &[]), None);
+}
+
+/// Given up: the leader that heard of the attach has gone, and what is left is a sound lineage.
+#[test]
+#[should_panic(expected = "the note is void")]
+fn a_late_note_shows_a_rollback_although_the_index_has_caught_up_under_an_earlier_leader() {
+    let mut world = holding(1);
+    verdict(&mut world, &[witnessed(3, 2), witnessed(3, 50)]);
+    let records = world.placement.take_changed();
+    world.restore(records);
+    world.claim(0, (1, 3));
+    assert!(verdict(&mut world, &[noted(1, 6)]).is_some(), "the note is void");
+}
+
+/// Given up: these are also the floors of an owner that has restarted. The index has reached the one ordered.
+#[test]
+#[should_panic(expected = "the note is void")]
+fn a_late_note_shows_a_rollback_although_the_index_has_caught_up_in_the_notes_own_generation() {
+    let ordered = verdict(&mut holding(1), &[witnessed(3, 2), witnessed(3, 50), noted(3, 6)]);
+    assert!(ordered > Some(witnessed(3, 50)), "the note is void");
+}

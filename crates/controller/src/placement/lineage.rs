@@ -1,0 +1,117 @@
+//! Notices a floor that comes too late for the attach which it would have refused (rule F10).
+//!
+//! An attach of an index that has gone back takes it above the lost generation, so the index then seems to
+//! have reached the late floor. But every write raises the sequence number, through attaches too. So the
+//! floors of one tenant are a *lineage*: a later generation has only higher sequence numbers. Two floors
+//! that break this order are of two histories, and one of them has been lost.
+//!
+//! The leader remembers the lowest sequence number of each generation, since the index may have caught up
+//! with the late floor by the time that one is reported.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use tidewell_types::{Floor, Generation, TenantName};
+
+use super::{Placement, after, reissue};
+use crate::records::Life;
+
+/// A restore is followed by few attaches before its notes are in, so the oldest and the newest are kept.
+const MOST_SPANS: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Lineages {
+    by_name: HashMap<TenantName, Lineage>,
+    /// The names whose floors are out of order, until it is known which tenant they are of.
+    suspects: BTreeSet<TenantName>,
+}
+
+#[derive(Default)]
+struct Lineage {
+    /// The lowest and the highest sequence number that this leader has heard of, by generation and origin.
+    spans: BTreeMap<(Generation, Option<u64>), (u64, u64)>,
+}
+
+impl Lineage {
+    fn add(&mut self, Floor { generation, sequence, origin }: Floor) {
+        // Such a floor may stand for a tombstone, an object's name or an origin, which are not of the lineage.
+        if sequence == 0 {
+            return;
+        }
+        let key = (generation, origin);
+        if !self.spans.contains_key(&key)
+            && self.spans.len() >= MOST_SPANS
+            && let Some(&middle) = self.spans.keys().nth(MOST_SPANS / 2)
+        {
+            self.spans.remove(&middle);
+        }
+        let (lowest, highest) = self.spans.entry(key).or_insert((sequence, sequence));
+        (*lowest, *highest) = (sequence.min(*lowest), sequence.max(*highest));
+    }
+
+    /// Each floor that a later generation does not descend from, with that generation's lowest.
+    fn breaks(&self) -> impl Iterator<Item = (Floor, Floor)> {
+        let ends = self.spans.iter().map(|(&(generation, origin), &(lowest, highest))| {
+            [lowest, highest].map(|sequence| Floor { generation, sequence, origin })
+        });
+        let pairs = ends.clone().flat_map(move |[_, a]| ends.clone().map(move |[b, _]| (a, b)));
+        pairs.filter(|(lost, later)| {
+            lost.generation < later.generation
+                && lost.sequence >= later.sequence
+                && lost.origin.zip(later.origin).is_none_or(|(one, other)| one == other)
+        })
+    }
+}
+
+impl Placement {
+    /// Remembers a floor that is about to be raised. The record forgets it once there is a higher one.
+    pub(super) fn trace_floor(&mut self, name: &TenantName, floor: Floor) {
+        let Some(record) = self.tenants.get(name) else { return };
+        let Lineages { by_name, suspects } = &mut self.floors.lineages;
+        let lineage = by_name.entry(name.clone()).or_insert_with(|| {
+            let mut lineage = Lineage::default();
+            record.floors.iter().for_each(|saved| lineage.add(saved));
+            lineage
+        });
+        lineage.add(floor);
+        if lineage.breaks().next().is_some() {
+            suspects.insert(name.clone());
+        }
+    }
+
+    /// Judges those that had to wait for an attach or a confirmation.
+    pub(crate) fn judge_lineages(&mut self) {
+        for name in self.floors.lineages.suspects.clone() {
+            self.judge_lineage(&name);
+        }
+    }
+
+    /// Gives a tenant whose lineage is broken a floor that its index has not reached, and has it attached
+    /// again. That floor keeps the note's origin, so the attach still finds out whether it counts.
+    pub(super) fn judge_lineage(&mut self, name: &TenantName) {
+        let Some(record) = self.record(name) else { return };
+        if !self.floors.lineages.suspects.contains(name) {
+            return;
+        }
+        // Only the present attachment shows the incarnation, and which rollbacks have been accepted.
+        let present = record.floors.highest();
+        let is_known = self.is_confirmed(name) && present.generation == record.generation;
+        let (Life::Attached(incarnation), true) = (record.life, is_known) else { return };
+        let first = Generation(incarnation.0).max(self.accepted_generation(name));
+        let mut record = record.clone();
+        self.floors.lineages.suspects.remove(name);
+        let Some(lineage) = self.floors.lineages.by_name.get_mut(name) else { return };
+        lineage.spans.retain(|&(generation, origin), &mut (_, sequence)| {
+            generation >= first && Floor { generation, sequence, origin }.era() >= present.era()
+        });
+        let (breaks, generation) = (Vec::from_iter(lineage.breaks()), after(record.generation));
+        for &(lost, later) in &breaks {
+            tracing::warn!(tenant = %name, %lost, %later, "a late floor shows a rollback, unless it is of another origin");
+            lineage.spans.remove(&(lost.generation, lost.origin));
+            record.floors.raise(Floor { generation, origin: lost.origin.or(later.origin), ..lost });
+        }
+        if !breaks.is_empty() {
+            reissue(&mut record, generation);
+            self.put(name, record);
+        }
+    }
+}
