@@ -63,6 +63,7 @@ impl Converger {
                         placement.end_rests(now);
                         placement.forget_old_refusals(now);
                         placement.save_floors(now);
+                        placement.end_acceptances();
                         placement.judge_lineages();
                         placement.unfinished().cloned().collect()
                     }

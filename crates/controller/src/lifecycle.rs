@@ -153,8 +153,12 @@ impl Lifecycle {
         self.ledger.with(|placement| placement.look_up_again(name)).await?;
         let deadline = Instant::now() + self.timing.operation;
         self.ledger.wait_for(name, deadline, |it| Ok(it.knows(name).then_some(()))).await?;
-        self.ledger.with(|placement| placement.accept_rollback(name)).await??;
-        self.state_once_served(name, Instant::now() + self.timing.operation, |_| Ok(true)).await
+        let consent = self.ledger.with(|placement| placement.accept_rollback(name)).await??;
+        let deadline = Instant::now() + self.timing.operation;
+        let state = self.state_once_served(name, deadline, |_| Ok(true)).await;
+        drop(consent);
+        self.ledger.with(Placement::end_acceptances).await?;
+        state
     }
 
     /// Asks only an owner whose record `is_trusted`, and asks again if the record changes meanwhile.

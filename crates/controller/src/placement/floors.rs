@@ -3,7 +3,8 @@
 //! A floor that is old or lost refuses too little and never too much. So it takes effect at once, and
 //! is saved at a pace that the storage can bear. A new leader is told the floors again.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidewell_protocol::control::FloorReport;
@@ -26,13 +27,22 @@ pub(super) struct FloorKeeping {
     queued: HashSet<TenantName>,
     /// When the saves so far would have ended at the steady pace.
     paid_until: Option<Instant>,
-    /// For each rollback that has been accepted, the first generation that may attach the old index.
-    accepted: HashMap<TenantName, Generation>,
+    /// The rollbacks that are being accepted.
+    accepted: BTreeMap<TenantName, Acceptance>,
     /// The floors of names that have no record. Attaches follow the census at once. A name that the census
     /// lacks too has been taken out of the bucket, by a restore for example, and may be created again.
     early: BTreeMap<TenantName, FloorSet>,
     pub(super) lineages: Lineages,
 }
+
+struct Acceptance {
+    /// The first generation that may attach the old index.
+    generation: Generation,
+    consent: Weak<Consent>,
+}
+
+/// Held by each request to accept a rollback for as long as it waits, so it also ends with one that is dropped.
+pub(crate) struct Consent;
 
 impl Placement {
     /// False if the report must be repeated, because its sender or one of its names is not known yet.
@@ -106,30 +116,51 @@ impl Placement {
     }
 
     /// What an order carries: the highest floor unless a rollback has been accepted, and all the others.
-    /// An acceptance lasts until an attach has made use of it.
+    /// An acceptance lasts until an attach has made use of it, or its request has ended.
     pub(crate) fn floors_to_order(&self, name: &TenantName) -> (Option<Floor>, Vec<Floor>) {
         let Some(record) = self.record(name) else { return (Some(Floor::default()), Vec::new()) };
         let floors = FloorSet::from_iter(record.floors.iter().chain([(record.seen, 0).into()]));
         let floor = floors.highest();
-        let is_waived = self.floors.accepted.get(name).is_some_and(|&it| floor.generation < it);
+        let is_waived =
+            self.floors.accepted.get(name).is_some_and(|it| floor.generation < it.generation);
         let floor = Some(floor).filter(|_| !is_waived);
         (floor, floors.other_than(floor))
     }
 
-    /// The generations before this one are given up, by a request to this leader.
+    /// The generations before this one are being given up.
     pub(super) fn accepted_generation(&self, name: &TenantName) -> Generation {
-        self.floors.accepted.get(name).copied().unwrap_or_default()
+        self.floors.accepted.get(name).map(|it| it.generation).unwrap_or_default()
     }
 
     /// Has the tenant attached with whatever index it has. The new generation is above the floor, so
     /// that no floor from before, in a backup or on a server, refuses the index afterwards.
-    pub(crate) fn accept_rollback(&mut self, name: &TenantName) -> Result<(), Error> {
+    pub(crate) fn accept_rollback(&mut self, name: &TenantName) -> Result<Arc<Consent>, Error> {
         let mut record = self.wanted(name)?.clone();
         let floor = record.floors.highest();
         tracing::warn!(tenant = %name, %floor, "accepting a rollback on request");
         reissue(&mut record, floor.generation);
-        self.floors.accepted.insert(name.clone(), record.generation);
+        let shared = self.floors.accepted.get(name).and_then(|it| it.consent.upgrade());
+        let (generation, consent) = (record.generation, shared.unwrap_or_else(|| Consent.into()));
+        let acceptance = Acceptance { generation, consent: Arc::downgrade(&consent) };
+        self.floors.accepted.insert(name.clone(), acceptance);
         self.put(name, record);
-        Ok(())
+        Ok(consent)
+    }
+
+    /// Ends the acceptances that no request waits for, or they would hold for an index that is put back later.
+    /// A server remembers the generation that may attach anything, so an attach that is not done gets a new one.
+    pub(crate) fn end_acceptances(&mut self) {
+        let ended = self.floors.accepted.extract_if(.., |_, it| it.consent.strong_count() == 0);
+        for (name, Acceptance { generation, .. }) in Vec::from_iter(ended) {
+            let Some(mut record) = self.record(&name).cloned() else { continue };
+            match record.life {
+                Life::Creating(_) | Life::Attaching(_) => {
+                    reissue(&mut record, Generation(0));
+                    self.put(&name, record);
+                }
+                Life::Attached(_) => self.floors.lineages.give_up_before(&name, generation),
+                _ => {}
+            }
+        }
     }
 }

@@ -27,8 +27,17 @@ pub(super) struct Lineages {
 
 #[derive(Default)]
 struct Lineage {
+    /// The first generation after the latest rollback that this leader has accepted.
+    accepted: Generation,
     /// The lowest and the highest sequence number that this leader has heard of, by generation and origin.
     spans: BTreeMap<(Generation, Option<u64>), (u64, u64)>,
+}
+
+impl Lineages {
+    /// An earlier server begins no era when it accepts a rollback.
+    pub(super) fn give_up_before(&mut self, name: &TenantName, accepted: Generation) {
+        self.by_name.entry(name.clone()).or_default().accepted = accepted;
+    }
 }
 
 impl Lineage {
@@ -100,6 +109,7 @@ impl Placement {
         let mut record = record.clone();
         self.floors.lineages.suspects.remove(name);
         let Some(lineage) = self.floors.lineages.by_name.get_mut(name) else { return };
+        let first = first.max(lineage.accepted);
         lineage.spans.retain(|&(generation, origin), &mut (_, sequence)| {
             generation >= first && Floor { generation, sequence, origin }.era() >= present.era()
         });

@@ -103,6 +103,20 @@ async fn an_index_that_is_rolled_back_while_everything_is_down_is_refused_until_
 }
 
 #[tokio::test]
+async fn an_acceptance_that_was_refused_does_not_hold_for_an_index_that_is_put_back_later() {
+    let (rig, shop, earlier) = scene(1).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().put(INDEX, Bytes::from("damaged ".repeat(20))).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    assert_eq!(refusal(rig.client.accept_rollback(shop.tenant.name()).await), ErrorCode::Corrupt);
+
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().put(INDEX, earlier).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    assert_rolled_back(&rig).await;
+}
+
+#[tokio::test]
 async fn a_tenant_whose_index_has_gone_back_is_deleted_only_by_force() {
     let (rig, shop, earlier) = scene(1).await;
     await_floors(&rig, Node::Server(0)).await;

@@ -41,6 +41,30 @@ fn an_accepted_rollback_waives_the_floor_for_one_attach_above_it() {
 }
 
 #[test]
+fn an_acceptance_ends_with_the_last_request_that_waits_for_it() {
+    for has_succeeded in [false, true] {
+        let (mut world, names, floor) = (World::new(1), [name("a")], witnessed(1, 5));
+        world.create(&names[0], None);
+        world.attach(&names[0]);
+        world.placement.note_floors(&report(&names, floor), world.now);
+        let [first, second] = [(); 2].map(|()| world.placement.accept_rollback(&names[0]).unwrap());
+        drop(second);
+        world.placement.end_acceptances();
+        assert_eq!(world.placement.floors_to_order(&names[0]).0, None);
+        let waived = world.next_call(&names[0]).unwrap();
+        match has_succeeded {
+            true => _ = world.attach(&names[0]),
+            false => world.placement.failed(&waived, Error::corrupt("the index is damaged")),
+        }
+        drop(first);
+        world.placement.end_acceptances();
+        assert_eq!(world.placement.floors_to_order(&names[0]).0, Some(floor));
+        let next = world.next_call(&names[0]).map(|call| call.generation);
+        assert_eq!(next, (!has_succeeded).then(|| after(waived.generation)));
+    }
+}
+
+#[test]
 fn a_floor_that_is_reported_before_its_name_is_found_holds_for_the_first_attach() {
     let (mut world, floor) = (World::new(0), (Generation(1), 5).into());
     world.placement = Placement::new(Records::default(), TIMING, world.now);
