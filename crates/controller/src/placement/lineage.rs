@@ -7,10 +7,13 @@
 //!
 //! The leader remembers the lowest sequence number of each generation, since the index may have caught up
 //! with the late floor by the time that one is reported.
+//!
+//! The floors of two origins cannot be compared at all, so each further origin has an attach judge them.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::mem;
 
-use tidewell_types::{Floor, Generation, TenantName};
+use tidewell_types::{Floor, Generation, TenantName, origin_seconds};
 
 use super::{Placement, after, reissue};
 use crate::records::Life;
@@ -21,7 +24,7 @@ const MOST_SPANS: usize = 8;
 #[derive(Default)]
 pub(super) struct Lineages {
     by_name: HashMap<TenantName, Lineage>,
-    /// The names whose floors are out of order, until it is known which tenant they are of.
+    /// The names whose floors are out of order or have a new origin, until they have been judged.
     suspects: BTreeSet<TenantName>,
 }
 
@@ -31,6 +34,10 @@ struct Lineage {
     accepted: Generation,
     /// The lowest and the highest sequence number that this leader has heard of, by generation and origin.
     spans: BTreeMap<(Generation, Option<u64>), (u64, u64)>,
+    /// When each dated origin was made.
+    origins_seconds: BTreeSet<u64>,
+    /// Whether a second or further one has come, which the last attach may not have been told of.
+    has_new_origin: bool,
 }
 
 impl Lineages {
@@ -42,6 +49,9 @@ impl Lineages {
 
 impl Lineage {
     fn add(&mut self, Floor { generation, sequence, origin }: Floor) {
+        if origin.and_then(origin_seconds).is_some_and(|it| self.origins_seconds.insert(it)) {
+            self.has_new_origin = self.origins_seconds.len() > 1;
+        }
         // Such a floor may stand for a tombstone, an object's name or an origin, which are not of the lineage.
         if sequence == 0 {
             return;
@@ -82,7 +92,7 @@ impl Placement {
             lineage
         });
         lineage.add(floor);
-        if lineage.breaks().next().is_some() {
+        if lineage.has_new_origin || lineage.breaks().next().is_some() {
             suspects.insert(name.clone());
         }
     }
@@ -94,13 +104,28 @@ impl Placement {
         }
     }
 
+    /// The bucket may have the earlier origin's tenant in the later one's place (rule F7). Either origin can
+    /// be the one that is heard of last: the later from a note, or the earlier from an attach that was under way.
+    fn attach_for_new_origin(&mut self, name: &TenantName) {
+        if let Some(record) = self.tenants.get(name)
+            && matches!(record.life, Life::Attaching(_) | Life::Attached(_))
+            && let Some(lineage) = self.floors.lineages.by_name.get_mut(name)
+            && mem::take(&mut lineage.has_new_origin)
+        {
+            let mut record = record.clone();
+            reissue(&mut record, Generation(0));
+            self.put(name, record);
+        }
+    }
+
     /// Gives a tenant whose lineage is broken a floor that its index has not reached, and has it attached
     /// again. That floor keeps the note's origin, so the attach still finds out whether it counts.
     pub(super) fn judge_lineage(&mut self, name: &TenantName) {
-        let Some(record) = self.record(name) else { return };
         if !self.floors.lineages.suspects.contains(name) {
             return;
         }
+        self.attach_for_new_origin(name);
+        let Some(record) = self.record(name) else { return };
         // Only the present attachment shows the incarnation, and which rollbacks have been accepted.
         let present = record.floors.highest();
         let is_known = self.is_confirmed(name) && present.generation == record.generation;

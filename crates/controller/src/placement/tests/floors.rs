@@ -1,7 +1,7 @@
 //! The floors that orders to attach carry.
 
 use tidewell_protocol::control::FloorReport;
-use tidewell_types::Floor;
+use tidewell_types::{Floor, dated_origin};
 
 use super::*;
 
@@ -248,6 +248,20 @@ fn a_record_from_before_a_deletion_does_not_make_two_tenants_one_lineage() {
     }
     world.claim(0, (3, 3));
     assert_eq!(verdict(&mut world, &[]), None);
+}
+
+#[test]
+fn a_second_origin_has_the_tenant_attached_once_more_whichever_comes_last() {
+    let of = |seconds| Floor { origin: Some(dated_origin(seconds, 0)), ..Floor::default() };
+    let (earlier, later) = (of(1_800_000_000), of(1_800_003_600));
+    for [first, last] in [[earlier, later], [later, earlier]] {
+        let mut world = holding(1);
+        assert_eq!(verdict(&mut world, &[witnessed(3, 9), first]), None);
+        assert!(verdict(&mut world, &[last]).is_some(), "no attach judges the origins");
+        assert_eq!(world.placement.floors_to_order(&name("a")).1, [later]);
+        world.attach(&name("a"));
+        assert_eq!(verdict(&mut world, &[first, last]), None);
+    }
 }
 
 /// Given up: the leader that heard of the attach has gone, and what is left is a sound lineage.
