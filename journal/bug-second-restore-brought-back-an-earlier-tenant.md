@@ -32,7 +32,8 @@ The time is the store's, and is used only if the server's clock is within a minu
 ## The attack on it
 
 An independent tester attacked this fix and [the floor for each origin](bug-late-note-hid-a-second-restore.md) together. They held through 684 steps and 2,683 checked reads in clusters that were mixed with b87f49a.
-After a single restore, with all servers started together, 90 of 90 tenants were refused. The tester found that [an origin which came after the attach was not judged](bug-a-late-origin-was-not-judged.md).
+After a single restore, with all servers started together, 90 of 90 tenants were refused. The tester found that [an origin which came after the attach was not judged](bug-a-late-origin-was-not-judged.md),
+and [two faults after an acceptance](bug-a-third-restore-went-unnoticed.md).
 
 ## What remains
 

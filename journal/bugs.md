@@ -131,6 +131,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A late note was void after another server's attach](bug-a-late-note-was-void-after-another-attach.md)
 - [An `accept-rollback` that was refused stayed in force](bug-a-refused-acceptance-stayed-in-force.md)
 - [A later origin that came after the attach was not judged](bug-a-late-origin-was-not-judged.md)
+- [A third restore went unnoticed, and an acceptance had to be repeated](bug-a-third-restore-went-unnoticed.md)
 - [`scrub` called a bucket sound whose index had gone back](bug-scrub-missed-a-rollback.md)
 - [A tombstone that a restore had put back had a living tenant purged](bug-old-tombstone-purged-a-living-tenant.md)
 - [A tombstone that a restore had put back was believed if the records agreed](bug-old-tombstone-denied-a-living-tenant.md)

@@ -130,10 +130,13 @@ impl Markers {
         if self.origins.is_empty() { vec![0] } else { self.origins.clone() }
     }
 
-    /// What `floors` demand of the index. One that is known to be of another origin demands nothing.
+    /// What `floors` demand of the index. One that is known to be of another origin demands nothing, unless
+    /// its generation is a time from after the bucket's origins were made. That tenant has then been accepted in this one's place.
     pub(crate) fn demand_of(&self, floors: &FloorSet) -> Floor {
         let is_foreign = |origin| !self.origins.is_empty() && !self.origins.contains(&origin);
-        let own = floors.iter().filter(|floor| !floor.origin.is_some_and(is_foreign));
+        let made = self.latest_origin_seconds();
+        let is_later = |floor: &Floor| made.is_some_and(|made| floor.generation.0 > made * 1000);
+        let own = floors.iter().filter(|it| !it.origin.is_some_and(is_foreign) || is_later(it));
         own.map(Floor::without_origin)
             .chain(self.floor_of_later_origin(floors))
             .chain(self.floor_of_mixed_tenants())
@@ -145,9 +148,14 @@ impl Markers {
     /// earlier tenant's, however far it had got. The floor is then that time in milliseconds, which no
     /// generation from before has reached. So an accepted rollback goes above it as above any other.
     fn floor_of_later_origin(&self, floors: &FloorSet) -> Option<Floor> {
-        let stored: Option<Vec<u64>> = self.origins.iter().map(|&it| origin_seconds(it)).collect();
-        let (stored, latest) = (stored?.into_iter().max()?, floors.latest_origin_seconds()?);
+        let (stored, latest) = (self.latest_origin_seconds()?, floors.latest_origin_seconds()?);
         (latest > stored + ORIGIN_DOUBT_SECONDS).then(|| (Generation(latest * 1000), 0).into())
+    }
+
+    /// When the latest origin in the bucket was made, if all of them say so.
+    fn latest_origin_seconds(&self) -> Option<u64> {
+        let all: Option<Vec<u64>> = self.origins.iter().map(|&it| origin_seconds(it)).collect();
+        all?.into_iter().max()
     }
 
     /// The highest generation that has been marked, or 0.

@@ -154,6 +154,7 @@ impl Placement {
                 }
                 Outcome::Found { incarnation, stored } => {
                     self.adopt(&mut record, incarnation, stored, now);
+                    self.carry_acceptance(&call.tenant, stored, record.generation);
                     self.unfenced.insert(call.tenant.clone());
                 }
                 Outcome::Superseded { stored } => reissue(&mut record, stored),

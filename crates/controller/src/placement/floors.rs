@@ -147,6 +147,21 @@ impl Placement {
         Ok(consent)
     }
 
+    /// The floor that a lookup takes from the `stored` generation is no sign that an acceptance has been used.
+    pub(super) fn carry_acceptance(
+        &mut self,
+        name: &TenantName,
+        stored: Generation,
+        to: Generation,
+    ) {
+        if let Some(acceptance) = self.floors.accepted.get_mut(name)
+            && acceptance.generation <= stored
+            && acceptance.consent.strong_count() > 0
+        {
+            acceptance.generation = to;
+        }
+    }
+
     /// Ends the acceptances that no request waits for, or they would hold for an index that is put back later.
     /// A server remembers the generation that may attach anything, so an attach that is not done gets a new one.
     pub(crate) fn end_acceptances(&mut self) {

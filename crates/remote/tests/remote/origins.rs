@@ -217,6 +217,40 @@ async fn an_earlier_tenant_that_is_brought_back_is_refused_until_that_is_accepte
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_note_of_an_earlier_tenant_that_was_accepted_refuses_a_restore_of_the_later_one() {
+    let bucket = TestBucket::new(1);
+    noted_by(&bucket, 1).await;
+    let earlier = remove_all(&bucket, HOUR_SECONDS);
+    let floors = noted_by(&bucket, 1).await;
+    let later = remove_all(&bucket, HOUR_SECONDS);
+    put_back(&bucket, earlier);
+    let store = told(&bucket, 2, &floors);
+    let Some(AttachError::RolledBack { floor, .. }) = refusal(&bucket, 2, &floors).await else {
+        panic!()
+    };
+    let accepted = floor.generation.0 + 1;
+    store.floors().expect(&tenant(), Generation(accepted), None);
+    let noted = note_of(&Owner::attach(store, accepted).await.store);
+
+    remove_all(&bucket, HOUR_SECONDS);
+    put_back(&bucket, later);
+    assert!(is_alarm(refusal(&bucket, accepted + 1, &noted).await), "the later tenant is served");
+}
+
+/// Given up: the note is just like that of an earlier tenant which has been accepted.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the new tenant is refused")]
+async fn a_late_note_refuses_no_tenant_although_a_clock_was_ahead_at_a_forced_deletion() {
+    let bucket = TestBucket::new(1);
+    let ahead = bucket.seconds().saturating_add_signed(2 * HOUR_SECONDS);
+    let noted = noted_by(&bucket, ahead * 1000 + 1).await;
+    remove_all(&bucket, HOUR_SECONDS);
+    noted_by(&bucket, 1).await;
+    let refusal = refusal(&bucket, ahead * 1000 + 2, &noted).await;
+    assert!(!is_alarm(refusal), "the new tenant is refused");
+}
+
+#[tokio::test(start_paused = true)]
 async fn force_frees_the_name_of_an_earlier_tenant_that_is_brought_back() {
     for clock_error_seconds in [0, -24 * HOUR_SECONDS] {
         let bucket = TestBucket::new(1);

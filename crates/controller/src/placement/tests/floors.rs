@@ -41,6 +41,19 @@ fn an_accepted_rollback_waives_the_floor_for_one_attach_above_it() {
 }
 
 #[test]
+fn an_acceptance_outlasts_the_lookup_of_another_incarnation_that_had_got_further() {
+    let (mut world, stored) = (holding(1), Generation(9));
+    let _consent = world.placement.accept_rollback(&name("a")).unwrap();
+    for outcome in
+        [Outcome::Deleted { stored }, Outcome::Found { incarnation: Incarnation(5), stored }]
+    {
+        let call = world.next_call(&name("a")).unwrap();
+        world.placement.answered(&call, Some(outcome), world.now);
+    }
+    assert_eq!(world.placement.floors_to_order(&name("a")).0, None);
+}
+
+#[test]
 fn an_acceptance_ends_with_the_last_request_that_waits_for_it() {
     for has_succeeded in [false, true] {
         let (mut world, names, floor) = (World::new(1), [name("a")], witnessed(1, 5));
