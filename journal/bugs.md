@@ -32,6 +32,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [SQLite lost a confirmed commit if a refusal came while it closed](bug-sqlite-close-gave-up-at-a-refusal.md)
 - [A delayed deletion that named no incarnation deleted the next tenant](bug-a-late-deletion-deleted-the-next-tenant.md)
 - [A delayed request for settings undid a later retention](bug-late-settings-undid-a-later-retention.md)
+- [A request for settings without a body cut the retention](bug-settings-without-a-body-cut-the-retention.md)
 - [The library's writer dropped its unsaved log on a refusal that passed](bug-the-writer-dropped-its-log-on-a-passing-refusal.md)
 - [Clients read the certificate authority only once](bug-the-authority-was-read-only-once.md)
 - [A client with one URL waited for its whole deadline at a frozen leader](bug-a-call-waited-at-a-frozen-leader.md)

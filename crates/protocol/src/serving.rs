@@ -127,6 +127,11 @@ impl ReceivedBody {
         self.bytes
     }
 
+    /// Whether it begins as a JSON object does. Serde would also take an array for a struct.
+    pub fn is_object(&self) -> bool {
+        self.pieces.iter().flatten().find(|byte| !byte.is_ascii_whitespace()) == Some(&b'{')
+    }
+
     /// Puts it in one buffer, and frees each piece as soon as that is copied.
     pub(crate) fn join(self) -> Vec<u8> {
         let mut whole = Vec::with_capacity(self.bytes);

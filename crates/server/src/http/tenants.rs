@@ -210,7 +210,12 @@ pub async fn configure(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Refusal> {
-    let settings = parse_body(body, SMALL_BODY_BYTES).await?;
+    let body = read_body(body, SMALL_BODY_BYTES).await?;
+    // No body would count as the defaults, whose retention may be shorter than the tenant's.
+    if !body.is_object() {
+        return Err(Error::invalid("the body must be a JSON object with the new settings").into());
+    }
+    let settings = body.parse()?;
     let SettingsQuery { ticket } = query(&uri)?;
     let (server, present) = (asked.server.clone(), &OnceLock::new());
     let configure = |tenant: Tenant| async move {

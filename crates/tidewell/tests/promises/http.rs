@@ -228,6 +228,17 @@ async fn a_bad_name_number_or_body_is_invalid_and_creates_nothing() {
 }
 
 #[tokio::test]
+async fn a_request_for_settings_without_any_keeps_the_retention() {
+    let curl = Curl::start(1).await;
+    let ten_years = r#"{"settings": {"retention": {"seconds": 315360000}}}"#;
+    let created = curl.ok("PUT /v1/tenants/shop", ten_years).await;
+    for body in ["", " \n", "[]"] {
+        curl.refused("POST /v1/tenants/shop/settings", body, 400, "invalid").await;
+    }
+    assert_eq!(curl.ok("GET /v1/tenants/shop", "").await["settings"], created["settings"]);
+}
+
+#[tokio::test]
 async fn every_process_reports_health_readiness_and_metrics() {
     let curl = Curl::start(1).await;
     for node in curl.rig.cluster.nodes() {
