@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use reqwest::Method;
 use serde::de::DeserializeOwned;
-use tidewell_protocol::http::{Explanation, LayerInfo, LsnAt, RaiseHorizon, TenantState};
+use tidewell_protocol::http::{
+    Explanation, LayerInfo, LsnAt, MarkBefore, RaiseHorizon, TenantState,
+};
 use tidewell_types::{Error, Generation, Lsn, Mark, PageNo, TenantSettings};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -76,6 +78,13 @@ impl Tenant {
     pub async fn lsn_at(&self, unix_seconds: u64) -> Result<Lsn, Error> {
         let call = self.call(Method::GET, &format!("/lsn-at?unix_seconds={unix_seconds}"));
         self.ask_owner(call, |_: &LsnAt| None).await.map(|answer| answer.lsn)
+    }
+
+    /// The last end of an append below `lsn` that the owner remembers, or else the empty log.
+    pub async fn mark_before(&self, lsn: Lsn) -> Result<Mark, Error> {
+        let call = self.call(Method::GET, &format!("/mark-before?lsn={lsn}"));
+        let MarkBefore { lsn, digest } = self.ask_owner(call, |_| None).await?;
+        Ok(Mark { lsn, digest })
     }
 
     fn call(&self, method: Method, suffix: &str) -> Call {

@@ -284,6 +284,22 @@ pub struct LsnAt {
     pub lsn: Lsn,
 }
 
+/// The query of `GET /v1/tenants/T/mark-before`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+pub struct MarkBeforeQuery {
+    /// The answer is below this position.
+    pub lsn: Lsn,
+}
+
+/// The last end of an append below a position that the owner remembers, or else the empty log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MarkBefore {
+    /// The position of that append's last entry.
+    pub lsn: Lsn,
+    /// The digest of the log up to it.
+    pub digest: Digest,
+}
+
 /// The query of `GET /v1/tenants/T/layers`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
 pub struct LayersQuery {

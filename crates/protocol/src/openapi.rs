@@ -15,8 +15,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use crate::http::{
     AppendLog, Compaction, CreateTenant, DeleteQuery, Deleted, ErrorBody, Explanation, Flush,
-    LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, Migrate, PageQuery, RaiseHorizon,
-    Removed, Route, RouteAnswer, RoutesQuery, ServerInfo, ServerStatus, SettingsQuery, TenantState,
+    LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery,
+    Migrate, PageQuery, RaiseHorizon, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo,
+    ServerStatus, SettingsQuery, TenantState,
 };
 use crate::survey::{Portrait, Survey, SurveyQuery};
 
@@ -88,6 +89,8 @@ fn history(api: &mut Api) {
         .takes::<RaiseHorizon>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}/lsn-at", "lsnAt", "The position that was durable at a time")
         .query::<LsnAtQuery>().answers::<LsnAt>();
+    api.add(Get, "/v1/tenants/{tenant}/mark-before", "markBefore", "Where a recent append ended")
+        .query::<MarkBeforeQuery>().answers::<MarkBefore>();
     api.add(Post, "/v1/tenants/{tenant}/compact", "compact", "Flushes, makes images, and collects")
         .answers::<TenantState>();
     api.add(Post, "/v1/tenants/{tenant}/evict", "evict", "Drops its durable layers from the caches")

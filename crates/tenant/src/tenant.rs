@@ -477,6 +477,13 @@ impl Tenant {
         is_undurable || mark == Mark::default() || self.index().recent_marks().contains(&mark)
     }
 
+    /// The last end of an append below `lsn` that is still remembered, or else the empty log.
+    pub fn mark_before(&self, lsn: Lsn) -> Mark {
+        let undurable = self.0.log.lock().mark_before(lsn);
+        let durable = || self.index().recent_marks().iter().copied().rfind(|mark| mark.lsn < lsn);
+        undurable.or_else(durable).unwrap_or_default()
+    }
+
     /// Waits until the layers that have been flushed so far are in the disk cache, or have been
     /// left out of it. Durability does not depend on that.
     pub async fn finish_disk_writes(&self) {

@@ -31,7 +31,7 @@ pub(crate) fn need(method: &Method, path: &str) -> Need {
                 "GET",
                 Ok(tenant),
                 []
-                | ["route" | "lsn-at" | "layers"]
+                | ["route" | "lsn-at" | "mark-before" | "layers"]
                 | ["layers", "deleting"]
                 | ["pages", _]
                 | ["pages", _, "explain"],

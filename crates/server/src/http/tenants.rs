@@ -14,8 +14,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tidewell_access::{Scope, highest_lsn_for_writer};
 use tidewell_protocol::http::{
-    DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, PageQuery, RaiseHorizon,
-    SettingsQuery, TargetQuery, TenantState, ThrottledTenant,
+    DEFAULT_WAIT_MS, Flush, LsnAt, LsnAtQuery, MAX_LOG_BODY_BYTES, MarkBefore, MarkBeforeQuery,
+    PageQuery, RaiseHorizon, SettingsQuery, TargetQuery, TenantState, ThrottledTenant,
 };
 use tidewell_protocol::json_log::EncodedAppend;
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body, read_body};
@@ -249,4 +249,10 @@ fn own_url(server: &Server, headers: &HeaderMap) -> String {
 pub async fn lsn_at(asked: Asked, uri: Uri) -> Result<Json<LsnAt>, Refusal> {
     let LsnAtQuery { unix_seconds } = query(&uri)?;
     Ok(Json(LsnAt { lsn: asked.find().await?.lsn_at(unix_seconds)? }))
+}
+
+pub async fn mark_before(asked: Asked, uri: Uri) -> Result<Json<MarkBefore>, Refusal> {
+    let MarkBeforeQuery { lsn } = query(&uri)?;
+    let Mark { lsn, digest } = asked.find().await?.mark_before(lsn);
+    Ok(Json(MarkBefore { lsn, digest }))
 }

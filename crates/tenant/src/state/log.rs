@@ -94,6 +94,12 @@ impl Log {
         self.marks.get(at) == Some(&mark)
     }
 
+    /// The last end below `lsn` of an append that is not durable.
+    pub fn mark_before(&self, lsn: Lsn) -> Option<Mark> {
+        let below = self.marks.partition_point(|mark| mark.lsn < lsn);
+        self.marks.get(below.checked_sub(1)?).copied()
+    }
+
     /// Takes the stretches that continue `durable` without a gap, with the marks in them.
     pub fn take_ready(&mut self, mut durable: Lsn) -> (Vec<Ready>, Vec<Mark>) {
         let mut taken = Vec::new();

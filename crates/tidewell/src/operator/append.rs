@@ -52,9 +52,33 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let tenant = args.connect.client().await?.tenant(&args.tenant);
-    let writer = tenant.open_writer(WriterOptions::default()).await?;
+    let end = append(&args, &tenant).await?;
+    report(&args, &tenant, end).await
+}
+
+/// Returns the end of the entries once they are durable.
+async fn append(args: &Args, tenant: &Tenant) -> Result<Mark> {
+    let is_named = args.lsn.is_some() || args.file.is_some();
+    let writer = match tenant.open_writer(WriterOptions::default()).await {
+        Err(rival) if rival.code == ErrorCode::Conflict && is_named => {
+            let marks = marks_if_appended(tenant, &args.entries(Lsn(0))?).await?;
+            return save_if_equal(tenant, &marks, rival).await;
+        }
+        opened => opened?,
+    };
     let start = writer.progress().appended;
-    let entries = args.entries(start.lsn)?;
+    let mut entries = args.entries(start.lsn)?;
+    if is_named && entries.first().is_some_and(|first| (Lsn(1)..=start.lsn).contains(&first.lsn)) {
+        let marks = marks_if_appended(tenant, &entries).await?;
+        let Some(last_taken) = marks.iter().position(|&mark| mark == start) else {
+            let taken = format!(
+                "position {} is taken, and the log is not known to hold these entries; it ends at {}",
+                entries[0].lsn, start.lsn
+            );
+            return save_if_equal(tenant, &marks, Error::conflict(taken)).await;
+        };
+        entries.drain(..=last_taken);
+    }
     // The writer is empty, so this does not wait.
     writer.append_all(&entries).await?;
     let saving = doing("appending", writer.flush());
@@ -66,7 +90,7 @@ pub async fn run(args: Args) -> Result<()> {
         Ok(_) => {}
         Err(rival) if rival.code == ErrorCode::Conflict => {
             let first = entries.first().map_or(Ok(end), |entry| mark_after(start, entry))?;
-            settle(&tenant, first, end, rival).await?;
+            settle(tenant, first, end, rival).await?;
         }
         // The writer would have gone on, and the server saves what it has taken unasked.
         Err(error) if matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt) => {
@@ -76,6 +100,30 @@ pub async fn run(args: Args) -> Result<()> {
         Err(error) if error.code == ErrorCode::Invalid => return Err(in_doubt(error)),
         Err(error) => return Err(error.into()),
     }
+    Ok(end)
+}
+
+/// The mark that each entry has in the log, if another command has appended equal ones.
+async fn marks_if_appended(tenant: &Tenant, entries: &[Entry]) -> Result<Vec<Mark>> {
+    let Some(first) = entries.first() else { return Ok(Vec::new()) };
+    let asked = tenant.mark_before(first.lsn).await;
+    let mut mark =
+        asked.with_context(|| format!("cannot tell what position {} holds", first.lsn))?;
+    let advance = |entry| mark_after(mark, entry).inspect(|&next| mark = next);
+    entries.iter().map(advance).collect()
+}
+
+/// Succeeds if the log has the last of `marks`, and that is durable.
+async fn save_if_equal(tenant: &Tenant, marks: &[Mark], rival: Error) -> Result<Mark> {
+    let Some(&end) = marks.last() else { return Err(rival.into()) };
+    match tenant.save(end).await {
+        Ok(_) => Ok(end),
+        Err(error) if error.code == ErrorCode::Conflict => Err(rival.into()),
+        Err(error) => Err(in_doubt(error)),
+    }
+}
+
+async fn report(args: &Args, tenant: &Tenant, end: Mark) -> Result<()> {
     let text = format!("{} is durable up to position {}", args.tenant, end.lsn);
     if !args.connect.format.json {
         return say(text);

@@ -53,6 +53,25 @@ async fn every_addition_that_is_confirmed_is_counted() {
     assert!(confirmed >= 10 && shell.bytes("get a 1").await == counter, "{confirmed} confirmed");
 }
 
+#[tokio::test]
+async fn equal_entries_for_a_named_position_are_one_and_each_command_succeeds() {
+    let Site { shell, .. } = &Site::new(1).await;
+    shell.text("tenant create a").await;
+    // Each repeat is a racer that started late: just after its rival, or after a later append too.
+    for lsn in [1, 1, 5, 5, 1, 6, 5] {
+        let said = shell.text(&format!("append a --page 1 --add 1 --lsn {lsn}")).await;
+        assert!(said.contains(&format!("up to position {lsn}")), "{said}");
+    }
+    for other in ["--add 2 --lsn 6", "--add 2 --lsn 5", "--add 1 --lsn 3"] {
+        shell.fails(&format!("append a --page 1 {other}"), "conflict").await;
+    }
+    let entry =
+        |lsn| json!({"lsn": lsn, "changes": [{"page": 1, "kind": "add", "offset": 0, "value": 1}]});
+    let overlapping = format!("{} {}", entry(6), entry(7));
+    assert!(shell.run("append a --file -", overlapping.as_bytes()).await.status.success());
+    assert_eq!(shell.bytes("get a 1").await[0], 4);
+}
+
 /// A shell whose controller gives the route of `a` as `change` makes it of the true one.
 async fn misled(site: &Site, change: impl FnOnce(Route) -> Route) -> Shell {
     let client = Client::new(&site.cluster.url(), ClientOptions::default()).unwrap();
