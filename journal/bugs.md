@@ -36,6 +36,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A request for settings without a body cut the retention](bug-settings-without-a-body-cut-the-retention.md)
 - [The library's writer dropped its unsaved log on a refusal that passed](bug-the-writer-dropped-its-log-on-a-passing-refusal.md)
 - [Clients read the certificate authority only once](bug-the-authority-was-read-only-once.md)
+- [A wrong certificate replaced a good one](bug-a-wrong-certificate-replaced-a-good-one.md)
 - [A client with one URL waited for its whole deadline at a frozen leader](bug-a-call-waited-at-a-frozen-leader.md)
 - [The writer never got its log through a slow path that buffers](bug-log-never-passed-a-slow-proxy.md)
 

@@ -4,31 +4,82 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::aws_lc_rs::default_provider;
-use rustls::pki_types::PrivateKeyDer;
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::pki_types::{PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use rustls::{CertificateError, Error, RootCertStore};
 
 use crate::files::{KeyError, read_pem};
+use crate::scope::system_clock;
 
 #[derive(Debug)]
 pub(crate) struct Certificate {
     /// Of the chain, and of its key.
     paths: [PathBuf; 2],
+    /// The names under which others reach this process.
+    hosts: Vec<ServerName<'static>>,
+    /// The file of the authorities that this process trusts, as its peers are likely to.
+    authorities: Option<PathBuf>,
     current: RwLock<Arc<CertifiedKey>>,
 }
 
 impl Certificate {
-    pub fn read(paths: [PathBuf; 2]) -> Result<Certificate, KeyError> {
-        Ok(Certificate { current: RwLock::new(read(&paths)?), paths })
+    pub fn read(
+        paths: [PathBuf; 2],
+        hosts: Vec<ServerName<'static>>,
+        authorities: Option<PathBuf>,
+    ) -> Result<Certificate, KeyError> {
+        Ok(Certificate { current: RwLock::new(read(&paths)?), paths, hosts, authorities })
     }
 
-    /// Keeps the old one unless both files are sound and belong together.
+    /// Keeps the old one unless both files are sound and belong together, and peers would take the new one.
     pub fn read_again(&self) -> Result<(), KeyError> {
-        let fresh = read(&self.paths)?;
+        let (fresh, current) = (read(&self.paths)?, self.current.read().clone());
+        if fresh.cert != current.cert {
+            self.check_renewal(&current, &fresh)?;
+        }
         *self.current.write() = fresh;
         Ok(())
     }
+
+    /// Peers may use other names and authorities than this process knows of. So apart from its dates,
+    /// the new certificate is held only to the checks that the current one passes.
+    fn check_renewal(&self, current: &CertifiedKey, fresh: &CertifiedKey) -> Result<(), Error> {
+        let mut roots = RootCertStore::empty();
+        let known = self.authorities.as_ref().and_then(|path| read_pem(path, "a certificate").ok());
+        roots.add_parsable_certificates(known.unwrap_or_default());
+        if let Err(flaw) = check_chain(fresh, &roots)
+            && (is_about_dates(&flaw) || check_chain(current, &roots).is_ok())
+        {
+            return Err(flaw);
+        }
+        let mut covered = self.hosts.iter().filter(|host| check_host(current, host).is_ok());
+        covered.try_for_each(|host| check_host(fresh, host))
+    }
+}
+
+/// The dates are checked before the issuer is looked for, so they are checked without any roots too.
+fn check_chain(key: &CertifiedKey, roots: &RootCertStore) -> Result<(), Error> {
+    let own = ParsedCertificate::try_from(key.end_entity_cert()?)?;
+    let algorithms = default_provider().signature_verification_algorithms.all;
+    let now = UnixTime::since_unix_epoch(system_clock());
+    verify_server_cert_signed_by_trust_anchor(&own, roots, &key.cert[1..], now, algorithms)
+}
+
+fn check_host(key: &CertifiedKey, host: &ServerName) -> Result<(), Error> {
+    verify_server_name(&ParsedCertificate::try_from(key.end_entity_cert()?)?, host)
+}
+
+fn is_about_dates(flaw: &Error) -> bool {
+    use CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
+    matches!(
+        flaw,
+        Error::InvalidCertificate(
+            Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. }
+        )
+    )
 }
 
 fn read([chain, key]: &[PathBuf; 2]) -> Result<Arc<CertifiedKey>, KeyError> {
@@ -40,5 +91,62 @@ fn read([chain, key]: &[PathBuf; 2]) -> Result<Arc<CertifiedKey>, KeyError> {
 impl ResolvesServerCert for Certificate {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
         Some(self.current.read().clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::time::Duration;
+
+    use rcgen::{CertificateParams, KeyPair, date_time_ymd};
+
+    use super::*;
+    use crate::keyring::Keyring;
+
+    const AN_HOUR: Duration = Duration::from_secs(3600);
+
+    #[test]
+    fn a_certificate_that_peers_would_refuse_does_not_replace_a_good_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let [ours, foreign] = ["ours", "foreign"].map(|name| Keyring::at(dir.path().join(name)));
+        let paths = [ours.certificate("shown"), ours.certificate_key("shown")];
+        let install = |keyring: &Keyring, host: &str| {
+            keyring.certify("next", &[host.into()], AN_HOUR).unwrap();
+            fs::rename(keyring.certificate("next"), &paths[0]).unwrap();
+            fs::rename(keyring.certificate_key("next"), &paths[1]).unwrap();
+        };
+        [&ours, &foreign].iter().for_each(|keyring| keyring.generate().unwrap());
+        install(&ours, "here");
+        let open = |authorities| {
+            let hosts = ["here", "never-certified"].map(|host| host.try_into().unwrap());
+            Certificate::read(paths.clone(), hosts.into(), authorities).unwrap()
+        };
+        let (with_authority, without) = (open(Some(ours.authority())), open(None));
+        let is_taken = |certificate: &Certificate| {
+            let is_ok = certificate.read_again().is_ok();
+            assert_eq!(certificate.current.read().cert == read(&paths).unwrap().cert, is_ok);
+            is_ok
+        };
+
+        for (from, until) in [(2001, 2002), (3001, 3002)] {
+            let mut params = CertificateParams::new(["here".into()]).unwrap();
+            params.not_before = date_time_ymd(from, 1, 1);
+            params.not_after = date_time_ymd(until, 1, 1);
+            let key = KeyPair::generate().unwrap();
+            fs::write(&paths[0], params.self_signed(&key).unwrap().pem()).unwrap();
+            fs::write(&paths[1], key.serialize_pem()).unwrap();
+            assert!(!is_taken(&with_authority) && !is_taken(&without), "one for {from}");
+        }
+        install(&ours, "elsewhere");
+        assert!(!is_taken(&with_authority) && !is_taken(&without));
+        install(&ours, "here");
+        assert!(is_taken(&with_authority) && is_taken(&without));
+
+        install(&foreign, "here");
+        assert!(!is_taken(&with_authority) && is_taken(&without));
+        let both = [&ours, &foreign].map(|it| fs::read_to_string(it.authority()).unwrap());
+        fs::write(ours.authority(), both.concat()).unwrap();
+        assert!(is_taken(&with_authority));
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::http::Uri;
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::ServerName;
 use tidewell_net::{Network, Stream};
 use tidewell_types::Error;
 use tokio::task::spawn_blocking;
@@ -50,9 +51,10 @@ impl ServerKeys {
         config.check(addresses)?;
         let mut keys =
             ServerKeys { token_file: config.token_file.clone(), ..ServerKeys::default() };
-        let advertised =
+        let advertised: Option<String> =
             advertised_url.and_then(|url| Some(url.parse::<Uri>().ok()?.host()?.into()));
-        keys.allowed_hosts = config.allowed_hosts.iter().cloned().chain(advertised).collect();
+        keys.allowed_hosts =
+            config.allowed_hosts.iter().cloned().chain(advertised.clone()).collect();
         if let Some(path) = &config.token_keys {
             keys.verifier = Some(Arc::new(Verifier::read(path, system_clock)?));
         }
@@ -62,7 +64,11 @@ impl ServerKeys {
         let Some(paths) = config.tls_cert.clone().zip(config.tls_key.clone()) else {
             return Ok((keys, Network::default()));
         };
-        let certificate = Arc::new(Certificate::read(paths.into())?);
+        let hosts = match advertised {
+            Some(host) => Vec::from_iter(host.trim_matches(['[', ']']).to_owned().try_into().ok()),
+            None => addresses.iter().map(|address| ServerName::from(address.ip())).collect(),
+        };
+        let certificate = Arc::new(Certificate::read(paths.into(), hosts, config.tls_ca.clone())?);
         let tls = ServerConfig::builder_with_provider(default_provider().into());
         let tls = tls.with_safe_default_protocol_versions().map_err(KeyError::Tls)?;
         let tls = tls.with_no_client_auth().with_cert_resolver(certificate.clone());

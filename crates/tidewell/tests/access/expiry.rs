@@ -187,10 +187,24 @@ async fn a_process_takes_up_a_new_certificate_from_its_file() {
     let rig = Rig::start().await;
     let (network, keyring) = (rig.cluster.network(), rig.keyring());
     let address = rig.cluster.address_of(SERVER).unwrap();
-    for (certificate, host, fits) in [("wrong", "elsewhere", false), ("right", "127.0.0.1", true)] {
-        keyring.certify(certificate, &[host.into()], AN_HOUR).unwrap();
-        fs::rename(keyring.certificate(certificate), keyring.certificate("local")).unwrap();
-        fs::rename(keyring.certificate_key(certificate), keyring.certificate_key("local")).unwrap();
-        eventually(certificate, async || network.connect(&address).await.is_ok() == fits).await;
+    let install = |name: &str, hosts: &[&str]| {
+        let hosts: Vec<_> = hosts.iter().map(|&host| host.into()).collect();
+        keyring.certify(name, &hosts, AN_HOUR).unwrap();
+        fs::rename(keyring.certificate(name), keyring.certificate("local")).unwrap();
+        fs::rename(keyring.certificate_key(name), keyring.certificate_key("local")).unwrap();
+    };
+    // The server does not call itself `localhost`, so that name shows which certificate it has.
+    let alias = address.replace("127.0.0.1", "localhost");
+    assert!(network.connect(&alias).await.is_ok());
+    for (name, hosts) in [("narrow", &["127.0.0.1"][..]), ("wide", &["127.0.0.1", "localhost"])] {
+        install(name, hosts);
+        let fits = hosts.contains(&"localhost");
+        eventually(name, async || network.connect(&alias).await.is_ok() == fits).await;
+        assert!(network.connect(&address).await.is_ok());
     }
+
+    install("wrong", &["elsewhere"]);
+    let log = || fs::read_to_string(rig.cluster.log_of(SERVER)).unwrap();
+    eventually("the complaint", async || log().contains("not valid for name")).await;
+    assert!(network.connect(&address).await.is_ok());
 }
