@@ -39,3 +39,6 @@ A field in the index is a new format, which earlier servers could not attach, fo
 
 An independent review ran late cuts [beside abandoned merges and faults of the store](bug-merges-kept-a-tenant-from-its-images.md#attempts-to-break-it), and found no wrong byte and no work that was repeated for ever.
 By reading, it noted that a late cut is tried once: as in any merge, it is done without if the start of its chain cannot be read within 5 s.
+
+An independent tester tried the cut of chains that an earlier owner had left, at `--memory-mb 500`. They fell from up to 3,561 records to 120, and all 180,000 pages that were read were exact.
+The same tester ran mixed faults with 18 kills at `--memory-mb 500`. All 4.4 million pages that were read were exact, and the peak was 446 MB.

@@ -27,3 +27,9 @@ To plan fewer inputs would have needed each table's size in memory, which the in
 A window is up to an eighth smaller, and nothing is read ahead across the end of an excerpt. If the cache has evicted the table by then, it is loaded again.
 With blocks of 4 KB that happens about once in 150 windows. With 24 inputs, an excerpt on a server of 500 MB covers about 30 MB of such blocks.
 A job over 24 deltas that were only in the store made 1,488 GETs instead of 1,440, and one over 100 smaller deltas made 4,200 as before. Neither took more processor time.
+
+## Attempts to break it
+
+An independent tester ran jobs over 135 and 72 deltas, under evictions and errors of the store, at `--memory-mb 500`. All 162,000 pages that were read were exact, and the server peaked at 232 MB.
+
+The same tester ran mixed faults with 18 kills at `--memory-mb 500`. All 4.4 million pages were exact, and the peak was 446 MB.

@@ -38,3 +38,5 @@ An independent review found that the point at which appends stop stayed raised a
 It now falls back once the indexes are under seven eighths (`what_grows_after_a_failover_has_been_undone…`).
 
 The review also found that [a restart beside tenants that were waiting for room](bug-a-restart-took-in-waiting-tenants.md) held every append again.
+
+An independent tester ran mixed faults with 18 kills at `--memory-mb 500`. All 4.4 million pages that were read were exact, and the peak was 446 MB.

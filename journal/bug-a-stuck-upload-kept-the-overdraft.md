@@ -27,3 +27,8 @@ One small PUT every 10 s of an upload that others wait for. Those layers are orp
 ## What remains
 
 Others wait for 20 s before the first upload gives way. A store that takes a tenant's empty layers and never its large ones looks like a slow one, so that upload keeps the loan.
+
+## Attempts to break it
+
+An independent tester sent appends of up to 63 MB at `--memory-mb 500`, under holds of the store that rotated. All 174 got in, the slowest in 34 s.
+The same tester ran mixed faults with 18 kills at `--memory-mb 500`. All 4.4 million pages that were read were exact, and the peak was 446 MB.

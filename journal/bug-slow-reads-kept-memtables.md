@@ -28,3 +28,7 @@ and that have not been flushed. So it is not refused for this, and a tenant that
 
 Such a read loses the work that it has done, though not the fetches that are under way, and its pages are not cached. If its position was not durable when it began and the horizon has passed it since, it is refused as `below_horizon`, as a new read would be.
 Appends can still be held for the second that passes before a read looks. No format or frame has changed.
+
+## Attempts to break it
+
+An independent tester ran mixed faults with 18 kills at `--memory-mb 500`. All 4.4 million pages that were read were exact, and the peak was 446 MB.
