@@ -32,3 +32,4 @@ Appends can still be held for the second that passes before a read looks. No for
 ## Attempts to break it
 
 An independent tester ran mixed faults with 18 kills at `--memory-mb 500`. All 4.4 million pages that were read were exact, and the peak was 446 MB.
+The tester also found that [a cut which waits for the store](bug-a-waiting-cut-kept-the-overdraft.md) kept memtables in the same way.

@@ -225,6 +225,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Pages under many layers kept more than their reads had reserved](bug-deep-pages-kept-more-than-they-reserved.md)
 - [A compaction held the table of each input, beside the memory that it counted for](bug-a-compaction-held-every-table.md)
 - [One tenant's slow reads kept flushed memtables, and held every other tenant's appends](bug-slow-reads-kept-memtables.md)
+- [A cut that waited for the store kept the overdraft from other tenants](bug-a-waiting-cut-kept-the-overdraft.md)
 
 ### The local disk
 

@@ -15,7 +15,7 @@
 //! first, and the next memtable would begin the same cut again. Those wasted reads can keep the disk
 //! busy by themselves. If the flush comes before the burst ends, [a merge](crate::compact::uncut) makes the cut.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
@@ -24,7 +24,7 @@ use tidewell_types::{Error, Lsn, PAGE_BYTES, Page, PageNo};
 use tokio::time::{sleep, timeout};
 
 use crate::memtable::{LONG_CHAIN, Memtable};
-use crate::read::read_from_layers;
+use crate::read::{read_from_layers, stale_view};
 use crate::shared::config::Config;
 use crate::shared::context::Context;
 use crate::shared::time_slice::TimeSlice;
@@ -34,8 +34,8 @@ use crate::write::verify::check_cached_page;
 
 /// Cuts that need the disk or the store overlap. The others finish in order, one at a time.
 const CONCURRENT_CUTS: usize = 16;
-/// How often cuts that are waiting look whether their memtable has been flushed without them, and
-/// those that are postponed whether the burst is over.
+/// How often cuts that are waiting look whether their memtable has been flushed without them, or their
+/// view is in the way, and those that are postponed whether the burst is over.
 const FLUSH_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Makes those of `cuts` that need no waiting, until one time slice is spent, and leaves the others
@@ -99,8 +99,9 @@ pub async fn write_images_when_woken(attachment: Arc<Attachment>) -> Result<(), 
 
 /// Makes every cut that is waiting, in all the tenant's memtables.
 async fn condense(attachment: &Attachment) {
-    let layers: Vec<_> = attachment.view.load().open_layers().cloned().collect();
-    for layer in layers {
+    // One memtable's cuts can take long, and must not keep the others.
+    let layers: Vec<_> = attachment.view.load().open_layers().map(Arc::downgrade).collect();
+    for layer in layers.iter().filter_map(Weak::upgrade) {
         // Cuts that wait for the store or the disk hold a view, and so all its memtables.
         let flushed = async {
             while is_open(&attachment.view.load(), &layer) {
@@ -149,17 +150,33 @@ async fn cut(attachment: &Attachment, layer: &Memtable, page: PageNo, lsn: Lsn, 
         return layer.postpone_cut(page, lsn);
     }
     let _turn = if is_cold { context.cold_cut_turns.acquire().await.ok() } else { None };
-    let view = attachment.view.load_full();
-    let mut contents = Box::new([0; PAGE_BYTES]);
-    // A view that has moved on from the layer may no longer reach back to `lsn`.
-    if !is_open(&view, layer) {
+    loop {
+        let view = attachment.view.load_full();
+        let mut contents = Box::new([0; PAGE_BYTES]);
+        // A view that has moved on from the layer may no longer reach back to `lsn`.
+        if !is_open(&view, layer) {
+            return;
+        }
+        let built = tokio::select! {
+            biased;
+            built = build(attachment, &view, layer, (page, lsn), &mut contents, slice) => built,
+            () = wait_until_in_the_way(attachment, &view) => continue,
+        };
+        if built.is_ok() && has_room_for_cut(context, layer) {
+            layer.cut(page, lsn, &context.redo.base_of(&contents));
+            context.metrics.inline_images.inc();
+        }
         return;
     }
-    if build(attachment, &view, layer, (page, lsn), &mut contents, slice).await.is_ok()
-        && has_room_for_cut(context, layer)
-    {
-        layer.cut(page, lsn, &context.redo.base_of(&contents));
-        context.metrics.inline_images.inc();
+}
+
+/// Returns once `view` keeps a retired memtable whose memory [others need](stale_view).
+async fn wait_until_in_the_way(attachment: &Attachment, view: &View) {
+    loop {
+        Box::pin(sleep(FLUSH_CHECK_INTERVAL)).await;
+        if stale_view::is_in_the_way(attachment, view) {
+            return;
+        }
     }
 }
 

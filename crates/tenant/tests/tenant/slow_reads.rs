@@ -1,6 +1,6 @@
 //! A read that takes long does not keep memtables whose memory other tenants' appends need.
 
-use tidewell_types::{Error, ErrorCode, PAGE_BYTES, PageNo};
+use tidewell_types::{Error, ErrorCode, Lsn, PAGE_BYTES, PageNo};
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
@@ -85,6 +85,31 @@ fn a_slow_read_does_not_keep_the_overdraft_from_other_tenants() {
         other.try_append(entries, 5 * SECOND).await.expect("the other tenant is held");
         store.release();
         read.await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_cut_that_waits_for_the_store_gives_up_the_overdraft_and_is_made_afterwards() {
+    simulate(async {
+        let server = small_server();
+        let (mut slow, mut other) =
+            (cold_tenant(&server).await, Checked::create(&server, "b").await);
+        let store = server.bucket.hold(is_layer_read);
+        // Its upload is held, so that the cut begins while the memtable is in use.
+        let upload = server.hold_next_upload();
+        slow.fill(100..100 + 2 * PAGES).await;
+        slow.touch([0; 130]).await;
+        store.caught(1).await;
+        upload.release();
+        let entries = other.images(0..PAGES);
+        other.try_append(entries, 5 * SECOND).await.expect("the other tenant is held");
+        assert_eq!(server.metric("inline_images_total"), 0);
+        store.release();
+        sleep(SECOND).await;
+        assert_eq!(server.metric("inline_images_total"), 1);
+        for lsn in 0..=slow.tip().0 {
+            slow.try_check(PageNo(0), Lsn(lsn)).await.unwrap();
+        }
     });
 }
 
