@@ -35,7 +35,7 @@ but once they have been failed over, the last of them need a second server.
 ## Attempts to break it
 
 An independent review found that the point at which appends stop stayed raised after the newcomers had left. The server's own tenants then grew past 31/32, and no longer fitted on a server as large.
-It now falls back once the indexes are under seven eighths (`what_grows_after_a_failover_has_been_undone…`).
+It now falls back with the indexes (`what_grows_after_a_failover_has_been_undone…`). At first it did so [only under seven eighths](bug-appends-stopped-too-late-after-a-failover.md).
 
 The review also found that [a restart beside tenants that were waiting for room](bug-a-restart-took-in-waiting-tenants.md) held every append again.
 

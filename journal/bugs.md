@@ -217,6 +217,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
 - [A restarted server took in the tenants that were waiting for room, and held every append](bug-a-restart-took-in-waiting-tenants.md) (partly open)
 - [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
+- [After a failover had been undone, a nearly full server outgrew a server as large](bug-appends-stopped-too-late-after-a-failover.md)
 - No bug: a full server does take all of its tenants back after a restart, also with a real controller (`promises/room.rs`).
 - [A tenant that fitted on no server could not be deleted](bug-a-tenant-without-room-could-not-be-deleted.md)
 - [A list of layers, a sweep and tiny files each took memory for every layer](bug-work-on-many-layers-passed-the-budget.md)

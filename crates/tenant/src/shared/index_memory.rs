@@ -8,7 +8,7 @@
 //! | 7/8 | Moves to this server, and the first attempt to attach a tenant. The controller tries other servers. |
 //! | 15/16 | Appends, of the largest tenants first. Flushes, compaction and expiry go on. |
 //! | 31/32 | Every attach of a tenant that is new here. So whatever grew here fits on a server as large. |
-//! | 63/64 | Appends, at the latest. They stop no sooner than a sixty-fourth above where the last attach left the indexes. |
+//! | 63/64 | Appends, at the latest. They stop no sooner than a sixty-fourth above the least that the indexes have taken since the last attach. |
 //! | All | Every attach. So whatever was here fits here again after a restart. |
 
 use std::collections::HashSet;
@@ -30,7 +30,7 @@ const HELD_MULTIPLE: u64 = 8;
 pub struct Residents {
     /// Those that it has attached, or was given as it started, until they are detached.
     pub names: Mutex<HashSet<TenantName>>,
-    /// What all indexes took after the last attach, unless they have been under seven eighths since.
+    /// The least that all indexes have taken since the last attach. Under 59/64 it has no effect, and is not kept up.
     settled_bytes: AtomicU64,
 }
 
@@ -76,11 +76,12 @@ impl Context {
         // This is read first, so that the memory includes the attach that it tells of.
         let settled = &self.residents.settled_bytes;
         let (settled_bytes, used_bytes) = (settled.load(Acquire), self.index_memory.bytes());
-        if used_bytes < step_bytes * 56 && settled_bytes > step_bytes * 56 {
-            // There is room again, and what grows from here on must fit on a server as large.
+        if used_bytes < settled_bytes && settled_bytes > step_bytes * 59 {
+            // Tenants have left or shrunk, and what grows from here on must fit on a server as large.
             _ = settled.compare_exchange(settled_bytes, used_bytes, Relaxed, Relaxed);
         }
-        let full_bytes = (settled_bytes + step_bytes).clamp(step_bytes * 60, step_bytes * 63);
+        let full_bytes =
+            (settled_bytes.min(used_bytes) + step_bytes).clamp(step_bytes * 60, step_bytes * 63);
         full_bytes.saturating_sub(used_bytes).saturating_mul(HELD_MULTIPLE)
     }
 }
