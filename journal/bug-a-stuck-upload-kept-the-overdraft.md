@@ -32,3 +32,4 @@ Others wait for 20 s before the first upload gives way. A store that takes a ten
 
 An independent tester sent appends of up to 63 MB at `--memory-mb 500`, under holds of the store that rotated. All 174 got in, the slowest in 34 s.
 The same tester ran mixed faults with 18 kills at `--memory-mb 500`. All 4.4 million pages that were read were exact, and the peak was 446 MB.
+The tester also found that [a lent memtable whose upload is stuck](bug-a-stuck-memtable-kept-the-overdraft.md) still kept the loan.

@@ -47,7 +47,7 @@ memory of a record, the one loan at a time, the order of turns, and that small a
 
 A large append is scanned and hashed twice, and every append changes two more shared counters. Neither was measured. Large appends that
 do not fit wait for one another, each until the one before is flushed, and each makes a flush of its own. A memtable that is larger than the budget
-leaves no copy in the cache, so its pages are first read from the store, and in an outage it keeps the loan. If a tenant stops asking while
+leaves no copy in the cache, so its pages are first read from the store, and in an outage it [keeps the loan](bug-a-stuck-memtable-kept-the-overdraft.md). If a tenant stops asking while
 it is first in line, the loan lies unused for 5 s. No format or frame has changed.
 
 ## Attempts to break it

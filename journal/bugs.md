@@ -202,6 +202,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Large appends took undurable log past its limit](bug-large-appends-passed-the-undurable-limit.md)
 - [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md)
 - [One tenant's stuck upload kept the overdraft from all others](bug-a-stuck-upload-kept-the-overdraft.md)
+- [A lent memtable whose upload was stuck kept the overdraft from all others](bug-a-stuck-memtable-kept-the-overdraft.md)
 - [A sweep spared the upload of a refused append](bug-a-sweep-spared-a-refused-appends-upload.md)
 - [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md) (partly open)
 - [The cuts of many tenants took a server past its memory](bug-cuts-passed-the-memory-budget.md)

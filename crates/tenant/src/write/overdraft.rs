@@ -11,6 +11,10 @@
 //! Tenants get loans in the order in which they first asked. A tenant keeps its place between
 //! attempts, so that a writer which waits briefly, or is slow to send again, is not passed by those which wait long.
 //! One whose turn has come, but for which the process has no room even so, soon goes to the back of the line.
+//!
+//! A memtable's log has been acknowledged, so its loan cannot be taken back if its upload is stuck. Such
+//! a loan becomes *overdue*, and one other append at a time may then be written through beside it. That
+//! needs measured room for both.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -32,6 +36,10 @@ const PLACE_KEPT_FOR: Duration = Duration::from_secs(4 * 3600);
 /// The first in line waits this long for the process to have room. Then it is written through, or
 /// else lets the others try.
 const ROOM_AWAITED_FOR: Duration = Duration::from_secs(2);
+/// A memtable's loan is overdue this long after its append was ingested.
+const OVERDUE_AFTER: Duration = Duration::from_secs(10);
+/// The flush of an overdue loan may go on at any moment, and the largest append's layers take less than this.
+const OVERDUE_RESERVE_BYTES: u64 = 100_000_000;
 const REPAYMENT_POLL: Duration = Duration::from_millis(20);
 /// A process that aims at less might never have room for the largest append, so it lends regardless.
 const LEAST_AIM_BYTES: u64 = 400_000_000;
@@ -46,6 +54,10 @@ pub struct Overdraft {
     room_bytes: Mutex<Option<u64>>,
     /// The most that the layers of that append can take, or 0 while there is no loan.
     layer_bytes: Arc<AtomicU64>,
+    /// The room that is kept for that append while its loan is overdue, and otherwise 0.
+    overdue_reserve: Meter,
+    /// As `layer_bytes`, for the append that is written through beside an overdue loan.
+    second_layer_bytes: Arc<AtomicU64>,
     queue: Mutex<VecDeque<Place>>,
 }
 
@@ -67,7 +79,7 @@ struct Place {
     turn_began: Option<Instant>,
 }
 
-/// The right to charge [`Overdraft::memory`], until this is dropped.
+/// The right to charge [`Overdraft::memory`], or to write an append through, until this is dropped.
 pub struct Loan {
     /// Set if it is too small for a memtable.
     pub is_written_through: bool,
@@ -92,9 +104,12 @@ impl Overdraft {
     }
 
     /// Whether the process has room for an append of `log_bytes` to take `memory_bytes` as a memtable.
+    /// It has none beside an overdue loan.
     pub fn has_room_for_memtable(&self, log_bytes: u64, memory_bytes: u64) -> bool {
         // Its entries are among what the process keeps already.
-        self.room_bytes.lock().is_none_or(|room| memory_bytes.saturating_sub(log_bytes) <= room)
+        let further_bytes = memory_bytes.saturating_sub(log_bytes);
+        let is_overdue = self.overdue_reserve.bytes() > 0;
+        self.room_bytes.lock().is_none_or(|room| !is_overdue && further_bytes <= room)
     }
 
     /// Gives `tenant` the loan for an append of `log_bytes`, if it is its turn and there is room, and
@@ -109,11 +124,18 @@ impl Overdraft {
             }
         }
         let first = queue.iter().position(|place| now - place.asked_at < WAITED_FOR)?;
-        if queue[first].tenant != *tenant || self.layer_bytes.load(Relaxed) != 0 {
+        if queue[first].tenant != *tenant || self.second_layer_bytes.load(Relaxed) != 0 {
             return None;
         }
-        let room_bytes = self.room_bytes.lock().unwrap_or(u64::MAX);
-        let fits = matches!(wanted, Wanted::Memtable(bytes) if self.has_room_for_memtable(log_bytes, bytes));
+        let (is_second, room_bytes) =
+            (self.layer_bytes.load(Relaxed) != 0, *self.room_bytes.lock());
+        let room_bytes = match (is_second, self.overdue_reserve.bytes()) {
+            (false, _) => room_bytes.unwrap_or(u64::MAX),
+            (true, 0) => return None,
+            (true, reserve_bytes) => room_bytes?.saturating_sub(reserve_bytes),
+        };
+        let fits = !is_second
+            && matches!(wanted, Wanted::Memtable(bytes) if self.has_room_for_memtable(log_bytes, bytes));
         if !fits {
             let has_waited = now - *queue[first].turn_began.get_or_insert(now) >= ROOM_AWAITED_FOR;
             let may_write_through = has_waited || matches!(wanted, Wanted::WriteThrough);
@@ -126,9 +148,10 @@ impl Overdraft {
             }
         }
         queue.remove(first);
+        let layer_bytes = if is_second { &self.second_layer_bytes } else { &self.layer_bytes };
         // With its table, a layer of tiny records to scattered pages takes 19 bytes for 14 of log.
-        self.layer_bytes.store(if fits { log_bytes + log_bytes / 5 * 2 } else { 1 }, Relaxed);
-        Some(Loan { is_written_through: !fits, layer_bytes: self.layer_bytes.clone() })
+        layer_bytes.store(if fits { log_bytes + log_bytes / 5 * 2 } else { 1 }, Relaxed);
+        Some(Loan { is_written_through: !fits, layer_bytes: layer_bytes.clone() })
     }
 
     /// Whether some other tenant is waiting for the loan.
@@ -156,9 +179,13 @@ impl Loan {
     pub async fn repay(self, attachment: Arc<Attachment>, end: Lsn) -> Result<(), Error> {
         let context = &attachment.context;
         let fits = || context.needed_log_memory_bytes() <= context.needed_log_limit_bytes() / 2;
+        let (began, mut reserve) = (Instant::now(), None);
         while context.overdraft.memory.bytes() > 0
             || attachment.progress().durable.lsn < end && !fits()
         {
+            if reserve.is_none() && began.elapsed() >= OVERDUE_AFTER {
+                reserve = Some(context.overdraft.overdue_reserve.charge(OVERDUE_RESERVE_BYTES));
+            }
             sleep(REPAYMENT_POLL).await;
         }
         Ok(())

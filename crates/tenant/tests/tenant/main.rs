@@ -34,6 +34,7 @@ mod server;
 mod slow_reads;
 mod sparing;
 mod stress;
+mod stuck_loan;
 mod threads;
 mod timed_disk;
 mod tip;
