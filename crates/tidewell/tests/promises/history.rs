@@ -1,26 +1,44 @@
 //! The recorded-history check. `scripts/check-promises` runs it for longer, with a fresh seed.
 
-use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
+use std::{env, fs};
 
 use tempfile::TempDir;
 use tidewell_check::{Door, Fact, Layout, Outcome, Promise, Record, judge, run, visit};
 use tidewell_local::Node;
+use tokio::process::Command;
 
 use crate::rig::{Rig, TIDEWELL, eventually, scratch};
 
 const SEED: u64 = 1;
 const LENGTH: Duration = Duration::from_secs(15);
 
+/// On a busy machine, a check's clients and relays can keep 9,000 sockets open. Several of them in one
+/// process would use up its descriptors, and fail other tests. So the test `name` runs itself again
+/// in a process of its own, and only there does this run `check`.
+async fn in_own_process(name: &str, check: impl Future<Output = ()>) {
+    const IS_CHILD: &str = "TIDEWELL_TEST_IS_CHILD";
+    if env::var_os(IS_CHILD).is_some() {
+        return check.await;
+    }
+    let mut command = Command::new(env::current_exe().unwrap());
+    command.args(["--exact", &format!("history::{name}"), "--nocapture"]).env(IS_CHILD, "1");
+    let output = command.output().await.unwrap();
+    let [out, errors] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    println!("{out}{errors}");
+    assert!(output.status.success() && out.contains("ok. 1 passed"), "the check failed");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn what_clients_see_under_faults_keeps_every_promise() {
-    check(Layout::Lone).await;
+    in_own_process("what_clients_see_under_faults_keeps_every_promise", check(Layout::Lone)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn so_it_does_with_several_controllers_etcd_tokens_and_tls() {
-    check(Layout::Etcd).await;
+    let name = "so_it_does_with_several_controllers_etcd_tokens_and_tls";
+    in_own_process(name, check(Layout::Etcd)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
