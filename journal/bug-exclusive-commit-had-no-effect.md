@@ -23,3 +23,13 @@ A rollback is known by SQLite asking for the file's length amid its writes, and 
 ## What it cost
 
 In exclusive mode, a write transaction that changes nothing takes up to two round trips where it took none. In normal mode the entry was made anyway. But if it is refused or times out, `COMMIT` now gives an I/O error, where it used to succeed.
+
+## What remains
+
+Another independent tester had 1,079 such commits refused out of 1,079, after random spills, savepoints, vacuums and rollbacks. Two ways remain, both for an exclusive tenant that is attached to a plain file.
+They are given up, since SQLite leaves the extension no call that could fail. Each has a test in `attached.rs` that is expected to fail (`such_a_commit_also_fails…`).
+
+- Under `journal_mode=PERSIST`, SQLite makes no call on the file from the start of such a transaction to its end. A tenant refuses that mode, but SQLite applies a pragma without a database's name to it unasked.
+- If the transaction also writes two plain files, SQLite makes only the call that ends the commit, and ignores its outcome. The files have committed by then.
+
+A commit hook would see both, but would displace the program's own.

@@ -20,4 +20,9 @@ The connection thus treats the new tenant as it does a history after a rollback.
 
 ## What it cost
 
-Every request for pages asks for one more, which is nearly all zeros and so travels packed in few bytes. The round trip is that of [the fix for the schema](bug-sqlite-kept-a-schema-that-was-given-up.md).
+Every request for pages asks for one more, which is nearly all zeros and so travels packed in few bytes. The round trips are those of [the fix for the schema](bug-sqlite-kept-a-schema-that-was-given-up.md).
+
+## Attempts to break it
+
+Another independent tester showed that a snapshot which had moved past a lock took the new tenant's stamp for its witness, unchecked. The former witness must now be found again first (`nor_does_one_whose_snapshot…`).
+Seven runs of random transactions on three versions of SQLite, with 140 faults, gave no wrong result.

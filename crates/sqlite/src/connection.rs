@@ -32,9 +32,6 @@ const VERSION_OFFSET: u64 = 24;
 const VERSION_BYTES: usize = 16;
 /// As a version, this claims more pages than a database can have, all of them free.
 const NO_VERSION: u8 = 0xfe;
-/// SQLite trusts its parsed schema while the schema cookie stays the same, and two histories count
-/// that up alike. So it is shown one that is higher by this much for each history that it has left.
-const COOKIE_SHIFT: u32 = 1_000_000;
 
 /// SQLite's locks, as far as they differ here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -188,14 +185,14 @@ impl Connection {
         let length = self.fetch(|this| {
             this.runtime.block_on(this.draft.read(&mut this.database.snapshot, offset, buffer))
         })?;
-        shift_schema_cookie(&mut buffer[..length], offset, self.cookie_shift());
+        shift_schema_cookie(&mut buffer[..length], offset, self.database.cookie_shift);
         Ok(length)
     }
 
     pub fn write(&mut self, offset: u64, data: &[u8]) -> Result<(), Failure> {
         let mut data = Cow::from(data);
-        if offset == 0 && self.cookie_shift() != 0 {
-            shift_schema_cookie(data.to_mut(), offset, self.cookie_shift().wrapping_neg());
+        if offset == 0 && self.database.cookie_shift != 0 {
+            shift_schema_cookie(data.to_mut(), offset, self.database.cookie_shift.wrapping_neg());
         }
         let data = &*data;
         self.attempt.is_undone |= self.attempt.measured_bytes.is_some_and(|bytes| offset < bytes);
@@ -290,10 +287,6 @@ impl Connection {
         self.attempt =
             Attempt { has_entry: has_entry && !self.attempt.is_undone, ..Attempt::default() };
         Ok(())
-    }
-
-    fn cookie_shift(&self) -> u32 {
-        self.database.histories_left.wrapping_mul(COOKIE_SHIFT)
     }
 
     fn forget_transaction(&mut self) {

@@ -47,8 +47,9 @@ pub struct Database {
     /// The pen's last commit that was confirmed, and its last that SQLite was told had failed.
     confirmed: Option<Lsn>,
     in_doubt: Option<Lsn>,
-    /// How often the snapshot has moved to a log that may not continue its own.
-    pub histories_left: u32,
+    /// SQLite trusts its parsed schema while the schema cookie stays the same, and two histories count
+    /// that up alike. So it is shown one that is higher by this, which is drawn anew for each history.
+    pub cookie_shift: u32,
 }
 
 impl Database {
@@ -68,7 +69,7 @@ impl Database {
             pen: None,
             confirmed: None,
             in_doubt: None,
-            histories_left: 0,
+            cookie_shift: 0,
         })
     }
 
@@ -95,7 +96,10 @@ impl Database {
         let is_continued = self.is_continued_by(newest.generation, newest.durable).await?;
         let has_changed = !is_continued || !self.is_unchanged_at(newest.generation, newest.durable);
         if !is_continued {
-            self.histories_left = self.histories_left.wrapping_add(1);
+            let random = getrandom::u32()
+                .map_err(|why| Error::unavailable(format!("no random number: {why}")))?;
+            // The two highest bits stay clear, so that `PRAGMA schema_version` stays positive.
+            self.cookie_shift = random >> 2;
             self.snapshot.forget_history();
         }
         self.snapshot.move_to(durable(newest), has_changed);

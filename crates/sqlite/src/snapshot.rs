@@ -175,13 +175,14 @@ impl Snapshot {
         Ok(*self.file_bytes.insert(bytes))
     }
 
-    /// Reads pages of this snapshot's history. The first read at a position brings its witness, and
-    /// each later one must bring the same.
+    /// Reads pages of this snapshot's history. The first read at a position brings its witness, which is
+    /// taken once the one before has been found again. Each later read must bring the same.
     async fn fetch(&mut self, wanted: &[PageNo]) -> Result<Vec<PageRead>, Failure> {
         let wanted = [wanted, &[STAMP_PAGE]].concat();
         loop {
             let generation = self.tenant.generation();
-            if let Some(witness) = self.witness
+            let known = self.witness.or(self.former_witness);
+            if let Some(witness) = known
                 && generation != self.durable.generation
                 && Witness::new(witness.at, &self.read(witness.at, &[STAMP_PAGE]).await?[0])
                     != witness
@@ -192,13 +193,19 @@ impl Snapshot {
             let mut pages = self.read(self.durable.lsn, &wanted).await?;
             if self.tenant.generation() == generation {
                 let shown = pages.pop().map(|stamp| Witness::new(self.durable.lsn, &stamp));
-                match self.witness {
-                    Some(known) if known.at > self.durable.lsn => {}
-                    Some(known) if known.at == self.durable.lsn && shown != Some(known) => {
-                        return Err(Failure::Replaced);
+                let is_same_history = match known {
+                    Some(known) if known.at == self.durable.lsn => shown == Some(known),
+                    Some(known) => {
+                        self.is_continued_to(Position { lsn: known.at, generation }).await?
                     }
-                    _ => self.note_witness(shown),
+                    None => true,
+                };
+                if !is_same_history {
+                    return Err(Failure::Replaced);
                 }
+                self.note_witness(
+                    shown.filter(|_| known.is_none_or(|it| it.at <= self.durable.lsn)),
+                );
                 return Ok(pages);
             }
         }

@@ -212,12 +212,38 @@ async fn a_restart_of_the_server_changes_no_schema_version() {
     assert_eq!(shell.ok("PRAGMA schema_version;").await, before);
 }
 
-/// The new tenant has the same incarnation, generation, positions and schema cookie as the old.
+#[tokio::test]
+async fn a_schema_that_one_survivor_makes_in_an_empty_history_is_read_by_another() {
+    let rig = Rig::for_sqlite(1).await;
+    let (mut first, mut second) = (rig.open("shop").await, rig.open("shop").await);
+    let empty = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    first.ok("CREATE TABLE notes AS SELECT 'given up' AS x;").await;
+    second.ok("SELECT * FROM notes;").await;
+    roll_back(&rig, empty).await;
+    first.ok("CREATE TABLE payments AS SELECT 500 AS x;").await;
+    second.fails("DELETE FROM notes;", "no such table").await;
+    assert_eq!(second.ok("SELECT * FROM payments;").await, "500");
+}
+
 #[tokio::test]
 async fn a_connection_that_outlives_its_cluster_does_not_mix_two_tenants_of_a_name() {
+    outlive_the_cluster("").await;
+}
+
+#[tokio::test]
+async fn nor_does_one_whose_snapshot_has_moved_past_a_lock() {
+    outlive_the_cluster("BEGIN IMMEDIATE; COMMIT;").await;
+}
+
+/// The new tenant has the same incarnation, generation, positions and schema cookie as the old.
+/// Both logs end in what `last` writes.
+async fn outlive_the_cluster(last: &str) {
     let (rig, _) = start().await;
     let (mut idle, mut amid) = (rig.open("shop").await, rig.open("shop").await);
     idle.ok(ROWS).await;
+    amid.ok(ROWS).await;
+    rig.open("shop").await.ok(last).await;
+    rig.tenant("shop").flush().await.unwrap();
     amid.ok(&format!("BEGIN; {ROWS}")).await;
     let generation = rig.tenant("shop").marks().await.unwrap().generation;
     let nodes = [Node::Controller, Node::Server(0)];
@@ -233,7 +259,8 @@ async fn a_connection_that_outlives_its_cluster_does_not_mix_two_tenants_of_a_na
     }
     let other = "CREATE TABLE stock AS SELECT 5 AS value; \
         CREATE TABLE t AS SELECT 2 AS x, zeroblob(400000);";
-    rig.open("shop").await.ok(other).await;
+    rig.open("shop").await.ok(&format!("{other} {last}")).await;
+    rig.tenant("shop").flush().await.unwrap();
     assert_eq!(rig.tenant("shop").marks().await.unwrap().generation, generation);
 
     amid.fails(SUM, "disk I/O error").await;
