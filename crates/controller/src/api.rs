@@ -22,8 +22,8 @@ use tidewell_protocol::control::{
     Renewal,
 };
 use tidewell_protocol::http::{
-    DeleteQuery, Deleted, Leader, Located, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo,
-    TenantState,
+    AcceptQuery, DeleteQuery, Deleted, Leader, Located, Removed, Route, RouteAnswer, RoutesQuery,
+    ServerInfo, TenantState,
 };
 use tidewell_protocol::serving::{Named, Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_types::{Error, ServerId, TenantName};
@@ -34,6 +34,7 @@ use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 use crate::placement::{Sighting, no_such_tenant};
 use crate::redirect::locate;
+use crate::tickets::Tickets;
 
 /// Enough to ask for the routes of 100,000 tenants with the longest names.
 const MOST_BODY_BYTES: usize = 8 << 20;
@@ -43,6 +44,7 @@ pub(crate) struct Api {
     pub(crate) url: String,
     pub(crate) lifecycle: Arc<Lifecycle>,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) tickets: Tickets,
 }
 
 type Shared = State<Arc<Api>>;
@@ -229,12 +231,7 @@ async fn delete(
         false => None,
     };
     if meant.incarnation.is_none() || ticket.is_some() && ticket != meant.ticket {
-        // The sender has reached this host, and sends its token to no other.
-        let host = headers.get(HOST).and_then(|host| host.to_str().ok());
-        let base = match api.url.split_once("://").zip(host) {
-            Some(((scheme, _), host)) => format!("{scheme}://{host}"),
-            None => api.url.clone(),
-        };
+        let base = url_as_reached(&api, &headers);
         let force = if force { "&force=true" } else { "" };
         let ticket = ticket.map(|ticket| format!("&ticket={ticket}")).unwrap_or_default();
         return Ok(moved_to(format!("{base}{}?incarnation={present}{force}{ticket}", uri.path())));
@@ -243,12 +240,34 @@ async fn delete(
     Ok(Json(Deleted { tenant: name, deleted: true }).into_response())
 }
 
+/// The sender has reached this host, and sends its token to no other.
+fn url_as_reached(api: &Api, headers: &HeaderMap) -> String {
+    let host = headers.get(HOST).and_then(|host| host.to_str().ok());
+    match api.url.split_once("://").zip(host) {
+        Some(((scheme, _), host)) => format!("{scheme}://{host}"),
+        None => api.url.clone(),
+    }
+}
+
 async fn migrate(api: Shared, Named(name): Named, body: Body) -> Answer<TenantState> {
     Ok(Json(api.lifecycle.migrate(&name, &parse(body).await?).await?))
 }
 
-async fn accept_rollback(api: Shared, Named(name): Named) -> Answer<TenantState> {
-    Ok(Json(api.lifecycle.accept_rollback(&name).await?))
+/// A delayed request would accept a later rollback than its sender meant. So one without a good ticket
+/// is redirected, and takes effect only if the sender is still waiting.
+async fn accept_rollback(
+    api: Shared,
+    Named(name): Named,
+    uri: Uri,
+    headers: HeaderMap,
+) -> Result<Response, Refusal> {
+    let Query(AcceptQuery { ticket }) = Query::try_from_uri(&uri).map_err(Error::invalid)?;
+    let term = api.lifecycle.ledger.with(|placement| placement.term_hash()).await??;
+    if let Err(ticket) = api.tickets.redeem(&name, ticket, term) {
+        let base = url_as_reached(&api, &headers);
+        return Ok(moved_to(format!("{base}{}?ticket={ticket}", uri.path())));
+    }
+    Ok(Json(api.lifecycle.accept_rollback(&name).await?).into_response())
 }
 
 async fn redirect(

@@ -97,7 +97,12 @@ impl Candidate {
             mover: mover.clone(),
             timing,
         });
-        let api = router(Api { url: self.url.clone(), lifecycle, metrics: self.metrics.clone() });
+        let api = router(Api {
+            url: self.url.clone(),
+            lifecycle,
+            metrics: self.metrics.clone(),
+            tickets: Default::default(),
+        });
         self.role.send_replace(Role::Leading { api, ledger: ledger.clone() });
 
         let converger = Converger {

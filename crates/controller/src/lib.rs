@@ -12,7 +12,7 @@
 //! | `health`, `weight`, `roster`, `placement` | every decision, without I/O |
 //! | `ledger` | group commit: nobody learns of a change before it is saved |
 //! | `servers`, `converge`, `probe`, `census`, `mover` | calls to servers, and the loops that make them |
-//! | `lifecycle`, `nodes`, `redirect`, `api`, `front`, `metrics` | the HTTP API |
+//! | `lifecycle`, `nodes`, `redirect`, `tickets`, `api`, `front`, `metrics` | the HTTP API |
 //! | `console` | the page at `/`, and what it asks |
 
 mod api;
@@ -39,6 +39,7 @@ mod roster;
 mod run;
 mod servers;
 mod storage;
+mod tickets;
 mod weight;
 
 pub use config::{Config, Policy, Timing};

@@ -61,6 +61,13 @@ pub struct SettingsQuery {
     pub ticket: Option<u64>,
 }
 
+/// The query of `POST /v1/tenants/T/accept-rollback`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+pub struct AcceptQuery {
+    /// Added by a redirect, so that a delayed request accepts no later rollback. It is good once, for 10 s.
+    pub ticket: Option<u64>,
+}
+
 /// The query of `DELETE /v1/tenants/T`.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 pub struct DeleteQuery {

@@ -14,8 +14,8 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, ToSchema};
 
 use crate::http::{
-    AppendLog, Compaction, CreateTenant, DeleteQuery, Deleted, ErrorBody, Explanation, Flush,
-    LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery,
+    AcceptQuery, AppendLog, Compaction, CreateTenant, DeleteQuery, Deleted, ErrorBody, Explanation,
+    Flush, LayerInfo, LayersQuery, Leader, Located, LsnAt, LsnAtQuery, MarkBefore, MarkBeforeQuery,
     Migrate, PageQuery, RaiseHorizon, Removed, Route, RouteAnswer, RoutesQuery, ServerInfo,
     ServerStatus, SettingsQuery, TenantState,
 };
@@ -60,7 +60,7 @@ fn tenants(api: &mut Api) {
         .takes::<Migrate>().answers::<TenantState>();
     let path = "/v1/tenants/{tenant}/accept-rollback";
     api.add(Post, path, "accept_rollback", "Attaches it even if its index has gone back")
-        .answers::<TenantState>();
+        .query::<AcceptQuery>().answers::<TenantState>();
     api.add(Get, "/v1/tenants/{tenant}/route", "route", "Where a tenant is")
         .answers::<RouteAnswer>();
     let name = api.refer::<TenantName>();

@@ -55,6 +55,12 @@ impl Placement {
         Ok(Some(xxh3_64([boot, attempt, seen, created].map(u64::to_le_bytes).as_flattened())))
     }
 
+    /// A number that no other leader's term has.
+    pub(crate) fn term_hash(&self) -> Result<u64, Error> {
+        let (boot, attempt) = self.term.ok_or_else(no_server)?;
+        Ok(xxh3_64([boot, attempt].map(u64::to_le_bytes).as_flattened()))
+    }
+
     /// Refuses the deletion of a name that has no tenant, or else takes the next step towards that.
     fn deny_once_fenced(&mut self, name: &TenantName) -> Result<(), Error> {
         if !self.knows(name) {

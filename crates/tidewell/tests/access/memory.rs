@@ -248,10 +248,9 @@ async fn a_long_list_of_layers_ends_with_its_attachment() {
     // The list has over 6 MB, and the sockets take about 4.
     let change = Change::Patch { offset: 0, data: vec![1] };
     make_many_layers(&rig, &next_append_of(&rig, "shop", 8192, change).await).await;
-    let (admin, token) = (rig.token(Scope::Admin), rig.token(Scope::Read(name("shop"))));
+    let token = rig.token(Scope::Read(name("shop")));
     let list = rig.ask(SERVER, (&Method::GET, "/v1/tenants/shop/layers", ""), Some(&token)).await;
     assert_eq!(list.status(), 200);
-    let attach_again = (&Method::POST, "/v1/tenants/shop/accept-rollback", "");
-    assert_eq!(rig.ask(Node::Controller, attach_again, Some(&admin)).await.status(), 200);
+    rig.client.accept_rollback(&name("shop")).await.unwrap();
     assert!(list.bytes().await.is_err(), "the list has outlived its attachment");
 }

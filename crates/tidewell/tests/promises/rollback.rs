@@ -3,6 +3,7 @@
 use std::fs;
 
 use bytes::Bytes;
+use reqwest::redirect::Policy;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tidewell_client::WriterOptions;
 use tidewell_local::Node;
@@ -113,6 +114,25 @@ async fn an_acceptance_that_was_refused_does_not_hold_for_an_index_that_is_put_b
     rig.cluster.kill(Node::Server(0)).await;
     rig.store().put(INDEX, earlier).await.unwrap();
     rig.restart(Node::Server(0)).await;
+    assert_rolled_back(&rig).await;
+}
+
+#[tokio::test]
+async fn a_late_copy_of_an_acceptance_does_not_accept_a_later_rollback() {
+    let (rig, shop, earlier) = scene(1).await;
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let asked = rig.cluster.url() + "/v1/tenants/shop/accept-rollback";
+    let answer = http.post(&asked).send().await.unwrap().error_for_status().unwrap();
+    assert_eq!(durable(&shop.state().await), shop.tip);
+
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().put(INDEX, earlier).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    // Whoever sent a delayed request has gone, so nobody acts on its answer.
+    let gone = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build().unwrap();
+    for late in [asked.as_str(), answer.url().as_str()] {
+        gone.post(late).send().await.unwrap();
+    }
     assert_rolled_back(&rig).await;
 }
 
