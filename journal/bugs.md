@@ -134,6 +134,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A late note was void after another server's attach](bug-a-late-note-was-void-after-another-attach.md)
 - [An `accept-rollback` that was refused stayed in force](bug-a-refused-acceptance-stayed-in-force.md)
 - [A delayed `accept-rollback` accepted a later rollback](bug-a-late-acceptance-accepted-a-later-rollback.md)
+- [Markers from a backup made the newest index `corrupt`](bug-purged-markers-refused-the-newest-index.md)
+- [Accepting a rollback to a tombstone is reported as a failure](bug-an-accepted-tombstone-is-reported-as-a-failure.md), which is still open
 - [A later origin that came after the attach was not judged](bug-a-late-origin-was-not-judged.md)
 - [A third restore went unnoticed, and an acceptance had to be repeated](bug-a-third-restore-went-unnoticed.md)
 - [`scrub` called a bucket sound whose index had gone back](bug-scrub-missed-a-rollback.md)

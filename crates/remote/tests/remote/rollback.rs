@@ -117,6 +117,50 @@ async fn each_accepted_rollback_begins_an_era_and_a_needless_acceptance_begins_n
     }
 }
 
+/// Deletes a tenant that has had so many accepted rollbacks, brings its first index back, and then
+/// restores the markers that its purge had removed. The newest index is in place throughout.
+async fn attach_beside_purged_markers(rollbacks: u64) {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let first = bucket.object(INDEX).unwrap();
+    let go_back = async |generation| {
+        bucket.plant(INDEX, first.clone());
+        let store = bucket.store();
+        store.floors().expect(&tenant(), Generation(generation), None);
+        Owner::attach(store, generation).await
+    };
+    for generation in 2..2 + rollbacks {
+        owner.flush(1).await;
+        owner = go_back(generation).await;
+    }
+    for _ in 0..5 {
+        owner.flush(1).await;
+    }
+    let backup: Vec<_> = markers(&bucket).into_iter().map(|it| (bucket.object(&it), it)).collect();
+    let deletion = Generation(2 + rollbacks);
+    let tombstone = delete_tenant(&owner.store, &tenant(), Incarnation(1), deletion).await;
+    purge(&owner.store, &tombstone.unwrap()).await;
+    go_back(10).await.flush(1).await;
+    backup.into_iter().for_each(|(body, key)| bucket.plant(&key, body.unwrap()));
+    let refusal = Owner::try_attach(bucket.store(), 11).await.err();
+    assert!(
+        !matches!(refusal, Some(AttachError::RolledBack { .. })),
+        "the newest index was refused"
+    );
+    assert_eq!(refusal, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn purged_markers_from_a_backup_do_not_refuse_a_tenant_that_was_brought_back() {
+    attach_beside_purged_markers(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the newest index was refused")]
+async fn purged_markers_of_a_later_era_do_not_refuse_a_tenant_that_was_brought_back() {
+    attach_beside_purged_markers(1).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_crash_is_taken_for_a_rollback() {
     for (seed, requests) in (0..10).flat_map(|seed| (0..30).map(move |count| (seed, count))) {

@@ -295,6 +295,19 @@ async fn a_tombstone_that_is_put_back_over_an_undeleted_tenant_costs_it_no_layer
 }
 
 #[tokio::test]
+#[should_panic(expected = "the acceptance took effect, but reported a failure")]
+async fn accepting_a_rollback_to_a_tombstone_reports_success() {
+    let (rig, mut shop, _) = scene(1).await;
+    let tombstone = delete_and_undelete(&rig, &mut shop).await;
+    lose_all_and_restore(&rig, Some(tombstone)).await;
+    let (client, name) = (rig.new_client(), shop.tenant.name());
+    assert_refused(client.tenant(name).state().await, "has gone back");
+    let answer = client.accept_rollback(name).await;
+    assert_eq!(refusal(rig.new_client().tenant(name).state().await), ErrorCode::NoSuchTenant);
+    answer.expect("the acceptance took effect, but reported a failure");
+}
+
+#[tokio::test]
 async fn a_tombstone_that_was_put_back_and_accepted_raises_no_second_alarm() {
     let (rig, mut shop, _) = scene(1).await;
     let tombstone = delete_and_undelete(&rig, &mut shop).await;
