@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A server's endpoint leads to another store, which holds a replica of the bucket under the same name and prefix. The replica has the label, so the server was admitted and given tenants.
+A developer found it by following up a suspicion from a review. A server's endpoint leads to another store, which holds a replica of the bucket under the same name and prefix. The replica has the label, so the server was admitted and given tenants.
 A replica under another name, as between two buckets of S3, is refused as [a copy](bug-wrong-bucket-admitted.md).
 
 | The replica | What happens once it is admitted |

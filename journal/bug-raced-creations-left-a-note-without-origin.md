@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Two first creations of a name raced, a restore later removed the name, and it was created anew. When the former owner came back with its note, the new tenant was `corrupt`, although it was sound.
+Two first creations of a name raced, a restore later removed the name, and it was created anew. When the former owner came back with its note, the new tenant was `corrupt`, although it was sound. It was recorded as a cost of [the fix that added origins](bug-late-note-refused-a-new-tenant.md), by that fix's author.
 
 ## The cause
 

@@ -417,3 +417,52 @@ The extension adds these requests and faults. On a build from before their fixes
 
 The check allows reads that are refused as `overloaded`. It counted 1,811 unchanged, and 2,352 extended. We looked at those of the rolling restarts. Nearly all came during or just after a flood of waiting reads by another client, and a run without such clients had none.
 Servers whose devices hung dropped 13 local files with bad checksums, as they had in earlier runs. Those were [downloads that the store's faults had garbled](bugs.md#the-local-disk).
+
+## Both forms, after floors were kept for each origin
+
+Somebody who had written no fix ran these on release builds of `85d1db8` and fresh seeds, at load averages of 60 to 170 on 32 cores. **In the runs with random faults no page was wrong and no durable log was lost.**
+The directed cases found two new bugs, which stop work or refuse a sound tenant.
+
+| Check | Commit | Clusters | Without a violation | Seconds of faults | Faults | Pages checked | Appends acknowledged | Routes | Answers of `lsn-at` |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Unchanged | `85d1db8` | 4 | 3 | 795 | 492 | 9,549,284 | 167,359 | 91,833 | 6,324 |
+| Extended | `85d1db8` | 21 | 13 | 3,401 | 1,412 | 15,926,351 | 319,224 | 104,638 | 8,266 |
+
+The unchanged check did not pass as a whole (seeds 1817686588, 325369106, 1269783042 and 1610624880). 18 of its 19 directed cases held, and that of a lost only copy could not set itself up, as before.
+Its two replacements were not run. One more extended cluster is not counted, since a slip in its options gave it a store that the servers rightly refused.
+
+The extension adds these requests and faults. It was not tried on builds from before the fixes.
+
+- 98 spells in which the uploads, downloads or deletions of some tenants were stuck, beside appends that were written through, long chains, and reads that allowed 30 s.
+- 169 spells in which a few requests for indexes, markers, announcements, layers or heat maps landed long after their repeats.
+- 77 spells of a gateway's own answers, redirects, short listings or locked objects. One cluster's store sent no request ids.
+- 20 indexes that were rolled back, damaged or removed, 5 of them with the records and every directory lost. None was adopted.
+- 53 spells in which layers or chunks were damaged or missing in the bucket, beside compactions and moves, and were then put back. Nothing was skipped.
+- 21 addresses that led to another server, 24 second processes with a server's id, and 30 stops or pauses of every server at once.
+- 22 hangs or failures of a block device, and 9 disks that were unmounted under their servers.
+- 18 steps of the store's clock or of all clocks, and 38 scrubs beside the load.
+- 134 calls of `accept-rollback` for sound tenants, 607 changes of settings, most of them of retention, and 1,221 deletions, of which about half were forced.
+- Clusters with the ends of the settings' ranges, and one with a failover after 1.3 s.
+
+| Violation | Count | Cause |
+|---|--:|---|
+| A server that could use only part of the store stayed `well`, and its tenants were not read, saved or attached for the 60 s that we waited. | 4 kinds of fault, each at least twice | [A new bug](bug-a-narrow-path-to-the-store-passed-its-trial.md). The trial of the store writes 49 bytes, reads no whole body and lists nothing, and its success outweighs the failures of real requests. |
+| One flipped bit in the lone controller's database made a sound tenant `corrupt`. Other damage made it panic or exit at every start, and a full or failing disk ended it. | 6 kinds of fault, each at least twice | [A new bug](bug-damaged-records-were-believed.md). The records have no checksum that is checked after a clean stop, and a damaged file is not set aside. |
+| Durable log was lost, or an earlier tenant was served, after a restore. | 3 directed cases | Known issues: no floor had survived; the two tenants were created within two minutes; the second restore deleted nothing. With any one floor, or two minutes apart, the restore was refused. |
+| Log that a server on a replica had reported durable was not in the bucket. | 1 directed case | A known issue. |
+| A garbled append without a digest was taken. | 1 directed case | A known issue. |
+| A living tenant was denied, after a server with a mistyped prefix had been admitted. | 1 directed case | A known issue. |
+| `lsn-at` was too old, by up to 8 s, after an index had been copied back. | 8 | A known issue: the copy came within a minute of that commit. Four of the answers were traced to their commits. |
+| It was too old, by up to 10 s, around faults of the clocks. | 6 | A known issue: the server's clock and the store's were both ahead. Five were traced, and the sixth came within a second of two of them. |
+| A server could not be filled, in the unchanged check. | 1 | A removal that had not been answered ended 6 s after the restarted server had registered. That has been seen before, and is no bug. |
+| The same, in the extended check. | 1 | Old records brought back a removal, which is documented. That the copy was from the middle of that removal is inferred from the times. |
+| A read was refused with no fault on record. | 1 | An error of the check: the fault began just after the read was sent. The extension now allows for that. |
+| The same. | 1 | Its request was cut off, at a server to which the extension had given a timeout of 30 ms, below the store's usual delays. We infer that the retries ran out. It did not recur with 150 ms. |
+| An append was a `conflict` whose marks were those that it named. | 2 | An error of the extension. It had overtaken the append before it, which the protocol allows. |
+| Sweeps left objects that no index names. | 1 cluster | They fit a compaction with `layer_bytes` of 1 that was still under way, and were not watched to the end. The extension now waits, and the next such cluster was clean. |
+
+The directed cases of the fixes for a late note, a second restore, a stuck upload, seals without HEADs, a failover without room and a forced deletion without room held. So did late creations and deletions, rebalancing,
+seven kinds of trouble at the store for everybody, an etcd over its quota, and logs that could not be written. The known restart beside tenants without room did not show, since our indexes did not fill the limit.
+The known issues of abuse, overload and SQLite were not set up.
+
+The check allows reads that are refused as `overloaded`. It counted 580 unchanged, and 339 extended. A server exited 9 times at its start while its clock was far off, which is documented.

@@ -3,7 +3,9 @@
 use std::io;
 use std::time::Duration;
 
+use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
+use tidewell_protocol::http::Migrate;
 use tidewell_types::{Change, Entry, Lsn, PAGE_BYTES, PageNo, ServerId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -92,4 +94,23 @@ async fn a_server_that_can_download_nothing_large_is_failed_over() {
 #[should_panic(expected = "it kept its tenant")]
 async fn a_server_that_can_upload_only_a_little_more_than_its_trial_is_failed_over() {
     assert_failed_over((true, 100_000), Duration::from_secs(15)).await;
+}
+
+/// Still open: the trial of the store lists nothing, and an attach must.
+#[tokio::test]
+#[should_panic(expected = "it kept its tenant")]
+async fn a_server_whose_listings_hang_is_failed_over() {
+    let rig = Rig::start(2).await;
+    let shop = rig.create("shop", 0).await;
+    let hold =
+        Hold { access_key: Some("server-1".into()), ..Hold::before(Method::List, "floors/") };
+    rig.store().hold(hold).await.unwrap();
+    let (name, migrate) = (shop.tenant.name(), Migrate { server: ServerId(1), force: true });
+    let is_given = async || rig.client.servers().await.unwrap()[1].tenants == 1;
+    tokio::select! {
+        _ = rig.client.migrate(name, &migrate) => {}
+        () = eventually("it was given the tenant", is_given) => {}
+    }
+    let state = rig.new_client().tenant(name).with_deadline(Duration::from_secs(15)).state().await;
+    state.expect("it kept its tenant");
 }
