@@ -37,8 +37,8 @@ fn is_query(kind: u8) -> bool {
     matches!(kind, kind::READ | kind::WATCH)
 }
 
-fn add_query(sum: u64, id: u64, body: &[u8]) -> u64 {
-    sum.wrapping_add(id).wrapping_add(crc32(body).into())
+fn add_query(sum: u64, kind: u8, id: u64, body: &[u8]) -> u64 {
+    sum.wrapping_add(kind.into()).wrapping_add(id).wrapping_add(crc32(body).into())
 }
 
 /// The server's side of a connection that has asked for checksums.
@@ -51,7 +51,7 @@ impl Checksummer {
     /// Must be told of each request before it is answered.
     pub fn note_request(&mut self, frame: &Frame) {
         if is_query(frame.kind) {
-            self.queries_sum = add_query(self.queries_sum, frame.id, &frame.body);
+            self.queries_sum = add_query(self.queries_sum, frame.kind, frame.id, &frame.body);
         }
     }
 
@@ -68,8 +68,9 @@ impl Checksummer {
 #[derive(Debug, Default)]
 pub struct Verifier {
     state: State,
-    /// The sum that the server last confirmed, and then the sum after each later query.
-    queries_sums: VecDeque<u64>,
+    /// The sum that the server last confirmed, and then the sum after each later query, each with
+    /// the id of the query that led to it.
+    queries_sums: VecDeque<(u64, u64)>,
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -86,16 +87,17 @@ enum State {
 impl Verifier {
     /// For a connection whose first request asks for checksums.
     pub fn asked() -> Verifier {
-        Verifier { state: State::Asked, queries_sums: [0].into() }
+        Verifier { state: State::Asked, queries_sums: [(0, 0)].into() }
     }
 
     /// Must be told of all later requests, as whole frames, in the order in which they are sent.
     pub fn note_requests(&mut self, mut frames: &[u8]) {
-        while let Some(&sum) = self.queries_sums.back()
+        while let Some(&(sum, _)) = self.queries_sums.back()
             && let Some((id, bytes)) = Frame::announced(frames)
         {
-            if is_query(frames[KIND_OFFSET]) {
-                self.queries_sums.push_back(add_query(sum, id, &frames[START.len()..bytes]));
+            let (kind, body) = (frames[KIND_OFFSET], &frames[START.len()..bytes]);
+            if is_query(kind) {
+                self.queries_sums.push_back((add_query(sum, kind, id, body), id));
             }
             frames.advance(bytes);
         }
@@ -128,9 +130,19 @@ impl Verifier {
             return Err(GARBLED_ANSWER);
         }
         let reached =
-            self.queries_sums.iter().position(|&ours| ours == sum).ok_or(GARBLED_QUERY)?;
+            self.queries_sums.iter().position(|&(ours, _)| ours == sum).ok_or(GARBLED_QUERY)?;
         self.queries_sums.drain(..reached);
         buffer.advance(CHECKSUM_FRAME_BYTES);
-        Frame::split_from(buffer)
+        match Frame::split_from(buffer)? {
+            Some(response) if self.answers_unconfirmed_query(&response) => Err(GARBLED_QUERY),
+            response => Ok(response),
+        }
+    }
+
+    /// A query whose kind was garbled may add nothing to the server's sum, so that its answer comes
+    /// with a sum that was right before. Pages are spared the search, since only a read gets them.
+    fn answers_unconfirmed_query(&self, response: &Frame) -> bool {
+        response.kind != kind::PAGES
+            && self.queries_sums.iter().skip(1).any(|&(_, id)| id == response.id)
     }
 }

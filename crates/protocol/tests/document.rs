@@ -157,6 +157,25 @@ fn the_checksum_is_as_shown_and_its_response_is_taken_in_any_pieces() {
 }
 
 #[test]
+fn the_refusal_of_a_request_is_believed_only_if_its_kind_arrived_as_it_was_sent() {
+    for (name, kind) in ["read", "watch"].into_iter().flat_map(|it| (0..=255).map(move |k| (it, k)))
+    {
+        let (mut checksummer, mut verifier) = (Checksummer::default(), Verifier::asked());
+        verifier.note_requests(&hex(name));
+        let mut arrived = BytesMut::from(&hex(name)[..]);
+        let is_sound = std::mem::replace(&mut arrived[4], kind) == kind;
+        let request = Frame::split_from(&mut arrived).unwrap().unwrap();
+        checksummer.note_request(&request);
+        let (mut response, mut received) = (BytesMut::new(), BytesMut::new());
+        let refusal = Response::Refused { error: Error::invalid("no"), marks: None };
+        assert!(refusal.encode(request.id, &mut response).is_empty());
+        checksummer.encode(&response, &mut received);
+        received.extend(response);
+        assert_eq!(verifier.split_from(&mut received).is_ok(), is_sound, "{name} as {kind}");
+    }
+}
+
+#[test]
 fn every_error_code_has_its_row() {
     for (number, code) in (0..=u8::MAX).filter_map(|n| Some((n, ErrorCode::from_wire(n)?))) {
         let start = format!("| `{code}` | {number} | {}", code.http_status());

@@ -283,7 +283,7 @@ writer.append(patch(7, 0, b"hello"))
 writer.flush()
 page = [b"hello".ljust(PAGE_BYTES, b"\0")]
 assert reader.read(1, 7) == page
-for side, offsets in ("stream", [*range(56), 8242]), ("socket", range(5, 54)):
+for side, offsets in ("stream", [*range(56), 8242]), ("socket", range(4, 54)):
     for offset in offsets:
         garbler = Garbler(getattr(reader, side), offset)
         setattr(reader, side, garbler)

@@ -65,15 +65,15 @@ async fn a_garbled_answer_breaks_its_connection_whichever_byte_is_hit() {
     }
 }
 
-/// The offsets cover all that follows the length and the kind of the request.
+/// The offsets cover all that follows the length of the request.
 #[tokio::test]
 async fn the_answer_to_a_garbled_read_or_watch_is_not_believed() {
     let rig = Rig::start(1).await;
     let mut shop = rig.create("shop", 0).await;
     let (tip, route) = (shop.save(8).await, shop.tenant.route().await.unwrap());
-    let id_offset = GREETING.len() + HEADER_BYTES + 5;
-    let (watch_bytes, read_bytes) = (8 + 25 + 8, 8 + 25 + 16);
-    for offset in id_offset..id_offset + read_bytes {
+    let kind_offset = GREETING.len() + HEADER_BYTES + 4;
+    let (watch_bytes, read_bytes) = (9 + 25 + 8, 9 + 25 + 16);
+    for offset in kind_offset..kind_offset + read_bytes {
         let mut line = line(&route, offset, NOWHERE).await;
         // A garbled position is not waited for.
         line.wait = std::time::Duration::ZERO;
@@ -82,7 +82,7 @@ async fn the_answer_to_a_garbled_read_or_watch_is_not_believed() {
         assert!(error.message.contains("garbled"), "at {offset}: {error}");
     }
     // The last twelve bytes only say how long the watch waits.
-    for offset in id_offset..id_offset + watch_bytes - 12 {
+    for offset in kind_offset..kind_offset + watch_bytes - 12 {
         let outcome = line(&route, offset, NOWHERE).await.marks().await;
         assert_eq!(refusal(outcome), ErrorCode::Unavailable, "at {offset}");
     }
