@@ -39,6 +39,6 @@ These are given up. TLS covers all of them, and a process listens beyond loopbac
 - **HTTP has no checksum on its answers.** A server could add a header, but `curl` and browsers would not check it. Tidewell's own clients read pages and marks over the binary protocol.
   They take routes, states and the results of `lsn-at` over HTTP, so a garbled digit there can have them ask for another position. `a_page_that_is_garbled_over_http…` is expected to fail.
 - **A connection to an earlier server, or from an earlier client, has no checksums.** To refuse such a server would stop clients during an upgrade. The same holds for one connection whose request for checksums
-  was itself garbled, so it takes two faults on that connection to do harm. `an_earlier_servers_garbled_answer…` is expected to fail.
-- **The target of an append or a flush is not in the sum.** Their digests keep them from changing a log that they do not continue, but the refusal of a garbled one is believed, and can stop its writer.
-  That takes a name which is garbled into that of another tenant on the server, since [a garbled incarnation is survived](bug-a-garbled-request-passed-for-a-deletion.md).
+  was itself garbled, so it takes two faults on that connection to do harm. The server refuses such a request in the same words as an earlier server refuses the sound one.
+  `an_earlier_servers_garbled_answer…` and `a_garbled_request_for_checksums…` are expected to fail.
+- **An append whose name is garbled can be ingested by another tenant.** Its sender [no longer believes the answer](bug-another-tenants-answer-was-believed.md).

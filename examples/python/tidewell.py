@@ -182,8 +182,9 @@ class Tenant:
                 self._connect()
             self.last_id += 1
             self.socket.sendall(struct.pack("<IBQ", 9 + len(body), kind, self.last_id) + body)
-            if kind in (READ, WATCH) and self.queries_sum is not None:
-                self.queries_sum = (self.queries_sum + kind + self.last_id + zlib.crc32(body)) % 2**64
+            if kind != TOKEN and self.queries_sum is not None:
+                crc = zlib.crc32(body[: 1 + body[0] + 16] if kind == CHECKED_APPEND else body)
+                self.queries_sum = (self.queries_sum + kind + self.last_id + crc) % 2**64
             kind, answered, body = self._receive_response()
             if answered not in (self.last_id, 0):  # With id 0, the server says why it is closing.
                 raise ConnectionError("the answer is another request's")

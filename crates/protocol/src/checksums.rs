@@ -9,9 +9,10 @@
 //!
 //! It comes first and repeats the response's length, so that a client never waits for the end of a
 //! frame whose length was garbled. `queries_sum` covers every *query* that the server has received so
-//! far, because the sound answer to a garbled read is a wrong page too. The queries are reads and
-//! watches, which carry no digest. A checksum for each query, to be echoed with its answer, would
-//! take memory on the server for as long as the query waits. The running sum takes none.
+//! far, because the sound answer to a garbled read is a wrong page too. A query is any request
+//! for a tenant. Of an append only the target counts, since digests cover the rest. A checksum for each
+//! query, to be echoed with its answer, would take memory on the server for as long as the query waits.
+//! The running sum takes none.
 //!
 //! The CRC is that of zlib, and not the CRC-32C of the stored formats, because the standard library
 //! of nearly every language has it.
@@ -34,24 +35,49 @@ const GARBLED_ANSWER: Malformed = Malformed("an answer was garbled in transit");
 const GARBLED_QUERY: Malformed = Malformed("a request was garbled in transit");
 
 fn is_query(kind: u8) -> bool {
-    matches!(kind, kind::READ | kind::WATCH)
+    is_append(kind) || matches!(kind, kind::READ | kind::WATCH | kind::FLUSH)
+}
+
+fn is_append(kind: u8) -> bool {
+    matches!(kind, kind::APPEND | kind::CHECKED_APPEND)
 }
 
 fn add_query(sum: u64, kind: u8, id: u64, body: &[u8]) -> u64 {
-    sum.wrapping_add(kind.into()).wrapping_add(id).wrapping_add(crc32(body).into())
+    let covered = match body.first() {
+        Some(&name_bytes) if is_append(kind) => &body[..target_bytes(name_bytes).min(body.len())],
+        _ => body,
+    };
+    sum.wrapping_add(kind.into()).wrapping_add(id).wrapping_add(crc32(covered).into())
+}
+
+/// The name with its length, the incarnation and the generation.
+const fn target_bytes(name_bytes: u8) -> usize {
+    1 + name_bytes as usize + 2 * size_of::<u64>()
 }
 
 /// The server's side of a connection that has asked for checksums.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq)]
 pub struct Checksummer {
     queries_sum: u64,
 }
 
 impl Checksummer {
+    /// This much of the start of an append's frame holds all of it that counts.
+    pub const APPEND_START_BYTES: usize = START.len() + target_bytes(u8::MAX);
+
     /// Must be told of each request before it is answered.
     pub fn note_request(&mut self, frame: &Frame) {
         if is_query(frame.kind) {
             self.queries_sum = add_query(self.queries_sum, frame.kind, frame.id, &frame.body);
+        }
+    }
+
+    /// The same for a large request that is refused unread, and of which `start` has arrived.
+    pub fn note_skipped_request(&mut self, id: u64, start: &[u8]) {
+        if let Some((header, body)) = start.split_at_checked(START.len())
+            && is_query(header[KIND_OFFSET])
+        {
+            self.queries_sum = add_query(self.queries_sum, header[KIND_OFFSET], id, body);
         }
     }
 

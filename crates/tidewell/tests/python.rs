@@ -293,6 +293,31 @@ for side, offsets in ("stream", [*range(56), 8242]), ("socket", range(4, 54)):
 }
 
 #[tokio::test]
+async fn another_tenants_answer_to_a_garbled_append_or_flush_is_not_believed() {
+    let script = r#"
+class Misdirecting:
+    def __init__(self, inner, name):
+        self.inner, self.name, self.close = inner, name, inner.close
+
+    def sendall(self, data):
+        self.inner.sendall(data.replace(writer.tenant.name.encode(), self.name.encode()))
+
+# Of three tenants on two servers, two share one.
+tenants = [Tenant(sys.argv[1], f"shop{n}", create=True) for n in range(3)]
+ours, other = next((a, b) for a in tenants for b in tenants
+                   if a is not b and a.route["server"] == b.route["server"])
+Writer(other).append(add(0, 0, 7))
+writer = Writer(ours)
+ours.socket = Misdirecting(ours.socket, other.name)
+assert writer.append(add(0, 0, 1)) == 1
+ours.socket = Misdirecting(ours.socket, other.name)
+writer.flush()
+assert ours.marks().durable.lsn == 1
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn a_garbled_incarnation_is_not_taken_for_a_deletion() {
     let script = r#"
 def garble_once(kind, body):

@@ -234,7 +234,7 @@ impl Connection {
             let (was_over, unsent) = (self.requests.is_turn_over(), self.requests.outbox.bytes());
             let mut is_read = false;
             let Requests { server, caller, outbox, .. } = &mut self.requests;
-            match self.inbox.next(|| caller.lease(&server.admission)) {
+            match self.inbox.next(outbox.checksummer.as_mut(), || caller.lease(&server.admission)) {
                 Ok(Arrival::Frame(frame, lease)) => {
                     is_read = frame.is_read();
                     // A large read is malformed, and its frame must not outlive its lease.

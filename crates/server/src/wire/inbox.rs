@@ -7,6 +7,7 @@
 use bytes::{Buf, BufMut, BytesMut};
 use tidewell_access::serving::Lease;
 use tidewell_memory::PROCESS_MEMORY;
+use tidewell_protocol::checksums::Checksummer;
 use tidewell_protocol::wire::Frame;
 use tidewell_types::{Error, Malformed};
 
@@ -43,10 +44,12 @@ pub enum Arrival {
 }
 
 impl Inbox {
-    /// `lease` is asked for an empty lease, to pay for a large frame.
+    /// `lease` is asked for an empty lease, to pay for a large frame. `checksummer` is told of a frame
+    /// that is skipped, so with one a large frame is not paid for until its target has arrived.
     #[inline]
     pub fn next(
         &mut self,
+        checksummer: Option<&mut Checksummer>,
         lease: impl FnOnce() -> Result<Lease, Error>,
     ) -> Result<Arrival, Malformed> {
         if self.skipping > 0 {
@@ -63,12 +66,17 @@ impl Inbox {
             }
             return Ok(Arrival::Frame(frame, lease));
         }
-        let small_bytes = if self.is_frugal { FRUGAL_FRAME_BYTES } else { SMALL_FRAME_BYTES };
+        if checksummer.is_some() && self.received.len() < Checksummer::APPEND_START_BYTES {
+            return Ok(Arrival::Nothing);
+        }
         match Frame::announced(&self.received) {
-            Some((id, bytes)) if bytes > small_bytes && self.lease.is_none() => {
+            Some((id, bytes)) if bytes > self.small_frame_bytes() && self.lease.is_none() => {
                 match lease().and_then(|lease| self.refused.insert(lease).grow(bytes as u64)) {
                     Ok(()) => self.lease = self.refused.take(),
                     Err(error) => {
+                        if let Some(checksummer) = checksummer {
+                            checksummer.note_skipped_request(id, &self.received);
+                        }
                         self.skipping = bytes - self.received.len();
                         self.received.clear();
                         return Ok(Arrival::Refused(id, error));
@@ -81,6 +89,10 @@ impl Inbox {
             }
             _ => Ok(Arrival::Nothing),
         }
+    }
+
+    fn small_frame_bytes(&self) -> usize {
+        if self.is_frugal { FRUGAL_FRAME_BYTES } else { SMALL_FRAME_BYTES }
     }
 
     /// Notes that `bytes` have been put in its [room](Inbox::room).
@@ -116,6 +128,8 @@ impl Inbox {
     pub fn room(&mut self) -> impl BufMut {
         if self.lease.is_none() {
             let missing = match Frame::announced(&self.received) {
+                // It has not been paid for yet.
+                Some((_, bytes)) if bytes > self.small_frame_bytes() => 0,
                 Some((_, bytes)) => bytes.saturating_sub(self.received.len()),
                 None if self.is_frugal => 0,
                 None => self.skipping.min(SMALL_FRAME_BYTES),
@@ -142,6 +156,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_skipped_append_counts_for_checksums_however_it_arrives_and_takes_no_memory() {
+        let mut append = vec![7; 1 << 20];
+        append[..4].copy_from_slice(&((1u32 << 20) - 4).to_le_bytes());
+        let (mut inbox, mut skipping) = (Inbox::default(), Checksummer::default());
+        let is_refused = append[..1000].iter().any(|&byte| {
+            inbox.room().put_u8(byte);
+            assert_eq!(inbox.kept_bytes(), 0);
+            let arrival = inbox.next(Some(&mut skipping), || Err(Error::overloaded("full")));
+            matches!(arrival, Ok(Arrival::Refused(..)))
+        });
+        assert!(is_refused);
+        let mut taking = Checksummer::default();
+        taking.note_request(&Frame::split_from(&mut append[..].into()).unwrap().unwrap());
+        assert_eq!(skipping, taking);
+        assert_ne!(skipping, Checksummer::default());
+    }
+
+    #[test]
     fn one_read_from_the_socket_fills_only_a_piece_of_a_large_buffer() {
         let mut inbox = Inbox { received: BytesMut::with_capacity(64 << 20), ..Inbox::default() };
         assert_eq!(inbox.room().chunk_mut().len(), MOST_RECEIVE_BYTES);
@@ -157,12 +189,12 @@ mod tests {
         let lease = || Ok(budget.lease(&Scope::Write(tenant.parse().unwrap()), eviction.clone()));
         inbox.received.put_u32_le(64 << 20);
         inbox.received.put_slice(&[3; 9]);
-        inbox.next(lease).unwrap();
+        inbox.next(None, lease).unwrap();
         for _ in 0..seconds {
             tokio::time::advance(Duration::from_secs(1)).await;
             inbox.received.put_bytes(0, 1 << 20);
             inbox.note_arrival(1 << 20);
-            inbox.next(lease).unwrap();
+            inbox.next(None, lease).unwrap();
         }
         (inbox, eviction)
     }

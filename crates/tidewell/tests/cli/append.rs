@@ -233,16 +233,18 @@ async fn an_append_whose_later_requests_are_garbled_does_not_say_that_it_was_not
     assert!(!told.contains("nothing was changed"), "{told}");
 }
 
-/// Relays a connection, and turns each flush into a request of no known kind.
+/// Relays a connection, and turns each flush into a request of no known kind. The request for
+/// checksums gets the same, or the client would not believe the refusals.
 async fn garble_flushes(mut near: TcpStream, mut far: TcpStream) -> io::Result<u64> {
     const FLUSH: u8 = 4;
+    const ACCEPT_CHECKSUMS: u8 = 10;
     let ((mut requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
     let send = async {
         io::copy(&mut (&mut requests).take(GREETING.len() as u64), &mut to_far).await?;
         loop {
             let mut frame = vec![0; requests.read_u32_le().await? as usize];
             requests.read_exact(&mut frame).await?;
-            frame[0] |= if frame[0] == FLUSH { 64 } else { 0 };
+            frame[0] |= if matches!(frame[0], FLUSH | ACCEPT_CHECKSUMS) { 64 } else { 0 };
             to_far.write_all(&[&(frame.len() as u32).to_le_bytes(), &frame[..]].concat()).await?;
         }
     };

@@ -3,11 +3,11 @@
 use tidewell_check::Direct;
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::GREETING;
-use tidewell_types::{ErrorCode, PAGE_BYTES, PageNo};
+use tidewell_types::{ErrorCode, Lsn, PAGE_BYTES, PageNo};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::rig::{Rig, refusal};
+use crate::rig::{Rig, Subject, refusal};
 
 const NOWHERE: usize = usize::MAX;
 const HEADER_BYTES: usize = 13;
@@ -85,6 +85,54 @@ async fn the_answer_to_a_garbled_read_or_watch_is_not_believed() {
     for offset in kind_offset..kind_offset + watch_bytes - 12 {
         let outcome = line(&route, offset, NOWHERE).await.marks().await;
         assert_eq!(refusal(outcome), ErrorCode::Unavailable, "at {offset}");
+    }
+}
+
+/// A line to `shop0`, on which the first request arrives as one for `shop1`.
+async fn line_to_the_neighbour(shop0: &Subject) -> Direct {
+    let digit_offset = GREETING.len() + 2 * HEADER_BYTES + 1 + "shop".len();
+    line(&shop0.tenant.route().await.unwrap(), digit_offset, NOWHERE).await
+}
+
+#[tokio::test]
+async fn another_tenants_answer_to_a_garbled_append_or_flush_is_not_believed() {
+    let rig = Rig::start(1).await;
+    let (mut shop, mut neighbour) = (rig.create("shop0", 0).await, rig.create("shop1", 0).await);
+    let tip = shop.save(2).await;
+    neighbour.save(8).await;
+    let entries = shop.compose(1);
+    let appended = line_to_the_neighbour(&shop).await.append(tip, &entries).await;
+    let flushed = line_to_the_neighbour(&shop).await.flush(tip).await;
+    for outcome in [appended, flushed] {
+        assert!(outcome.as_ref().is_err_and(|it| it.message.contains("garbled")), "{outcome:?}");
+    }
+}
+
+/// Open: the server has nothing to check the name against.
+#[tokio::test]
+#[should_panic(expected = "another tenant ingested the append")]
+async fn an_append_whose_name_is_garbled_changes_no_other_tenant() {
+    let rig = Rig::start(1).await;
+    let (mut shop, neighbour) = (rig.create("shop0", 0).await, rig.create("shop1", 0).await);
+    let owner = neighbour.owner().await;
+    let (before, entries) = (owner.marks().await.unwrap().ingested, shop.compose(1));
+    line_to_the_neighbour(&shop).await.append(before, &entries).await.unwrap_err();
+    let after = owner.marks().await.unwrap().ingested;
+    assert_eq!(after, before, "another tenant ingested the append");
+}
+
+/// Given up: the refusal of that request looks like an earlier server's.
+#[tokio::test]
+#[should_panic(expected = "a garbled page was believed")]
+async fn a_garbled_request_for_checksums_does_not_leave_its_connection_unchecked() {
+    let rig = Rig::start(1).await;
+    let shop = rig.create("shop", 0).await;
+    shop.state().await;
+    let route = shop.tenant.route().await.unwrap();
+    let line = line(&route, GREETING.len() + 4, PAGE_BYTES).await;
+    if let Ok(pages) = line.read(Lsn(0), &[PageNo(0)]).await {
+        let is_blank = pages.iter().all(|(page, _)| page.iter().all(|&byte| byte == 0));
+        assert!(is_blank, "a garbled page was believed");
     }
 }
 

@@ -1,0 +1,40 @@
+# Another tenant's answer to a garbled append or flush was believed
+
+## How it showed
+
+Without TLS, one flipped bit turns the name `shop0` into `shop1`. If both tenants are on one server, an append or a flush for the first was answered with the marks of the second.
+A writer takes marks that are not its own for a second writer's, so it stops with `conflict` and drops its unsaved log.
+
+The developer of [the checksums](bug-a-garbled-answer-was-believed.md) found it.
+
+## The cause
+
+The running sum of queries covered only reads and watches. The digests of an append or a flush cover the log, and not the tenant's name.
+
+## The fix
+
+The sum also covers each flush, and the target of each append. A client that finds it wrong breaks the connection, and a writer then reads the marks and sends its log again.
+
+A server may refuse a large append before the append has arrived, for lack of memory or of a token. The client must still believe that refusal. So on a connection with checksums
+the server waits for the first 285 bytes, which hold the target, and counts them before it skips the rest.
+
+To doubt foreign marks in the writer would have needed no change of the protocol. But the client would still have adopted the other tenant's generation, and believed the flush of a tenant with the same log.
+
+## The tests
+
+`another_tenants_answer…` is in `tidewell/tests/promises/garbled.rs` and in `python.rs`. `a_skipped_append_counts…` is in `server/src/wire/inbox.rs`.
+
+`an_append_whose_later_requests_are_garbled…` needs the command line to believe the refusal of a garbled flush. Its relay now withholds the request for checksums, and its demands are the same.
+
+## What it cost
+
+Each side computes one more CRC of under 100 bytes for each append and flush. That was not measured. The sum is defined differently, so a build whose sum covers only reads and watches
+works with a later one only over TLS. Builds that predate checksums are not affected.
+
+## What remains
+
+The sum shows a garbled request only after the server has carried it out. The other tenant ingests the append if it has the same incarnation, no lower a generation, and exactly the log that the append continues.
+Two new tenants are such a pair. The other tenant then serves those entries, and its own writer gets `conflict`. `an_append_whose_name_is_garbled…` is expected to fail.
+
+To prevent that, the server must be able to check the name before it ingests. A checksum in the append would be a new kind of request, which an earlier server refuses, and a client sends its first append
+before it knows which server it has. A small frame in front of each append would work with any server, at the price of one more request for each append. That has not been built. TLS prevents the fault.
