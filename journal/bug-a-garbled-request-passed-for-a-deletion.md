@@ -30,4 +30,7 @@ An earlier controller ignores it, and so does not notice a garbled name.
 
 ## What it does not cover
 
-A name in the path of an HTTP request has no checksum but that of TLS. The Python example looks up its route that way, so it can raise a false `no_such_tenant`. It keeps its log, and the next call works.
+A name in the path of an HTTP request has no checksum but that of TLS.
+
+The Python example looks up its route that way, and the developer of this fix found that it could still raise a false `no_such_tenant`. It now asks again if the route or the denial names another tenant,
+or if a URL that has worked is refused as `invalid`. It reads the name from the denial's message, since its hash covers no input as short as a name, and so cannot give `names_digest`. The test is `a_lookup_whose_url_is_garbled…` in `python.rs`.

@@ -213,8 +213,21 @@ class Tenant:
             raise ConnectionError("the server closed the connection")
         return data
 
+    def _ask_for_route(self):
+        """A URL has no checksum, so an answer that is about another name is not believed."""
+        try:
+            route = self._http("GET", f"{self.url}/route")
+            if route["tenant"] == self.name:
+                return route
+        except Refused as error:
+            denied = str(error).partition("there is no tenant ")[2]
+            has_worked = error.code == "invalid" and self.route  # The same URL has been valid.
+            if denied in ("", self.name) and not has_worked:
+                raise
+        raise Refused("unavailable", "the lookup was garbled in transit")
+
     def _look_up(self):
-        route = self._http("GET", f"{self.url}/route")
+        route = self._ask_for_route()
         ours = self.route["incarnation"] if self.route else 0
         if route["incarnation"] != ours:  # Rule 3.
             if route.get("unconfirmed") or route["incarnation"] < ours:

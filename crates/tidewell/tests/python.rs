@@ -318,6 +318,29 @@ assert ours.marks().durable.lsn == 1
 }
 
 #[tokio::test]
+async fn a_lookup_whose_url_is_garbled_is_made_again() {
+    let script = r#"
+class Misspelling(Tenant):
+    def _http(self, method, url):
+        return super()._http(method, url.replace("/shop/", names.pop()) if names else url)
+
+Tenant(sys.argv[1], "shoq", create=True)
+names = ["/shoq/", "/shor/", "/shor/"]
+shop = Misspelling(sys.argv[1], "shop")
+assert shop.route["tenant"] == "shop" and not names
+names = ["/shoq/", "/shoP/", "/shor/"]
+shop.retry(shop._look_up)
+assert shop.route["tenant"] == "shop" and not names
+try:
+    Tenant(sys.argv[1], "shor")
+    sys.exit("a tenant that does not exist was found")
+except Refused as refusal:
+    assert refusal.code == "no_such_tenant"
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn a_garbled_incarnation_is_not_taken_for_a_deletion() {
     let script = r#"
 def garble_once(kind, body):
