@@ -26,6 +26,15 @@ An earlier client does not ask, and gets the same bytes as before. An earlier se
 `tidewell/tests/promises/garbled.rs` flips a bit between the library and a real server, at each offset of the headers in turn, and of a read and a watch.
 `a_read_is_made_again_whichever_byte…` in `python.rs` does the same to the example. `a_garbled_answer_does_not_stop_a_writer` is in `client/tests/scripted/writer.rs`.
 
+## The independent check
+
+An independent tester attacked the fix. All 30 combinations of earlier and later peers worked, with and without TLS. SQLite gave no wrong result through a relay that flipped 12,944 bits.
+The tester found one gap, [a garbled kind](bug-a-garbled-kind-was-believed.md), and judged the tests that the fix had changed:
+
+- The writer's test is stricter. The benchmark's proxy, and the readers of frames in the access tests and the fuzzers, are as strict as before.
+- Seven tests in `client/tests/scripted/connection.rs` had come to meet only a server without checksums, although only two of them send raw bytes. The other five now meet both kinds of server.
+- No fuzzer reached `Verifier::split_from`. The `responses` target now does.
+
 ## What it cost
 
 The protocol has two more kinds of frame. Without TLS, each response takes 29 more bytes, and one more piece of a vectored write. For a read of one plain page, the checksums take

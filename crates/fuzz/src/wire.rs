@@ -6,6 +6,7 @@
 use std::fmt::Debug;
 
 use bytes::{Bytes, BytesMut};
+use tidewell_protocol::checksums::{Checksummer, Verifier};
 use tidewell_protocol::wire::{Frame, Marks, Operation, Pages, Request, Response, Target as To};
 use tidewell_types::{
     Change, Entry, Error, Generation, Incarnation, Lsn, Malformed, Mark, PAGE_BYTES,
@@ -14,6 +15,9 @@ use tidewell_types::{
 };
 
 use crate::Target;
+
+/// The id of a watch that the server has not received.
+const UNCONFIRMED_ID: u64 = 3;
 
 pub const REQUESTS: Target = Target {
     name: "requests",
@@ -30,9 +34,43 @@ pub const REQUESTS: Target = Target {
 
 pub const RESPONSES: Target = Target {
     name: "responses",
-    run: |stream| decode_all(stream, Response::decode, encode_response, look_at_pages),
-    seeds: || responses().iter().map(encode_response).collect(),
+    run: |stream| {
+        verify_checksums(stream);
+        decode_all(stream, Response::decode, encode_response, look_at_pages)
+    },
+    seeds: || {
+        let plain: Vec<_> = responses().iter().map(encode_response).collect();
+        let checked = plain.iter().map(|response| with_checksum(response));
+        checked.chain(plain.iter().cloned()).collect()
+    },
 };
+
+/// Gives the stream to a client that has asked for checksums, as it is and with right ones added.
+fn verify_checksums(stream: &[u8]) {
+    let verified = |stream: &[u8], piece_bytes| {
+        let mut verifier = Verifier::asked();
+        let mut watch = BytesMut::new();
+        let (incarnation, generation) = (Incarnation(1), Generation(1));
+        let target = To { tenant: "t".parse().unwrap(), incarnation, generation };
+        let operation = Operation::Watch { durable_above: Lsn(0) };
+        Request::Tenant { target, wait_ms: 0, operation }.encode(UNCONFIRMED_ID, &mut watch);
+        verifier.note_requests(&watch);
+        let frames = split(stream, piece_bytes, |buffer| verifier.split_from(buffer));
+        frames.iter().map(|frame| (frame.id, Response::decode(frame))).collect::<Vec<_>>()
+    };
+    assert_eq!(verified(stream, usize::MAX), verified(stream, 7));
+    if let Some(first) = frames(stream, usize::MAX).first() {
+        let (id, bytes) = Frame::announced(stream).unwrap();
+        let taken = verified(&with_checksum(&stream[..bytes]), usize::MAX);
+        assert!(id == UNCONFIRMED_ID || taken == [(id, Response::decode(first))], "{taken:?}");
+    }
+}
+
+fn with_checksum(response: &[u8]) -> Vec<u8> {
+    let mut checksum = BytesMut::new();
+    Checksummer::default().encode(response, &mut checksum);
+    [&checksum[..], response].concat()
+}
 
 fn decode_all<T: Debug + PartialEq>(
     stream: &[u8],
@@ -54,10 +92,18 @@ fn decode_all<T: Debug + PartialEq>(
 }
 
 fn frames(stream: &[u8], piece_bytes: usize) -> Vec<Frame> {
+    split(stream, piece_bytes, Frame::split_from)
+}
+
+fn split(
+    stream: &[u8],
+    piece_bytes: usize,
+    mut split_from: impl FnMut(&mut BytesMut) -> Result<Option<Frame>, Malformed>,
+) -> Vec<Frame> {
     let (mut buffer, mut frames) = (BytesMut::new(), Vec::new());
     for piece in stream.chunks(piece_bytes) {
         buffer.extend_from_slice(piece);
-        while let Some(split) = Frame::split_from(&mut buffer).transpose() {
+        while let Some(split) = split_from(&mut buffer).transpose() {
             let Ok(frame) = split else { return frames };
             frames.push(frame);
         }

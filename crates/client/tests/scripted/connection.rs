@@ -41,15 +41,19 @@ async fn failure(call: Call) -> String {
     }
 }
 
-async fn connect() -> (Server, Connection) {
-    let server = Server::start_without_checksums().await;
+fn connect(server: Server) -> (Server, Connection) {
     let connection = Connection::open(&server.address);
     (server, connection)
 }
 
+/// A server with checksums, and one that predates them.
+async fn both_servers() -> [Server; 2] {
+    [Server::start().await, Server::start_without_checksums().await]
+}
+
 #[tokio::test]
 async fn answers_find_their_calls_in_any_order_and_in_any_pieces() {
-    let (mut server, connection) = connect().await;
+    let (mut server, connection) = connect(Server::start_without_checksums().await);
     let (first, first_asked) = (call(&connection), server.next().await);
     let (second, second_asked) = (call(&connection), server.next().await);
     for byte in [frame(second_asked.id, answer(2)), frame(first_asked.id, answer(1))].concat() {
@@ -61,58 +65,63 @@ async fn answers_find_their_calls_in_any_order_and_in_any_pieces() {
 
 #[tokio::test]
 async fn the_late_answer_to_a_dropped_call_does_not_reach_the_next_one() {
-    let (mut server, connection) = connect().await;
-    let (dropped, late) = (call(&connection), server.next().await);
-    dropped.abort();
-    assert!(dropped.await.unwrap_err().is_cancelled());
-    let (next, asked) = (call(&connection), server.next().await);
-    late.answer(answer(1));
-    asked.answer(answer(2));
-    assert_eq!(next.await.unwrap(), Ok(answer(2)));
+    for (mut server, connection) in both_servers().await.into_iter().map(connect) {
+        let (dropped, late) = (call(&connection), server.next().await);
+        dropped.abort();
+        assert!(dropped.await.unwrap_err().is_cancelled());
+        let (next, asked) = (call(&connection), server.next().await);
+        late.answer(answer(1));
+        asked.answer(answer(2));
+        assert_eq!(next.await.unwrap(), Ok(answer(2)));
+    }
 }
 
 #[tokio::test]
 async fn a_deadline_fails_only_its_own_call() {
-    let (mut server, connection) = connect().await;
-    let (patient, asked) = (call(&connection), server.next().await);
-    let hurried = [10, 40].map(|ms| call_within(&connection, 0, Duration::from_millis(ms)));
-    for call in hurried {
-        assert_eq!(soon(call).await.unwrap(), Err(ConnectionError::TimedOut));
+    for (mut server, connection) in both_servers().await.into_iter().map(connect) {
+        let (patient, asked) = (call(&connection), server.next().await);
+        let hurried = [10, 40].map(|ms| call_within(&connection, 0, Duration::from_millis(ms)));
+        for call in hurried {
+            assert_eq!(soon(call).await.unwrap(), Err(ConnectionError::TimedOut));
+        }
+        asked.answer(answer(1));
+        assert_eq!(patient.await.unwrap(), Ok(answer(1)));
     }
-    asked.answer(answer(1));
-    assert_eq!(patient.await.unwrap(), Ok(answer(1)));
 }
 
 #[tokio::test]
 async fn a_call_may_wait_for_as_long_as_pings_are_answered() {
-    let (mut server, connection) = connect().await;
-    let (slow, asked) = (call(&connection), server.next().await);
-    soon(server.pings.wait_for(|&count| count >= 5)).await.unwrap();
-    asked.answer(answer(1));
-    assert_eq!(slow.await.unwrap(), Ok(answer(1)));
+    for (mut server, connection) in both_servers().await.into_iter().map(connect) {
+        let (slow, asked) = (call(&connection), server.next().await);
+        soon(server.pings.wait_for(|&count| count >= 5)).await.unwrap();
+        asked.answer(answer(1));
+        assert_eq!(slow.await.unwrap(), Ok(answer(1)));
+    }
 }
 
 #[tokio::test]
 async fn a_frozen_server_fails_every_call_even_those_that_wait_for_room() {
-    let (mut server, connection) = connect().await;
-    let (sent, _asked) = (call(&connection), server.next().await);
-    server.freeze(true);
-    let unsent: Vec<_> = (0..40).map(|_| call_within(&connection, 1 << 20, PATIENCE)).collect();
-    for call in unsent.into_iter().chain([sent]) {
-        assert!(failure(call).await.contains("silent"));
+    for (mut server, connection) in both_servers().await.into_iter().map(connect) {
+        let (sent, _asked) = (call(&connection), server.next().await);
+        server.freeze(true);
+        let unsent: Vec<_> = (0..40).map(|_| call_within(&connection, 1 << 20, PATIENCE)).collect();
+        for call in unsent.into_iter().chain([sent]) {
+            assert!(failure(call).await.contains("silent"));
+        }
+        assert!(!connection.is_open());
     }
-    assert!(!connection.is_open());
 }
 
 #[tokio::test]
 async fn more_than_the_outbox_holds_is_held_back_and_not_lost() {
-    let (mut server, connection) = connect().await;
-    let calls: Vec<_> = (0..20).map(|_| call_within(&connection, 1 << 20, PATIENCE)).collect();
-    for _ in &calls {
-        server.next().await.answer(answer(1));
-    }
-    for call in calls {
-        assert_eq!(call.await.unwrap(), Ok(answer(1)));
+    for (mut server, connection) in both_servers().await.into_iter().map(connect) {
+        let calls: Vec<_> = (0..20).map(|_| call_within(&connection, 1 << 20, PATIENCE)).collect();
+        for _ in &calls {
+            server.next().await.answer(answer(1));
+        }
+        for call in calls {
+            assert_eq!(call.await.unwrap(), Ok(answer(1)));
+        }
     }
 }
 
@@ -125,7 +134,7 @@ async fn nonsense_closes_the_connection_and_says_what_was_wrong() {
         (&frame(CONNECTION_ID, farewell), "too long"),
         (&[], "closed"),
     ] {
-        let (mut server, connection) = connect().await;
+        let (mut server, connection) = connect(Server::start_without_checksums().await);
         let waiting = call(&connection);
         server.next().await.send_raw(bytes);
         assert!(failure(waiting).await.contains(clue), "{clue}");
