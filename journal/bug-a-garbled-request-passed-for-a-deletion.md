@@ -23,6 +23,10 @@ The Rust client's lookups carry `names_digest`, and the controller refuses names
 `…only_a_server_says_that_its_tenant_is_deleted` in `client/tests/scripted/writer.rs` and `reads.rs`, `a_tenant_is_not_taken_for_deleted…` in `tidewell/tests/cli/append.rs`, and
 `a_garbled_incarnation_is_not…` in `tidewell/tests/python.rs`. In `an_overloaded_server_is_asked_again…` only the server used to know of the deletion. The controller now knows too, and the demand is the same.
 
+A developer who did not write that change has judged it as strict as before. The test still demands that the writer ends with `no_such_tenant` within the same time, and it fails if the writer takes
+that error for one that may pass. It now says outright that the log is not sent again. It allows one new thing, which is to read the marks until the controller has answered.
+The old test also demanded that a server's word alone ends the writer. That demand was the bug, and `a_writer_keeps_its_log_while_only…` demands the opposite.
+
 ## What the fix cost
 
 While no controller answers, a call for a tenant whose name has been used again is retried until its deadline, and its writer keeps its log. Lookups have one more optional parameter.
