@@ -248,7 +248,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A server did not start on a disk that was full or read-only](bug-no-start-on-a-bad-disk.md)
 - [A server that had started without its disk never used it](bug-a-mended-disk-stayed-unused.md)
 - [The cache went on beneath a disk that had been unmounted](bug-cache-went-beneath-an-unmounted-disk.md)
-- [A disk that was unmounted and mounted again held twice its budget](bug-a-remounted-disk-held-twice-its-budget.md)
+- [A disk that was unmounted and mounted again held twice its budget](bug-a-remounted-disk-held-twice-its-budget.md) (partly open)
+- [A spare file outlasted an unmount of its disk](bug-a-spare-outlasted-an-unmount.md)
 - No bug in the server: the local files that were dropped for bad checksums while devices hung had been garbled by the store's faults, on their way from the store. A download is written to the disk as it came, and each
   block is checked when it is read. With one seed and 16 hangs, the servers dropped 9 files when 0.2% of the store's replies were garbled, and none when none was. Runs with no fault of a disk had dropped some too. By reading, an
   abandoned write keeps its name, its slot and a buffer of its own until it ends, and a file gets its name only after its sync. `a_download_that_was_garbled…` (`cache`) shows the way.

@@ -322,7 +322,10 @@ impl DiskCache {
             {
                 continue;
             }
-            if are_unwanted && self.spared_at.lock().take_if(is_over).is_some() {
+            if are_unwanted && !self.disk.spares().is_empty() {
+                // The disk has refused, so they get another life.
+                self.spared_at.lock().replace(Instant::now());
+            } else if are_unwanted && self.spared_at.lock().take_if(is_over).is_some() {
                 return;
             }
             sleep(SPARES_POLL).await;

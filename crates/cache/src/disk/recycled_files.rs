@@ -42,6 +42,10 @@ impl RecycledFiles {
         self.held.bytes() > self.room_bytes / 2
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.files.lock().0.is_empty()
+    }
+
     /// A new name for the file at `path`, if there is room for it.
     pub fn admit(&self, path: &Path, bytes: u64) -> Option<RecycledFile> {
         let (_, count) = &mut *self.files.lock();

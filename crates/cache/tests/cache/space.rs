@@ -227,6 +227,27 @@ async fn a_full_disk_writes_over_what_it_evicts_and_leaves_no_spare_behind() {
     rig.assert_accounted_for(&Vec::from_iter(&layers)).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_spare_that_cannot_be_removed_for_a_while_goes_once_it_can() {
+    let rig = Rig::with(|config| (config.disk_bytes, config.cache_bytes) = (170 << 20, 1 << 20));
+    let is_spare =
+        |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("spare-");
+    let (mut layers, mut numbers) = (Vec::new(), 0..=u8::MAX);
+    let spare = loop {
+        layers.push(rig.stage(numbers.next().unwrap(), 130, false).await.layer().clone());
+        sleep(LATENCY).await;
+        if let Some(spare) = rig.files().into_iter().find(is_spare) {
+            break spare;
+        }
+    };
+    // Not even root can unlink a directory.
+    fs::remove_file(&spare).and_then(|()| fs::create_dir(&spare)).unwrap();
+    sleep(Duration::from_secs(12)).await;
+    fs::remove_dir(&spare).and_then(|()| fs::write(&spare, "old bytes")).unwrap();
+    sleep(Duration::from_secs(12)).await;
+    assert!(!spare.exists());
+}
+
 /// The real disk, but no directory can be synced.
 #[derive(Debug)]
 struct Unsyncable(Arc<dyn FileSystem>);

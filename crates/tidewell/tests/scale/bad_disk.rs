@@ -266,6 +266,28 @@ async fn files_that_were_deleted_while_their_disk_was_unmounted_leave_it_once_it
     rig.cluster.kill(SERVER).await;
 }
 
+/// Still open: on the other disk a removal finds nothing, which counts as success.
+#[tokio::test]
+#[should_panic(expected = "files that are still there left the accounts")]
+async fn files_that_were_deleted_while_another_disk_stood_in_are_counted_when_theirs_is_back() {
+    let rig = Rig::launch().await;
+    let (_disk, aside) = restart_on_a_disk(&rig, |_| ()).await;
+    let tenant = rig.create("shop", None).await;
+    Pattern::DENSE.save(&tenant, 0..100).await;
+    eventually("the layer was written", async || !rig.files().is_empty()).await;
+    rig.finish_writes().await;
+
+    let other = tempfile::tempdir_in("/dev/shm").unwrap();
+    fs::remove_dir(&aside).and_then(|()| std::os::unix::fs::symlink(other.path(), &aside)).unwrap();
+    exchange(&rig, &aside);
+    rig.client.delete_tenant(tenant.name()).await.unwrap();
+    eventually("the removal was tried", async || rig.metric("disk_bytes").await == 0).await;
+    exchange(&rig, &aside);
+    let is_counted = rig.files().is_empty() || rig.metric("disk_bytes").await > 0;
+    rig.cluster.kill(SERVER).await;
+    assert!(is_counted, "files that are still there left the accounts");
+}
+
 #[tokio::test]
 async fn a_server_that_could_not_list_its_disk_removes_nothing_beneath_it() {
     let rig = Rig::launch().await;
