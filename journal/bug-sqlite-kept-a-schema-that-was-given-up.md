@@ -11,8 +11,8 @@ An independent tester of the clients found it. A table `notes` was given up by `
 
 ## The fix
 
-Before a snapshot moves to a log that somebody else has written, it checks that the log still has its witness. That is the witness of the last snapshot from which a page was read, since a snapshot can move without reading.
-If the witness is gone, the connection from then on shows SQLite a cookie that is higher by a random number below 2^30, and takes that off again when SQLite writes the header. SQLite then reads the schema anew, as after any change of it.
+Before a snapshot moves to a log that somebody else has written, it checks that the log still has its witness. It reads the witness of the new position first, since a snapshot can move without reading a page.
+If the witness is gone, or cannot be read in 10 s, the connection from then on shows SQLite a cookie that is higher by a random number below 2^30, and takes that off again when SQLite writes the header. SQLite then reads the schema anew, as after any change of it.
 
 To reset the schema by a pragma would free it under the statement that is taking the lock. To end the connection would stop programs that go on rightly today.
 
@@ -22,10 +22,12 @@ To reset the schema by a pragma would free it under the statement that is taking
 
 ## What it cost
 
-The first transaction after another connection's commit takes two more round trips, to read the witness before and after its first page. We did not measure it. After a rollback, `PRAGMA schema_version` on a connection that was open differs from that on others.
-So it does if the witness has expired and the generation has changed, since nothing can then show that there was no rollback.
+The first transaction after another connection's commit takes two more round trips, to read the two witnesses. We did not measure it. After a rollback, `PRAGMA schema_version` on a connection that was open differs from that on others.
+So it does if the witness has expired and the generation has changed, or if it could not be read, since nothing can then show that there was no rollback.
 
 ## Attempts to break it
 
 The first fix added a million. Another independent tester showed that two survivors' shifts cancelled out if one of them made the first table of an empty history (`a_schema_that_one_survivor_makes…`).
 In 111 rollbacks to histories that were not empty, three survivors each gave no wrong answer in 3,553 reads.
+
+A third tester found [three bugs that this fix had brought](bug-sqlite-witness-failed-sound-statements.md).

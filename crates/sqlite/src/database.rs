@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidewell_client::{Position, Progress, Tenant};
 use tidewell_protocol::wire::Marks;
 use tidewell_types::{Change, Error, ErrorCode, Generation, Lsn, Mark, PageNo};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::address::{Address, Past};
 use crate::draft::Draft;
@@ -20,12 +20,14 @@ use crate::failure::Failure;
 use crate::layout::{STAMP_PAGE, Stamp, last_commit};
 use crate::link::Link;
 use crate::pen::{Fate, Pen, may_pass, now_unix_ms};
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Snapshot, Witness};
 
 /// Past this many pages that only memory holds for us, a commit waits until they are saved.
 const MOST_UNSAVED_PAGES: usize = 8192;
 /// A stamp above durable may have been lost since the marks were read, and would never come.
 const STAMP_WAIT: Duration = Duration::from_secs(2);
+/// A witness may lie in a layer that only the store has. To do without it costs only the caches.
+const WITNESS_WAIT: Duration = Duration::from_secs(10);
 /// The slowest link on which a commit keeps its lock for as long as it takes to send.
 const SLOWEST_BYTES_PER_SECOND: usize = 250_000;
 
@@ -93,16 +95,15 @@ impl Database {
             Err(error) if error.code == ErrorCode::Unauthorized => marks,
             newest => newest?,
         };
-        let is_continued = self.is_continued_by(newest.generation, newest.durable).await?;
+        let (is_continued, witness) = self.follow(newest).await;
         let has_changed = !is_continued || !self.is_unchanged_at(newest.generation, newest.durable);
         if !is_continued {
             let random = getrandom::u32()
                 .map_err(|why| Error::unavailable(format!("no random number: {why}")))?;
             // The two highest bits stay clear, so that `PRAGMA schema_version` stays positive.
             self.cookie_shift = random >> 2;
-            self.snapshot.forget_history();
         }
-        self.snapshot.move_to(durable(newest), has_changed);
+        self.snapshot.move_to(durable(newest), witness, has_changed);
         self.seen = (newest.generation, newest.durable);
         Ok(has_changed)
     }
@@ -247,10 +248,29 @@ impl Database {
             && (generation == self.seen.0 || mark == self.seen.1)
     }
 
-    /// Whether a log that ends at `mark` has all the commits that this connection has read.
-    async fn is_continued_by(&self, generation: Generation, mark: Mark) -> Result<bool, Failure> {
-        let end = Position { lsn: mark.lsn, generation };
-        Ok(mark == self.seen.1 || self.snapshot.is_continued_to(end).await?)
+    /// Whether a log that ends at `mark` has the snapshot's witness. No, if that cannot be read.
+    async fn is_continued_by(&self, generation: Generation, mark: Mark) -> bool {
+        self.snapshot.witness().is_none_or(|witness| witness.at <= mark.lsn)
+            && (mark == self.seen.1
+                || self.briefly(self.snapshot.is_witnessed_in(generation)).await == Some(true))
+    }
+
+    /// Whether the log in `marks` is known to continue the snapshot's, and if so the witness for its
+    /// durable end. That is read first, so it is of no later history than the one that was judged.
+    async fn follow(&self, marks: Marks) -> (bool, Option<Witness>) {
+        let mut witness = self.snapshot.witness();
+        if witness.is_some() && marks.durable != self.seen.1 {
+            witness = self.briefly(self.snapshot.read_witness(durable(marks))).await;
+            if witness.is_none() {
+                return (false, None);
+            }
+        }
+        let is_continued = self.is_continued_by(marks.generation, marks.durable).await;
+        (is_continued, witness.filter(|_| is_continued))
+    }
+
+    async fn briefly<T>(&self, read: impl Future<Output = Result<T, Error>>) -> Option<T> {
+        timeout(WITNESS_WAIT.min(self.timeout / 2), read).await.ok()?.ok()
     }
 
     /// With a `grace`, even a lock that is held already is renewed.
@@ -275,7 +295,7 @@ impl Database {
     async fn pick_up_pen(&mut self) -> Result<Pen, Failure> {
         let Marks { generation, ingested, .. } = self.link.tenant.marks().await?;
         if !self.is_unchanged_at(generation, ingested)
-            || !self.is_continued_by(generation, ingested).await?
+            || !self.is_continued_by(generation, ingested).await
         {
             return Err(Failure::Overtaken);
         }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use quick_cache::unsync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, UnitWeighter};
 use tidewell_client::{PageRead, Position, Tenant};
-use tidewell_types::{Error, ErrorCode, Lsn, Page, PageNo};
+use tidewell_types::{Error, ErrorCode, Generation, Lsn, Page, PageNo};
 
 use crate::failure::Failure;
 use crate::layout::{HEADER_PAGE, STAMP_PAGE, Stamp, file_bytes, last_page};
@@ -25,10 +25,8 @@ pub struct Snapshot {
     tenant: Tenant,
     /// Its generation is the last that is known to have this snapshot's history.
     durable: Position,
-    /// No commit lies above it and at or below `durable`. `None` while no page is held.
+    /// No commit lies above it and at or below `durable`. `None` until a page of this history is read.
     witness: Option<Witness>,
-    /// The last witness of an earlier snapshot, from which SQLite may still have the schema.
-    former_witness: Option<Witness>,
     /// The newest commit of this connection's own, or else `durable`.
     lsn: Lsn,
     /// Each with the position of its last change, which is above `durable`.
@@ -67,7 +65,6 @@ impl Snapshot {
             tenant,
             durable,
             witness: None,
-            former_witness: None,
             lsn: durable.lsn,
             unsaved: HashMap::new(),
             cache: new_cache(cache_pages),
@@ -87,38 +84,34 @@ impl Snapshot {
 
     /// Moves to a durable position in a history that includes this connection's commits, and
     /// drops the cache if the database `has_changed` there.
-    pub fn move_to(&mut self, durable: Position, has_changed: bool) {
+    pub fn move_to(&mut self, durable: Position, witness: Option<Witness>, has_changed: bool) {
         if has_changed {
             self.cache.clear();
             self.file_bytes = None;
-            self.former_witness = self.witness.take().or(self.former_witness);
         }
         self.unsaved.clear();
-        (self.durable, self.lsn) = (durable, durable.lsn);
+        (self.durable, self.lsn, self.witness) = (durable, durable.lsn, witness);
     }
 
-    /// Whether the log that ends at `end` has the last witness. Once that has expired, only an
-    /// unchanged generation vouches for the log.
-    pub async fn is_continued_to(&self, end: Position) -> Result<bool, Failure> {
-        let Some(witness) = self.witness.or(self.former_witness) else { return Ok(true) };
-        if witness.at > end.lsn {
-            return Ok(false);
-        }
-        match self
-            .tenant
-            .read_page(Position { lsn: witness.at, ..end }, STAMP_PAGE)
-            .await
-            .map_err(Error::from)
-        {
+    /// The witness of the log at `at`.
+    pub async fn read_witness(&self, at: Position) -> Result<Witness, Error> {
+        Ok(Witness::new(at.lsn, &self.tenant.read_page(at, STAMP_PAGE).await?))
+    }
+
+    pub fn witness(&self) -> Option<Witness> {
+        self.witness
+    }
+
+    /// Whether the log of `generation` has its witness. Once that has expired, only an unchanged
+    /// generation vouches for the log.
+    pub async fn is_witnessed_in(&self, generation: Generation) -> Result<bool, Error> {
+        let Some(witness) = self.witness else { return Ok(true) };
+        match self.read_witness(Position { lsn: witness.at, generation }).await {
             Err(error) if error.code == ErrorCode::BelowHorizon => {
-                Ok(end.generation == self.durable.generation)
+                Ok(generation == self.durable.generation)
             }
-            stamp => Ok(Witness::new(witness.at, &stamp?) == witness),
+            found => Ok(found? == witness),
         }
-    }
-
-    pub fn forget_history(&mut self) {
-        (self.witness, self.former_witness) = (None, None);
     }
 
     /// Notes how far the log is saved, when nobody else has written since this snapshot.
@@ -181,7 +174,7 @@ impl Snapshot {
         let wanted = [wanted, &[STAMP_PAGE]].concat();
         loop {
             let generation = self.tenant.generation();
-            let known = self.witness.or(self.former_witness);
+            let known = self.witness;
             if let Some(witness) = known
                 && generation != self.durable.generation
                 && Witness::new(witness.at, &self.read(witness.at, &[STAMP_PAGE]).await?[0])
@@ -195,9 +188,7 @@ impl Snapshot {
                 let shown = pages.pop().map(|stamp| Witness::new(self.durable.lsn, &stamp));
                 let is_same_history = match known {
                     Some(known) if known.at == self.durable.lsn => shown == Some(known),
-                    Some(known) => {
-                        self.is_continued_to(Position { lsn: known.at, generation }).await?
-                    }
+                    Some(_) => self.is_witnessed_in(generation).await?,
                     None => true,
                 };
                 if !is_same_history {

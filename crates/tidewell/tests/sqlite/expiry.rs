@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use rustix::process::Signal;
+use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
 use tidewell_types::PageNo;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, outage};
 use crate::shell::{BUSY, Shell, extension};
 
 /// Most of its pages are read only by [`SUM`].
@@ -201,6 +202,69 @@ async fn a_connection_that_outlives_an_accepted_rollback_forgets_the_schema_that
     assert_eq!(fresh.ok("PRAGMA schema_version;").await, (cookie + 1).to_string());
     assert_eq!(moved.ok("SELECT * FROM later;").await, "7");
     fresh.checked_contents().await;
+}
+
+#[tokio::test]
+async fn a_connection_that_never_heard_of_the_saving_of_its_commit_goes_on_after_a_rollback_of_it()
+{
+    let rig = Rig::for_sqlite(1).await;
+    let mut shell = rig.open("shop").await;
+    shell.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
+    let earlier = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    shell.ok(&format!("PRAGMA synchronous=NORMAL; CREATE TABLE notes(x); BEGIN; {ROWS}")).await;
+    shell.process().pause();
+    let hold = rig.store().hold(Hold::after(Method::Put, "indexes/shop")).await.unwrap();
+    let (tenant, store) = (rig.tenant("shop"), rig.store());
+    tokio::select! {
+        _ = tenant.flush() => panic!("the flush was answered"),
+        held = store.wait_until_held(hold, 1) => assert!(held.is_ok()),
+    }
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().release(hold).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    rig.open("shop").await.ok("UPDATE t SET x = 2;").await;
+    shell.process().signal(Signal::CONT);
+    shell.fails("UPDATE t SET x = 3;", BUSY).await;
+    shell.ok("ROLLBACK;").await;
+
+    roll_back(&rig, earlier).await;
+    assert_eq!(shell.ok(ROWS).await, "1");
+    shell.fails("SELECT * FROM notes;", "no such table").await;
+}
+
+#[tokio::test]
+async fn an_idle_connection_reads_in_an_outage_although_its_old_position_is_only_in_the_store() {
+    let (rig, mut writer) = start().await;
+    let mut idle = rig.open("shop?timeout=20").await;
+    idle.ok(ROWS).await;
+    writer.ok(&"UPDATE t SET x = x + 1;".repeat(9)).await;
+    rig.tenant("shop").compact().await.unwrap();
+    rig.finish_writes(Node::Server(0)).await;
+    rig.tenant("shop").evict().await.unwrap();
+    rig.open("shop").await.ok(ROWS).await;
+    rig.store().set_faults(&outage()).await.unwrap();
+    assert_eq!(idle.ok(ROWS).await, "10");
+}
+
+#[tokio::test]
+async fn a_restart_amid_a_first_read_fails_nothing_although_the_last_snapshot_has_expired() {
+    let (rig, mut writer) = start().await;
+    let mut shell = rig.open("shop").await;
+    shell.ok(ROWS).await;
+    writer.ok("UPDATE t SET x = 2;").await;
+    expire_all_but_the_present(&rig).await;
+    rig.finish_writes(Node::Server(0)).await;
+    rig.tenant("shop").evict().await.unwrap();
+    let hold = rig.store().hold(Hold::before(Method::Get, "objects/shop/")).await.unwrap();
+    shell.send("SELECT count(*) FROM t;").await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    shell.process().pause();
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().release(hold).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    writer.ok("UPDATE t SET x = 3;").await;
+    shell.process().signal(Signal::CONT);
+    assert_eq!(shell.answer().await.unwrap(), "1");
 }
 
 #[tokio::test]
