@@ -23,6 +23,7 @@ A rollback is known by SQLite asking for the file's length amid its writes, and 
 ## What it cost
 
 In exclusive mode, a write transaction that changes nothing takes up to two round trips where it took none. In normal mode the entry was made anyway. But if it is refused or times out, `COMMIT` now gives an I/O error, where it used to succeed.
+In exclusive mode such a commit also fails once after a rival has merely taken the lock, as one with changes does. And its two entries now count towards [a bug of normal mode](bug-sqlite-locks-pass-for-a-commit.md).
 
 ## What remains
 

@@ -465,4 +465,7 @@ The directed cases of the fixes for a late note, a second restore, a stuck uploa
 seven kinds of trouble at the store for everybody, an etcd over its quota, and logs that could not be written. The known restart beside tenants without room did not show, since our indexes did not fill the limit.
 The known issues of abuse, overload and SQLite were not set up.
 
+The two history checks of the suite now each run in a process of their own, since together they came near the limit on open files. Somebody who had not made that change found them as strict:
+with a server that cannot be restarted, both fail.
+
 The check allows reads that are refused as `overloaded`. It counted 580 unchanged, and 339 extended. A server exited 9 times at its start while its clock was far off, which is documented.

@@ -102,6 +102,20 @@ async fn an_exclusive_connection_confirms_no_such_commit_after_a_large_statement
     overtake_a_commit_that_changes_no_byte(spilled).await;
 }
 
+/// Still open: the marks alone do not tell a lock at a commit's position from a commit.
+#[tokio::test]
+#[should_panic(expected = "the reader waited for the store")]
+async fn many_commits_that_change_nothing_fail_no_reader_in_an_outage() {
+    let rig = Rig::for_sqlite(1).await;
+    let mut writer = rig.open("shop").await;
+    writer.ok("CREATE TABLE t AS SELECT 1 AS x;").await;
+    let mut reader = rig.open("shop?timeout=5").await;
+    reader.ok(ROWS).await;
+    rig.store().set_faults(&outage()).await.unwrap();
+    writer.ok(&"DELETE FROM t WHERE 0;".repeat(60)).await;
+    reader.run(ROWS).await.expect("the reader waited for the store");
+}
+
 #[tokio::test]
 async fn an_exclusive_connection_that_has_only_read_goes_on_from_the_others_commit() {
     let rig = Rig::for_sqlite(1).await;
