@@ -19,6 +19,7 @@ An older verdict is reviewed:
 - The deleter and the sweep go on only if the stored root is of their own attachment, has not gone back behind their commit, and no marker shows a successor.
   Otherwise they leave the objects to the sweep of the present owner.
 - A purge goes on only if the index is still a tombstone at least as high as its own, or a later tenant's. It also asks that for each page that it has listed.
+  An independent tester who attacked this fix found that a tombstone which had been put back passed for that, so the purge now [also looks for signs of a rollback](bug-old-tombstone-purged-a-living-tenant.md#two-holes-in-the-fix).
 
 If a new verdict runs out before a request could be sent, the next lasts twice as long, up to 64 s. Otherwise a slow store would never be sent a deletion.
 
@@ -30,7 +31,7 @@ finds what was left, and that a store which takes 5 s for a request is still cle
 ## What the fix cost
 
 Nothing for a deletion that is sent within 2 s of its commit. A later one costs a GET and a listing for each tenant in its batch, at most every 2 s.
-A purge makes one more GET for each page of keys. What a former owner had yet to delete stays in the bucket until its successor sweeps.
+A purge makes one more GET and two more listings for each page of keys. What a former owner had yet to delete stays in the bucket until its successor sweeps.
 
 ## What remains
 

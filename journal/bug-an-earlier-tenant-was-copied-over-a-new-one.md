@@ -29,6 +29,15 @@ The origin could have gone into the root and the tombstone instead. That would h
 - The alarm is also raised if the copy has left the second tenant's root in place, or if that root alone has been put back. Its objects may have been overwritten by the first tenant's of the same names. To accept the rollback then gives up nothing more.
 - The same goes if the PUT of a mark is under way while a restore removes the name, and lands only after the name has been created anew. A late floor marker can already do that.
 
+## Two faults in the fix
+
+An independent tester who attacked this fix found both.
+
+- **A late PUT took the mark off an origin.** The origin was written on no condition, so a first try that landed after its repeat and after the mark left the short body until the next attach. A copy then went unnoticed.
+  The origin is now written only if its key is absent, which costs a GET when a try is repeated. The test is `a_late_put_of_an_origin…` in `origins.rs`.
+- **The procedure for getting the new tenant back lacked a step.** A leader that has lost its records adopts the mixed name, and keeps the first tenant's generation as a floor. To undo the copy then sets the index back below that floor,
+  and the tenant stays `corrupt`. The floor is kept, since it is what shows a rollback of an adopted tenant. [The procedure](../docs/operations.md) now ends with `accept-rollback`, which gives up nothing of the new tenant.
+
 ## What remains
 
 Both origins must have been marked. One is not if only earlier versions had attached its tenant, which for the first tenant means by the time of the backup, or if the name's first creations raced and wrote their origins before either listed again.

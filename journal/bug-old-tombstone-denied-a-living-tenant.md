@@ -32,3 +32,11 @@ A deleted tenant whose old index is put back under a running leader still answer
 ## What it cost
 
 A census makes two listings and a GET for each deleted name that has not been purged yet. `accept-rollback` takes about 2 s longer to refuse a deleted name.
+
+## One tombstone held up the census
+
+An independent tester who attacked this fix found that it had made the census wait for ever for the tombstone of each deleted name that still had objects. If the store did not answer for one such key,
+a new leader could create no tenant of any name, and one without records served no tenant that no server held.
+
+A census now spends at most 2 s on all tombstones together. A name that it has not judged by then counts as living, so it is looked up by itself, and only requests for that name wait.
+That costs a slow store one lookup and two more purges for each such name. The test is `a_census_does_not_wait_for_a_tombstone…` in `remote/tests/remote/tombstones.rs`.

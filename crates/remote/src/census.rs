@@ -1,6 +1,7 @@
 //! Tells from the bucket alone which tenants there are, for a controller that cannot trust its records.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::StreamExt;
 use tidewell_types::{FloorSet, Generation, Incarnation, TenantName};
@@ -13,12 +14,15 @@ use crate::tombstone::newest_object;
 use crate::traces::Traces;
 
 const NAMES_IN_FLIGHT: usize = 32;
+/// How long a census spends on all tombstones together. Every creation waits for the census, whereas a
+/// name that it leaves unjudged costs only one lookup, for which no other name waits.
+const TOMBSTONES_LIMIT: Duration = Duration::from_secs(2);
 
 /// Every name that has an index or an object, and whether its index is a tombstone. It reads only
 /// the tombstones of names that have objects.
 ///
 /// A name whose creation is announced counts as living, so that it is looked up before it is denied.
-/// So does one whose tombstone is found to have gone back.
+/// So does one whose tombstone is found to have gone back, or could not be judged in time.
 pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
     // This comes first, since an announcement is removed once its index is there.
     let announced = store.list(None, keys::CREATIONS, Tries::Many).await;
@@ -38,8 +42,9 @@ pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
     }));
     names.extend(announced.iter().filter_map(|it| Some((keys::parse_creation(&it.key)?.0, false))));
     let mut unpurged = Vec::new();
-    for tenant in folders.iter().filter_map(|folder| folder.parse().ok()) {
+    for tenant in folders.iter().filter_map(|folder| folder.parse::<TenantName>().ok()) {
         if names.get(&tenant) == Some(&true) {
+            names.insert(tenant.clone(), false);
             unpurged.push(tenant);
             continue;
         }
@@ -54,7 +59,10 @@ pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
         let identity = identify_with_objects(store, &tenant, &FloorSet::default()).await;
         (tenant, identity.is_ok_and(|it| it.incarnation.is_none()))
     });
-    names.extend(checks.buffered(NAMES_IN_FLIGHT).collect::<Vec<_>>().await);
+    let limit = tokio::time::sleep(TOMBSTONES_LIMIT);
+    names.extend(
+        checks.buffer_unordered(NAMES_IN_FLIGHT).take_until(limit).collect::<Vec<_>>().await,
+    );
     Ok(names.into_iter().collect())
 }
 

@@ -98,8 +98,9 @@ impl Markers {
                 ),
                 None => random | 1 << 63,
             };
+            // A try that lands late must not take the mark off a sole origin.
             let body = Bytes::from_static(MARKER_BODY);
-            store.put(Lane::Index, tenant, &keys::origin(tenant, origin), body.into()).await;
+            put_if_absent(store, tenant, &keys::origin(tenant, origin), body).await;
             // Only a listing from after the PUT shows that no rival has made one too.
             self.origins = Markers::list(store, tenant).await.origins;
             self.origins.retain(|&listed| listed != origin);
@@ -270,7 +271,20 @@ async fn claim(
     floor: Floor,
     body: Bytes,
 ) -> Option<Generation> {
-    let (key, tenant, tries) = (&keys::floor(tenant, floor), Some(tenant), Tries::ForEver);
+    let seal = put_if_absent(store, tenant, &keys::floor(tenant, floor), body).await?;
+    let by = str::from_utf8(&seal).ok().and_then(|it| it.trim_end().parse().ok());
+    Some(by.unwrap_or(floor.generation))
+}
+
+/// Stores `body` unless the key is taken, however long that takes. If something longer than a marker
+/// had taken it, this returns that.
+async fn put_if_absent(
+    store: &Store,
+    tenant: &TenantName,
+    key: &str,
+    body: Bytes,
+) -> Option<Bytes> {
+    let (tenant, tries) = (Some(tenant), Tries::ForEver);
     let payload = Payload::from(body);
     let request = |operation| Request {
         operation,
@@ -289,8 +303,7 @@ async fn claim(
         match store.get(request(Operation::Get), MOST_SEAL_BYTES).await {
             Ok((_, stored, _)) if is_seal(stored.len() as u64) => {
                 if let Ok(true) = store.arrived_intact(request(Operation::Get), &stored).await {
-                    let by = str::from_utf8(&stored).ok().and_then(|it| it.trim_end().parse().ok());
-                    return Some(by.unwrap_or(floor.generation));
+                    return Some(stored);
                 }
                 store.pause(3).await;
             }

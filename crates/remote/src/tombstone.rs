@@ -42,9 +42,12 @@ impl Tombstone {
         self.generation
     }
 
-    /// Whether the index still shows that what this covers is dead. A restore may have revived it.
-    async fn still_stands(&self, store: &Store) -> bool {
-        match (IndexKey { store, tenant: &self.tenant }).read().await {
+    /// Whether the index still shows that what this covers is dead. A restore may have revived it, and
+    /// another may have put this very tombstone back.
+    async fn still_stands(&self, store: &Store, floors: &FloorSet) -> bool {
+        let (traces, found) = Traces::read(IndexKey { store, tenant: &self.tenant }, floors).await;
+        match found {
+            Found::Whole(_, index) if traces.refute(&index) => false,
             Found::Whole(_, Decoded::Tombstone { generation, .. }) => generation >= self.generation,
             Found::Whole(_, Decoded::Live(root)) => {
                 root.head.namespace.incarnation.0 >= self.generation.0
@@ -89,19 +92,46 @@ pub enum DeleteError {
 ///
 /// The caller is the owner of that attachment, and has ended it. A commit that the owner sent
 /// earlier may still land, and so the tombstone is proposed again over any root of the attachment.
+///
+/// A tombstone that has gone back confirms nothing. It is refused as an old root is, and the attach that
+/// follows reports the rollback.
 pub async fn delete_tenant(
     store: &Store,
     tenant: &TenantName,
     meant: Incarnation,
     generation: Generation,
 ) -> Result<Tombstone, DeleteError> {
+    let found = match replace_root(store, tenant, meant, generation).await? {
+        Deletion::Written(tombstone) => return Ok(tombstone),
+        Deletion::Found(tombstone) => tombstone,
+    };
+    // Any tombstone that follows the attachment is above it.
+    if found.generation >= generation && found.still_stands(store, &FloorSet::default()).await {
+        return Ok(found);
+    }
+    Err(DeleteError::Superseded { stored: found.generation })
+}
+
+/// How a deletion came by its tombstone.
+enum Deletion {
+    Written(Tombstone),
+    Found(Tombstone),
+}
+
+/// As [`delete_tenant`], but it does not judge a tombstone that it finds.
+async fn replace_root(
+    store: &Store,
+    tenant: &TenantName,
+    meant: Incarnation,
+    generation: Generation,
+) -> Result<Deletion, DeleteError> {
     let (key, body) = (IndexKey { store, tenant }, encode_tombstone(tenant, generation));
     let mut refused = None;
     loop {
         let (version, decoded) = key.read().await.required(|| keys::index(tenant))?;
         let stored = decoded.generation();
         let Decoded::Live(root) = decoded else {
-            return Ok(Tombstone { tenant: tenant.clone(), generation: stored });
+            return Ok(Deletion::Found(Tombstone { tenant: tenant.clone(), generation: stored }));
         };
         let incarnation = root.head.namespace.incarnation;
         if incarnation != meant {
@@ -115,7 +145,7 @@ pub async fn delete_tenant(
             store.pause(u32::MAX).await;
         }
         if key.replace(&body, &condition).await.is_some() {
-            return Ok(Tombstone { tenant: tenant.clone(), generation });
+            return Ok(Deletion::Written(Tombstone { tenant: tenant.clone(), generation }));
         }
         refused = Some(condition);
     }
@@ -241,7 +271,10 @@ pub async fn delete_unattached<E>(
             return delete_unreadable(store, tenant, Some(meant), generation, permission).await;
         }
     }
-    Ok(delete_tenant(store, tenant, meant, Generation(generation.0.saturating_add(1))).await)
+    // An earlier order may have written a tombstone below `generation`.
+    let deletion =
+        replace_root(store, tenant, meant, Generation(generation.0.saturating_add(1))).await;
+    Ok(deletion.map(|(Deletion::Written(tombstone) | Deletion::Found(tombstone))| tombstone))
 }
 
 /// Keeps every creation up to `generation` from landing, unless one has landed (rule D7). It waits
@@ -296,13 +329,13 @@ async fn replace_with_tombstone(
 /// Their floor markers give way to one for the tombstone, which keeps an old root from reviving them.
 /// An announcement of their creation is still there only if its server ended too soon to remove it.
 pub async fn purge(store: &Store, tombstone: &Tombstone) {
-    while !purge_once(store, tombstone).await {
+    while !purge_once(store, tombstone, &FloorSet::default()).await {
         tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
     }
 }
 
 /// Says whether the store deleted all that it was asked to.
-async fn purge_once(store: &Store, tombstone: &Tombstone) -> bool {
+async fn purge_once(store: &Store, tombstone: &Tombstone, floors: &FloorSet) -> bool {
     // No seal has the sequence number 0.
     _ = mark(store, &tombstone.tenant, (tombstone.generation, 0).into()).await;
     let (tenant, prefix) = (&tombstone.tenant, keys::objects_of(&tombstone.tenant));
@@ -314,15 +347,20 @@ async fn purge_once(store: &Store, tombstone: &Tombstone) -> bool {
             is_whole &= store.abort_upload(tenant, &upload).await;
         }
     }
-    is_whole &= purge_prefix(store, tombstone, &prefix).await;
-    is_whole &= purge_prefix(store, tombstone, &keys::heat_of(tenant)).await;
-    is_whole &= purge_prefix(store, tombstone, &keys::floors_of(tenant)).await;
-    is_whole & purge_prefix(store, tombstone, &keys::creations_of(tenant)).await
+    is_whole &= purge_prefix(store, tombstone, floors, &prefix).await;
+    is_whole &= purge_prefix(store, tombstone, floors, &keys::heat_of(tenant)).await;
+    is_whole &= purge_prefix(store, tombstone, floors, &keys::floors_of(tenant)).await;
+    is_whole & purge_prefix(store, tombstone, floors, &keys::creations_of(tenant)).await
 }
 
 /// Deletes each page as it is listed, so that a purge which is cut short has still made progress.
 /// Says whether the store deleted all that it was asked to. It stops if the tombstone no longer stands.
-async fn purge_prefix(store: &Store, tombstone: &Tombstone, prefix: &str) -> bool {
+async fn purge_prefix(
+    store: &Store,
+    tombstone: &Tombstone,
+    floors: &FloorSet,
+    prefix: &str,
+) -> bool {
     let (tenant, mut after, mut is_whole) = (Some(&tombstone.tenant), None::<String>, true);
     loop {
         let list = || store.list_page(tenant, prefix, after.as_deref(), Tries::ForEver);
@@ -330,11 +368,11 @@ async fn purge_prefix(store: &Store, tombstone: &Tombstone, prefix: &str) -> boo
         after = page.last().map(|object| object.key.clone());
         let dead = page.into_iter().map(|object| object.key).filter(|key| tombstone.covers(key));
         let (dead, judged) = (dead.collect::<Vec<_>>(), Instant::now());
-        if !dead.is_empty() && !tombstone.still_stands(store).await {
+        if !dead.is_empty() && !tombstone.still_stands(store, floors).await {
             return true;
         }
         let review = |keys| async move {
-            if tombstone.still_stands(store).await { keys } else { Vec::new() }
+            if tombstone.still_stands(store, floors).await { keys } else { Vec::new() }
         };
         is_whole &= store.delete_garbage(tenant, &dead, judged, review).await.is_empty();
         if !more {
@@ -356,7 +394,7 @@ pub async fn purge_dead(store: &Store, tenant: &TenantName, floors: &FloorSet) {
             Found::Whole(_, Decoded::Live(root)) => Generation(root.head.namespace.incarnation.0),
             Found::Missing | Found::Unreadable(..) => return,
         };
-        if purge_once(store, &Tombstone { tenant: tenant.clone(), generation }).await {
+        if purge_once(store, &Tombstone { tenant: tenant.clone(), generation }, floors).await {
             return;
         }
         tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;

@@ -1,6 +1,7 @@
 //! A floor from a note refuses every rollback of its own name, and no tenant that a restore made room for.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -427,4 +428,30 @@ async fn a_note_of_an_attach_that_never_succeeded_does_not_refuse_a_new_tenant()
     remove_all(&bucket, HOUR_SECONDS);
     noted_by(&bucket, 1).await;
     assert!(!is_alarm(refusal(&bucket, 9, &noted).await), "the new tenant is refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_tenants_tombstone_that_is_copied_over_a_new_one_confirms_no_deletion() {
+    let (bucket, name) = (TestBucket::new(1), tenant());
+    let delete =
+        async || delete_tenant(&bucket.store(), &name, Incarnation(1), Generation(2)).await;
+    noted_by(&bucket, 1).await;
+    delete().await.unwrap();
+    let backup = remove_all(&bucket, HOUR_SECONDS);
+    noted_by(&bucket, 1).await;
+    put_back(&bucket, backup);
+    assert_eq!(delete().await, Err(DeleteError::Superseded { stored: Generation(2) }));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_put_of_an_origin_leaves_its_mark_alone() {
+    let (bucket, is_first) = (TestBucket::new(1), AtomicBool::new(true));
+    let held = bucket.hold(move |request| {
+        keys::parse_origin(&request.key).is_some() && is_first.swap(false, Ordering::Relaxed)
+    });
+    noted_by(&bucket, 1).await;
+    assert_eq!(held.count(), 1);
+    held.release();
+    let origin = bucket.keys().into_iter().find(|key| keys::parse_origin(key).is_some());
+    assert_eq!(bucket.object(&origin.unwrap()).unwrap(), "sole\n");
 }

@@ -2,16 +2,18 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_remote::testing::{Kind, TestBucket};
 use tidewell_remote::{
-    AttachError, ScrubOptions, ScrubReport, accept_tombstone, census, delete_tenant,
+    AttachError, DeleteError, ScrubOptions, ScrubReport, accept_tombstone, census, delete_tenant,
     delete_unreadable, fence_creations, identify_with_objects, purge_dead, scrub,
 };
 use tidewell_types::{Floor, FloorSet, Generation, Incarnation};
+use tokio::time::timeout;
 
-use crate::owner::{Owner, hangs, tenant};
+use crate::owner::{Owner, hangs, tenant, until_caught};
 
 const INDEX: &str = "indexes/t";
 
@@ -181,4 +183,53 @@ async fn a_fence_goes_above_the_markers_of_a_name_whose_index_was_removed() {
     bucket.lose(INDEX);
     fence_creations(&bucket.store(), &tenant(), Generation(1), &floors).await;
     assert!(is_free(&bucket, &floors).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_census_does_not_wait_for_a_tombstone_that_the_store_withholds() {
+    let bucket = TestBucket::new(1);
+    delete_first(&bucket).await;
+    for is_denied in [false, true] {
+        let _fault = match is_denied {
+            true => bucket.refuse(|request| request.key == INDEX),
+            false => bucket.hold(|request| request.key == INDEX),
+        };
+        let names = timeout(Duration::from_secs(3), census(&bucket.store())).await;
+        assert_eq!(names.expect("the census waits").unwrap(), [(tenant(), false)]);
+    }
+    assert_eq!(census(&bucket.store()).await.unwrap(), [(tenant(), true)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_that_has_waited_does_not_believe_its_tombstone_once_that_has_been_put_back() {
+    for kind in [Kind::Put, Kind::Delete] {
+        let bucket = TestBucket::new(1);
+        let (root, tombstone) = delete_first(&bucket).await;
+        let (view, name, floors) = (bucket.client(), tenant(), FloorSet::default());
+        let (store, held) = (view.store(), view.hold_replies(move |it| it.kind == kind));
+        let layer = bucket.object("objects/t/1/1-0").unwrap();
+        let mut purging = pin!(purge_dead(&store, &name, &floors));
+        until_caught(&held, &mut purging).await;
+        view.set_down(true);
+        assert!(hangs(&mut purging).await);
+        held.release();
+
+        bucket.plant("objects/t/1/1-0", layer);
+        undelete(&bucket, root).await.flush(1).await;
+        bucket.plant(INDEX, tombstone);
+        view.set_down(false);
+        purging.await;
+        assert_eq!(layers(&bucket), 2, "{kind:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_tombstone_confirms_no_deletion_even_if_nothing_else_is_left_of_the_tenant() {
+    let bucket = TestBucket::new(1);
+    let (_, tombstone) = delete_first(&bucket).await;
+    Owner::attach(bucket.store(), 3).await;
+    bucket.plant(INDEX, tombstone);
+    bucket.lose("floors/t/3-0");
+    let deleted = delete_tenant(&bucket.store(), &tenant(), Incarnation(3), Generation(4)).await;
+    assert_eq!(deleted, Err(DeleteError::Superseded { stored: Generation(2) }));
 }
