@@ -35,6 +35,14 @@ A purge makes one more GET and two more listings for each page of keys. What a f
 
 ## What remains
 
-A request that has been sent cannot be called back, and a server can be paused between the check and the sending. Nor can a server know of a restore that has put
-layers back but not yet the index. S3 has no deletion on condition of another key. So [the procedure](../docs/operations.md#restoring-objects-from-a-backup)
+A deletion can still remove restored layers in two cases. Each has a test in `restored::` that is expected to fail. Both are given up, since no server can prevent them:
+
+- **The request is already on its way** (`a_deletion_in_flight…`), or its server is paused between the check and the sending. A request cannot be called back, so only the store could refuse it.
+  S3 has no deletion on condition of another key. A condition on the layer's own ETag would not help, since a copy of the same bytes can have the same ETag.
+  A deletion that names a version would spare the copy, but needs a bucket with versioning, and would destroy for good the very versions that such a bucket is restored from.
+- **The layers are back, and the index is not yet** (`a_deletion_spares_layers_that_were…`). The stored index then still shows that they are garbage, and the sweep would rightly remove them too.
+
+If `accept-rollback` copied every layer to a new key, a deletion that lands after the copy would be harmless. That would rewrite the whole tenant, and would not stop one that lands before, so it has not been built.
+
+A read that needs a removed layer is refused as `corrupt`, and never answered wrongly. The backup still has the layer. So [the procedure](../docs/operations.md#restoring-objects-from-a-backup)
 has the operator scrub once more after the acceptance, and keep the backup until then.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_remote::testing::{Faults, Kind, TestBucket};
-use tidewell_remote::{delete_tenant, purge};
+use tidewell_remote::{delete_tenant, keys, purge};
 use tidewell_types::{Generation, Incarnation};
 
 use crate::owner::{Owner, assert_tidy, hangs, start_deleter, tenant, until_caught};
@@ -73,6 +73,38 @@ async fn a_purge_that_waited_spares_a_restored_tenant() {
     let tombstone =
         delete_tenant(&owner.store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
     restore_during(&bucket, backup, purge(&owner.store, &tombstone)).await;
+}
+
+/// Given up: a request that has been sent cannot be called back.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "restored layers were deleted")]
+async fn a_deletion_in_flight_spares_restored_layers() {
+    let (bucket, mut owner, backup) = backed_up().await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    let held = bucket.hold(|it| it.kind == Kind::Delete);
+    deleter.enqueue(owner.merge(0, 20).await, |_| {});
+    held.caught(1).await;
+    restore(&bucket, backup).await;
+    assert_eq!(bucket.dangling(), [""; 0]);
+    held.release();
+    assert!(bucket.dangling().is_empty(), "restored layers were deleted");
+}
+
+/// Given up: until the index is back, the bucket looks as if nobody had restored anything.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "restored layers were deleted")]
+async fn a_deletion_spares_layers_that_were_restored_before_their_index() {
+    let (bucket, mut owner, backup) = backed_up().await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    let pinned = owner.strata();
+    deleter.enqueue(owner.merge(0, 20).await, |_| {});
+    let (index, rest) = backup.into_iter().partition(|(key, _)| *key == keys::index(&tenant()));
+    restore(&bucket, rest).await;
+    drop(pinned);
+    deleter.drained().await;
+    assert_eq!(bucket.dangling(), [""; 0]);
+    restore(&bucket, index).await;
+    assert!(bucket.dangling().is_empty(), "restored layers were deleted");
 }
 
 #[tokio::test(start_paused = true)]
