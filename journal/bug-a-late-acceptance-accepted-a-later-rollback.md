@@ -18,6 +18,10 @@ leader that gave it. A sender that has given up follows no redirect.
 
 `rollback::a_late_copy_of_an_acceptance_does_not_accept_a_later_rollback` (`promises`) and `a_ticket_is_good_once…` (`controller`).
 
+`a_long_list_of_layers_ends_with_its_attachment` (`access`) uses `accept-rollback` to end an attachment, and followed no redirect. The fix had it call the library instead.
+A developer who did not write that change judged it less strict. The library retries, so the test no longer demanded that the first attempt succeeds while a list is open. After 10 s of retries the list would also have been cut off for stalling, and the test would have passed for that reason.
+The test now follows the redirect itself, once, and demands 200 as it did before.
+
 ## What the fix cost
 
 One more round trip, and a change of the protocol: a caller that follows no redirect gets 307, and accepts nothing. Earlier versions of the library and the command line follow it.

@@ -22,6 +22,9 @@ The files are read every 2 s, so a certificate that is not valid yet is taken up
 `a_process_takes_up_a_new_certificate_from_its_file` depended on the bug: it saw a renewal by installing a certificate for another host, and waiting until connections failed.
 It now drops and restores a second name, which still shows two renewals, and then checks that one for another host is refused.
 
+A developer who did not write that change has judged the test stricter than before. It still sees each of two renewals in a handshake, within the same time, and still shows that a client refuses a certificate that lacks the name which it dialled.
+It now also checks that the second name worked at first, so that its failure can only come from the renewal, and that the server's own name works after each step. The one demand that it dropped was the bug.
+
 ## What the fix cost
 
 A certificate that drops the process's own host takes a restart. A process cannot know the other names by which clients reach it, so it does not notice if one of those is dropped.

@@ -26,6 +26,9 @@ To doubt foreign marks in the writer would have needed no change of the protocol
 
 `an_append_whose_later_requests_are_garbled…` needs the command line to believe the refusal of a garbled flush. Its relay now withholds the request for checksums, and its demands are the same.
 
+A developer who did not write that change has judged the test as strict as before. It was written before there were checksums, so the relay gives it the connection that it was written for, and no assertion or limit has changed.
+But no test of the command line was left in which a flush is garbled on a connection with checksums. `with_checksums_an_append_whose_first_flushes…` now demands that such an append succeeds, and is saved once.
+
 ## What it cost
 
 Each side computes one more CRC of under 100 bytes for each append and flush. That was not measured. The sum is defined differently, so a build whose sum covers only reads and watches

@@ -248,9 +248,15 @@ async fn a_long_list_of_layers_ends_with_its_attachment() {
     // The list has over 6 MB, and the sockets take about 4.
     let change = Change::Patch { offset: 0, data: vec![1] };
     make_many_layers(&rig, &next_append_of(&rig, "shop", 8192, change).await).await;
-    let token = rig.token(Scope::Read(name("shop")));
+    let (admin, token) = (rig.token(Scope::Admin), rig.token(Scope::Read(name("shop"))));
     let list = rig.ask(SERVER, (&Method::GET, "/v1/tenants/shop/layers", ""), Some(&token)).await;
     assert_eq!(list.status(), 200);
-    rig.client.accept_rollback(&name("shop")).await.unwrap();
+    // The library would retry a refusal, perhaps until the list was cut off for having stalled.
+    let post =
+        async |path: &str| rig.ask(Node::Controller, (&Method::POST, path, ""), Some(&admin)).await;
+    let attach_again = "/v1/tenants/shop/accept-rollback";
+    let redirect = post(attach_again).await;
+    let (_, ticket) = redirect.headers()["location"].to_str().unwrap().split_once('?').unwrap();
+    assert_eq!(post(&format!("{attach_again}?{ticket}")).await.status(), 200);
     assert!(list.bytes().await.is_err(), "the list has outlived its attachment");
 }

@@ -223,7 +223,9 @@ async fn an_append_whose_later_requests_are_garbled_does_not_say_that_it_was_not
     let server = site.cluster.address_of(Node::Server(0)).unwrap();
     tokio::spawn(async move {
         while let Ok((near, _)) = door.accept().await {
-            tokio::spawn(garble_flushes(near, TcpStream::connect(&server).await.unwrap()));
+            // Without the request for checksums, the client believes the refusals.
+            let far = TcpStream::connect(&server).await.unwrap();
+            tokio::spawn(garble_kinds(near, far, &[FLUSH, ACCEPT_CHECKSUMS]));
         }
     });
     let told = shell.run("append a --page 7 --add 1 --timeout 2m", b"").await.stderr;
@@ -233,18 +235,38 @@ async fn an_append_whose_later_requests_are_garbled_does_not_say_that_it_was_not
     assert!(!told.contains("nothing was changed"), "{told}");
 }
 
-/// Relays a connection, and turns each flush into a request of no known kind. The request for
-/// checksums gets the same, or the client would not believe the refusals.
-async fn garble_flushes(mut near: TcpStream, mut far: TcpStream) -> io::Result<u64> {
-    const FLUSH: u8 = 4;
-    const ACCEPT_CHECKSUMS: u8 = 10;
+#[tokio::test]
+async fn with_checksums_an_append_whose_first_flushes_are_garbled_is_saved_once() {
+    let site = Site::new(1).await;
+    site.shell.text("tenant create a").await;
+    let door = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = door.local_addr().unwrap().to_string();
+    let shell = misled(&site, |route| Route { address, ..route }).await;
+    let server = site.cluster.address_of(Node::Server(0)).unwrap();
+    tokio::spawn(async move {
+        for connection in 0.. {
+            let (near, _) = door.accept().await.unwrap();
+            let kinds: &[u8] = if connection < 3 { &[FLUSH] } else { &[] };
+            tokio::spawn(garble_kinds(near, TcpStream::connect(&server).await.unwrap(), kinds));
+        }
+    });
+    shell.text("append a --page 7 --add 1 --timeout 2m").await;
+    let state = site.shell.json("tenant show a").await;
+    assert!(state["ingested_lsn"] == 1 && state["durable_lsn"] == 1, "{state}");
+}
+
+const FLUSH: u8 = 4;
+const ACCEPT_CHECKSUMS: u8 = 10;
+
+/// Relays a connection, and turns each request of one of these `kinds` into one of no known kind.
+async fn garble_kinds(mut near: TcpStream, mut far: TcpStream, kinds: &[u8]) -> io::Result<u64> {
     let ((mut requests, mut to_near), (mut answers, mut to_far)) = (near.split(), far.split());
     let send = async {
         io::copy(&mut (&mut requests).take(GREETING.len() as u64), &mut to_far).await?;
         loop {
             let mut frame = vec![0; requests.read_u32_le().await? as usize];
             requests.read_exact(&mut frame).await?;
-            frame[0] |= if matches!(frame[0], FLUSH | ACCEPT_CHECKSUMS) { 64 } else { 0 };
+            frame[0] |= if kinds.contains(&frame[0]) { 64 } else { 0 };
             to_far.write_all(&[&(frame.len() as u32).to_le_bytes(), &frame[..]].concat()).await?;
         }
     };
