@@ -50,4 +50,4 @@ These are given up. TLS covers all of them, and a process listens beyond loopbac
 - **A connection to an earlier server, or from an earlier client, has no checksums.** To refuse such a server would stop clients during an upgrade. The same holds for one connection whose request for checksums
   was itself garbled, so it takes two faults on that connection to do harm. The server refuses such a request in the same words as an earlier server refuses the sound one.
   `an_earlier_servers_garbled_answer…` and `a_garbled_request_for_checksums…` are expected to fail.
-- **An append whose name is garbled can be ingested by another tenant.** Its sender [no longer believes the answer](bug-another-tenants-answer-was-believed.md).
+- **An append whose name is garbled can be ingested by another tenant,** unless it was [announced](bug-another-tenant-ingested-a-garbled-append.md).

@@ -36,8 +36,4 @@ works with a later one only over TLS. Builds that predate checksums are not affe
 
 ## What remains
 
-The sum shows a garbled request only after the server has carried it out. The other tenant ingests the append if it has the same incarnation, no lower a generation, and exactly the log that the append continues.
-Two new tenants are such a pair. The other tenant then serves those entries, and its own writer gets `conflict`. `an_append_whose_name_is_garbled…` is expected to fail.
-
-To prevent that, the server must be able to check the name before it ingests. A checksum in the append would be a new kind of request, which an earlier server refuses, and a client sends its first append
-before it knows which server it has. A small frame in front of each append would work with any server, at the price of one more request for each append. That has not been built. TLS prevents the fault.
+The sum shows a garbled request only after the server has carried it out. So the other tenant could still ingest the append, which took [another fix](bug-another-tenant-ingested-a-garbled-append.md).

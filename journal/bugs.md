@@ -29,6 +29,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [An answer that was garbled in transit was believed](bug-a-garbled-answer-was-believed.md) (partly open)
 - [The refusal of a read whose kind was garbled was believed](bug-a-garbled-kind-was-believed.md)
 - [Another tenant's answer to a garbled append or flush was believed](bug-another-tenants-answer-was-believed.md) (partly open)
+- [Another tenant ingested an append whose name was garbled](bug-another-tenant-ingested-a-garbled-append.md)
 - [The Python example dropped an entry that the server had](bug-python-dropped-an-entry-that-had-arrived.md)
 - [A garbled request made a living tenant seem deleted](bug-a-garbled-request-passed-for-a-deletion.md)
 - [SQLite lost a confirmed commit if a refusal came while it closed](bug-sqlite-close-gave-up-at-a-refusal.md)

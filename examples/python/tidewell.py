@@ -31,7 +31,8 @@ PAGE_BYTES = 8192
 MAX_APPEND_BYTES = 64 << 20
 GREETING = b"TIDEWELL" + struct.pack("<I", 1)
 READ, FLUSH, WATCH, TOKEN, CHECKED_APPEND, REFUSED = 0x02, 0x04, 0x05, 0x06, 0x07, 0xFF
-ACCEPT_CHECKSUMS, CHECKSUM = 0x0A, 0x84
+ACCEPT_CHECKSUMS, ANNOUNCE_APPEND, CHECKSUM = 0x0A, 0x0B, 0x84
+ANNOUNCEMENT_ID = 2**63 + 1
 ABOVE_DURABLE = 0b10
 WAIT_MS = 2000
 RETRYABLE = ("not_yet_ingested", "unavailable", "overloaded", "moved")
@@ -181,9 +182,17 @@ class Tenant:
             if not self.socket:
                 self._connect()
             self.last_id += 1
-            self.socket.sendall(struct.pack("<IBQ", 9 + len(body), kind, self.last_id) + body)
+            frames, counted = struct.pack("<IBQ", 9 + len(body), kind, self.last_id) + body, body
+            is_announced = kind == CHECKED_APPEND and self.queries_sum is not None
+            if is_announced:  # So that no other tenant ingests it, if its name is garbled.
+                counted = body[: 1 + body[0] + 16]
+                header = struct.pack("<IBQ", 9 + len(counted), ANNOUNCE_APPEND, ANNOUNCEMENT_ID)
+                frames = header + counted + frames
+            self.socket.sendall(frames)
+            if is_announced and self._receive_response()[1] != ANNOUNCEMENT_ID:
+                raise ConnectionError("the answer is not the announcement's")
             if kind != TOKEN and self.queries_sum is not None:
-                crc = zlib.crc32(body[: 1 + body[0] + 16] if kind == CHECKED_APPEND else body)
+                crc = zlib.crc32(counted)
                 self.queries_sum = (self.queries_sum + kind + self.last_id + crc) % 2**64
             kind, answered, body = self._receive_response()
             if answered not in (self.last_id, 0):  # With id 0, the server says why it is closing.

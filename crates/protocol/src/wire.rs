@@ -37,6 +37,7 @@ pub(crate) mod kind {
     pub const ACCEPT_PACKED_PAGES: u8 = 8;
     pub const PING_RUN: u8 = 9;
     pub const ACCEPT_CHECKSUMS: u8 = 10;
+    pub const ANNOUNCE_APPEND: u8 = 11;
     pub const PONG: u8 = 0x81;
     pub const PAGES: u8 = 0x82;
     pub const MARKS: u8 = 0x83;
@@ -117,6 +118,9 @@ pub enum Request {
     /// Has the server put a [checksum](crate::checksums) in front of each response, from the one to
     /// this request on. A server that predates checksums refuses this as `invalid`.
     AcceptChecksums,
+    /// Has the server refuse this connection's next append unless it has this target, so that no other
+    /// tenant ingests one that was garbled. A server that predates this refuses it as `invalid`.
+    AnnounceAppend(Target),
     /// Asks something of one tenant.
     Tenant {
         /// Which tenant.
@@ -205,6 +209,9 @@ impl Request {
                 return put_frame(out, kind::ACCEPT_PACKED_PAGES, id, |_| {});
             }
             Request::AcceptChecksums => return put_frame(out, kind::ACCEPT_CHECKSUMS, id, |_| {}),
+            Request::AnnounceAppend(target) => {
+                return put_frame(out, kind::ANNOUNCE_APPEND, id, |out| put_target(out, target));
+            }
             Request::Token(token) => {
                 let text = token.expose().as_bytes();
                 return put_frame(out, kind::TOKEN, id, |out| out.put_slice(text));
@@ -218,10 +225,7 @@ impl Request {
             Operation::Watch { .. } => kind::WATCH,
         };
         put_frame(out, kind, id, |out| {
-            out.put_u8(target.tenant.as_str().len() as u8);
-            out.put_slice(target.tenant.as_str().as_bytes());
-            out.put_u64_le(target.incarnation.0);
-            out.put_u64_le(target.generation.0);
+            put_target(out, target);
             out.put_u32_le(*wait_ms);
             match operation {
                 Operation::Read { lsn, pages } => {
@@ -260,6 +264,9 @@ impl Request {
             return token.map(Request::Token).ok_or(Malformed("its body is not a token"));
         }
         let target = take_target(&mut fields)?;
+        if frame.kind == kind::ANNOUNCE_APPEND {
+            return fields.finish().map(|()| Request::AnnounceAppend(target));
+        }
         let wait_ms = fields.u32()?;
         let operation = match frame.kind {
             kind::READ => {
@@ -366,6 +373,13 @@ fn put_mark(out: &mut BytesMut, mark: Mark) {
 
 fn take_mark(fields: &mut Cursor) -> Result<Mark, Malformed> {
     Ok(Mark { lsn: Lsn(fields.u64()?), digest: Digest(fields.u64()?) })
+}
+
+fn put_target(out: &mut BytesMut, target: &Target) {
+    out.put_u8(target.tenant.as_str().len() as u8);
+    out.put_slice(target.tenant.as_str().as_bytes());
+    out.put_u64_le(target.incarnation.0);
+    out.put_u64_le(target.generation.0);
 }
 
 fn take_target(fields: &mut Cursor) -> Result<Target, Malformed> {

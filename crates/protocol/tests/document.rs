@@ -73,11 +73,9 @@ fn the_entries_and_their_digests_are_as_shown() {
 #[test]
 fn the_requests_are_as_shown() {
     assert_eq!(hex("greeting"), GREETING);
-    let ask = |wait_ms, operation| {
-        let tenant = "shop".parse().unwrap();
-        let target = Target { tenant, incarnation: Incarnation(1), generation: Generation(2) };
-        Request::Tenant { target, wait_ms, operation }
-    };
+    let tenant = "shop".parse().unwrap();
+    let target = Target { tenant, incarnation: Incarnation(1), generation: Generation(2) };
+    let ask = |wait_ms, operation| Request::Tenant { target: target.clone(), wait_ms, operation };
     let append = |end_digest| {
         let (previous, entries) = (Mark::default(), hex("first-entry").into());
         ask(2000, Operation::Append { previous, end_digest, entries })
@@ -88,6 +86,7 @@ fn the_requests_are_as_shown() {
         ("token", 6, Request::Token("ey.J9.x".parse().unwrap())),
         ("accept-packed-pages", 7, Request::AcceptPackedPages),
         ("accept-checksums", 8, Request::AcceptChecksums),
+        ("announce-append", 9, Request::AnnounceAppend(target.clone())),
         ("append", 2, append(None)),
         ("checked-append", 2, append(Some(ends().0.digest))),
         ("read", 3, ask(5000, Operation::Read { lsn: Lsn(20), pages: vec![PageNo(7), PageNo(9)] })),

@@ -341,6 +341,29 @@ except Refused as refusal:
 }
 
 #[tokio::test]
+async fn an_append_whose_name_is_garbled_changes_no_other_tenant() {
+    let script = r#"
+class Misdirecting:
+    def __init__(self, inner):
+        self.inner, self.close = inner, inner.close
+
+    def sendall(self, data):
+        self.inner.sendall(other.name.encode().join(data.rsplit(ours.name.encode(), 1)))
+
+# Of three tenants on two servers, two share one.
+tenants = [Tenant(sys.argv[1], f"shop{n}", create=True) for n in range(3)]
+ours, other = next((a, b) for a in tenants for b in tenants
+                   if a is not b and a.route["server"] == b.route["server"])
+other.marks()
+writer = Writer(ours)
+ours.socket = Misdirecting(ours.socket)
+assert writer.append(add(0, 0, 1)) == 1
+assert (ours.marks().ingested.lsn, other.marks().ingested.lsn) == (1, 0)
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn a_garbled_incarnation_is_not_taken_for_a_deletion() {
     let script = r#"
 def garble_once(kind, body):

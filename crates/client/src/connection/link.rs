@@ -27,11 +27,12 @@ use crate::fair_queue::{Origin, QueueKey};
 
 const OUTBOX_BYTES: usize = 4 << 20;
 /// Ids that no call has, because their serial number is 0: the ping that asks whether the server is
-/// alive, the window's probe, and the requests for packed pages and for checksums.
+/// alive, the window's probe, the requests for packed pages and for checksums, and every announcement.
 pub(super) const PING_ID: u64 = 1;
 const PROBE_ID: u64 = 2;
 const PACKED_PAGES_ID: u64 = 3;
 pub(super) const CHECKSUMS_ID: u64 = 4;
+const ANNOUNCEMENT_ID: u64 = 5;
 /// Finding overdue calls visits every call. So it is not done more often than this, nor again
 /// before a microsecond for each call has passed.
 const EXPIRY_INTERVAL: Duration = Duration::from_millis(5);
@@ -75,6 +76,8 @@ pub(crate) enum Health {
 #[derive(Debug)]
 pub(super) struct Link {
     pub address: Box<str>,
+    /// Without TLS, each append is [announced](Request::AnnounceAppend).
+    has_tls: bool,
     state: Mutex<State>,
     room: Notify,
 }
@@ -170,7 +173,7 @@ pub(super) struct Agenda {
 }
 
 impl Link {
-    pub fn new(address: &str) -> Self {
+    pub fn new(address: &str, has_tls: bool) -> Self {
         let state = State {
             health: Health::Connecting,
             outbox: BytesMut::new(),
@@ -180,7 +183,7 @@ impl Link {
             driver: None,
             window: SendWindow::new(),
         };
-        Link { address: address.into(), state: Mutex::new(state), room: Notify::new() }
+        Link { address: address.into(), has_tls, state: Mutex::new(state), room: Notify::new() }
     }
 
     pub fn health(&self) -> Health {
@@ -230,6 +233,12 @@ impl Link {
             }
             _ => {
                 call.receipt = state.window.send(work(request));
+                if let Request::Tenant { target, operation: Operation::Append { .. }, .. } = request
+                    && !self.has_tls
+                {
+                    let announcement = Request::AnnounceAppend(target.clone());
+                    announcement.encode(ANNOUNCEMENT_ID, &mut state.outbox);
+                }
                 request.encode(id, &mut state.outbox);
             }
         }
@@ -430,7 +439,8 @@ mod tests {
         let operation = Operation::Append { previous: Mark::default(), end_digest: None, entries };
         let (of_one, target) =
             (transfer_time(&operation), Target { tenant, incarnation, generation });
-        let (request, link) = (Request::Tenant { target, wait_ms: 0, operation }, Link::new("a:1"));
+        let (request, link) =
+            (Request::Tenant { target, wait_ms: 0, operation }, Link::new("a:1", false));
         let submit = |()| link.submit(&request, Instant::now() + of_one, None).unwrap().unwrap();
         let _unanswered = [(); 3].map(submit);
         assert_eq!(link.transfer_time(), of_one);

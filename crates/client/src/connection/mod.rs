@@ -5,7 +5,8 @@
 //! a request costs no task, no channel and no timer of its own.
 //!
 //! A connection that fails stays failed, and fails every call that was waiting on it. Without TLS it
-//! asks for [checksums](tidewell_protocol::checksums), and fails at the first that is wrong.
+//! asks for [checksums](tidewell_protocol::checksums), and fails at the first that is wrong. It then also
+//! [announces](Request::AnnounceAppend) each append.
 
 mod driver;
 mod link;
@@ -69,7 +70,7 @@ impl Connection {
 
     /// One that `is_patient` takes its server for silent only once its appends have had time to arrive.
     pub(crate) fn start(network: &Network, address: &str, is_patient: bool) -> Self {
-        let link = Arc::new(Link::new(address));
+        let link = Arc::new(Link::new(address, network.has_tls()));
         tokio::spawn(Driver::new(link.clone(), is_patient).run(network.clone()));
         Connection(Arc::new(CloseOnDrop(link)))
     }

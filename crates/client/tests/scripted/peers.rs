@@ -200,7 +200,9 @@ async fn converse(mut socket: TcpStream, connection: usize, mut wiring: Wiring) 
                     checksummer = Some(Checksummer::default());
                     socket.send(frame(id, Response::Pong).freeze()).ok()?;
                 }
-                Request::AcceptPackedPages | Request::AcceptChecksums => {
+                Request::AcceptPackedPages
+                | Request::AcceptChecksums
+                | Request::AnnounceAppend(_) => {
                     let error = Error::invalid("the request is malformed");
                     socket
                         .send(frame(id, Response::Refused { error, marks: None }).freeze())

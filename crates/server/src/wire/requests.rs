@@ -114,6 +114,8 @@ pub struct Requests {
     pub is_among_reads: bool,
     /// Whether the client has asked for packed pages.
     may_pack: bool,
+    /// The target that the client has announced for its next append.
+    announced: Option<Target>,
     queue: ReadQueue<QueuedRead>,
     /// None is empty. Each waits for its turn among `waiting_reads`, or else is in `disk_turns`.
     disk_queues: HashMap<TenantName, TenantQueue<QueuedRead>>,
@@ -131,6 +133,7 @@ impl Requests {
             outbox: Outbox::default(),
             is_among_reads: false,
             may_pack: false,
+            announced: None,
             queue: ReadQueue::default(),
             disk_queues: HashMap::default(),
             disk_turns: VecDeque::new(),
@@ -200,6 +203,10 @@ impl Requests {
                 self.outbox.checksummer.get_or_insert_default();
                 return self.outbox.push(id, Response::Pong);
             }
+            Ok(Request::AnnounceAppend(target)) => {
+                self.announced = Some(target);
+                return self.outbox.push(id, Response::Pong);
+            }
             Ok(Request::Token(token)) => (self.caller.present(&self.server.admission, &token))
                 .map(|()| self.outbox.push(id, Response::Pong)),
             Err(why) => Err(Error::invalid(format!("the request is malformed: {why}"))),
@@ -243,6 +250,13 @@ impl Requests {
         lease: Option<Lease>,
         now: Instant,
     ) -> Result<(), Error> {
+        if matches!(operation, Operation::Append { .. })
+            && self.announced.take().is_some_and(|announced| announced != target)
+        {
+            return Err(Error::unavailable(
+                "the append or its announcement was garbled in transit",
+            ));
+        }
         let wait = self.caller.check(&self.server.admission, &target.tenant, &operation, wait)?;
         self.server.visits.note();
         let Operation::Read { lsn, pages } = operation else {

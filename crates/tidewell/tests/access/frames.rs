@@ -18,7 +18,7 @@ enum Right {
 fn needed_for(request: &Request) -> Right {
     match request {
         Request::Ping | Request::Token(_) | Request::AcceptPackedPages => Right::None,
-        Request::AcceptChecksums => Right::None,
+        Request::AcceptChecksums | Request::AnnounceAppend(_) => Right::None,
         // It has no sample, since no client knows a boot. Its answer tells nothing of any tenant.
         Request::PingRun(_) => Right::None,
         Request::Tenant { operation, .. } => match operation {
@@ -50,6 +50,8 @@ async fn samples(rig: &Rig) -> Vec<Request> {
     ] {
         samples.push(rig.request("shop", operation).await);
     }
+    let Some(Request::Tenant { target, .. }) = samples.last() else { unreachable!() };
+    samples.insert(0, Request::AnnounceAppend(target.clone()));
     samples
 }
 

@@ -88,10 +88,16 @@ async fn the_answer_to_a_garbled_read_or_watch_is_not_believed() {
     }
 }
 
-/// A line to `shop0`, on which the first request arrives as one for `shop1`.
-async fn line_to_the_neighbour(shop0: &Subject) -> Direct {
-    let digit_offset = GREETING.len() + 2 * HEADER_BYTES + 1 + "shop".len();
-    line(&shop0.tenant.route().await.unwrap(), digit_offset, NOWHERE).await
+/// Where the first request about a tenant starts, after the request for checksums.
+const FIRST_OFFSET: usize = GREETING.len() + HEADER_BYTES;
+/// Where an append for `shop0` starts, after its announcement.
+const APPEND_OFFSET: usize = FIRST_OFFSET + HEADER_BYTES + 1 + "shop0".len() + 16;
+/// Where a frame has the last byte of that name.
+const DIGIT_OFFSET: usize = HEADER_BYTES + 1 + "shop".len();
+
+/// A line to `shop0`, on which the request at `offset` arrives as one for `shop1`.
+async fn line_to_the_neighbour(shop0: &Subject, offset: usize) -> Direct {
+    line(&shop0.tenant.route().await.unwrap(), offset + DIGIT_OFFSET, NOWHERE).await
 }
 
 #[tokio::test]
@@ -101,24 +107,56 @@ async fn another_tenants_answer_to_a_garbled_append_or_flush_is_not_believed() {
     let tip = shop.save(2).await;
     neighbour.save(8).await;
     let entries = shop.compose(1);
-    let appended = line_to_the_neighbour(&shop).await.append(tip, &entries).await;
-    let flushed = line_to_the_neighbour(&shop).await.flush(tip).await;
+    let appended = line_to_the_neighbour(&shop, APPEND_OFFSET).await.append(tip, &entries).await;
+    let flushed = line_to_the_neighbour(&shop, FIRST_OFFSET).await.flush(tip).await;
     for outcome in [appended, flushed] {
-        assert!(outcome.as_ref().is_err_and(|it| it.message.contains("garbled")), "{outcome:?}");
+        let why = "broke the protocol: a request was garbled";
+        assert!(outcome.as_ref().is_err_and(|it| it.message.contains(why)), "{outcome:?}");
     }
 }
 
-/// Open: the server has nothing to check the name against.
-#[tokio::test]
-#[should_panic(expected = "another tenant ingested the append")]
-async fn an_append_whose_name_is_garbled_changes_no_other_tenant() {
+/// Sends an append for a new `shop0` with a bit flipped at each of `offsets`. Its neighbour is new too.
+async fn assert_neighbour_is_spared(offsets: &[usize]) {
     let rig = Rig::start(1).await;
     let (mut shop, neighbour) = (rig.create("shop0", 0).await, rig.create("shop1", 0).await);
-    let owner = neighbour.owner().await;
+    let (owner, mut route) = (neighbour.owner().await, shop.tenant.route().await.unwrap());
     let (before, entries) = (owner.marks().await.unwrap().ingested, shop.compose(1));
-    line_to_the_neighbour(&shop).await.append(before, &entries).await.unwrap_err();
+    for &offset in offsets {
+        route.address = relay(&route.address, offset, NOWHERE).await;
+    }
+    Direct::new(route).append(before, &entries).await.unwrap_err();
     let after = owner.marks().await.unwrap().ingested;
     assert_eq!(after, before, "another tenant ingested the append");
+}
+
+#[tokio::test]
+async fn an_append_whose_name_is_garbled_changes_no_other_tenant() {
+    assert_neighbour_is_spared(&[APPEND_OFFSET + DIGIT_OFFSET]).await;
+}
+
+/// The offsets cover all that follows the length of the announcement.
+#[tokio::test]
+async fn a_garbled_announcement_costs_its_append_one_retry_at_most() {
+    let rig = Rig::start(1).await;
+    let mut shop = rig.create("shop0", 0).await;
+    let (mut tip, route) = (shop.save(1).await, shop.tenant.route().await.unwrap());
+    for offset in FIRST_OFFSET + 4..APPEND_OFFSET {
+        let (line, entries) = (line(&route, offset, NOWHERE).await, shop.compose(1));
+        let mut outcome = line.append(tip, &entries).await;
+        if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
+            outcome = line.append(tip, &entries).await;
+        }
+        tip = outcome.unwrap_or_else(|error| panic!("at {offset}: {error}")).ingested;
+    }
+    shop.assert_exact().await;
+}
+
+/// Given up: there is nothing to check the name against. With its kind garbled, the announcement is
+/// refused, as it is by an earlier server.
+#[tokio::test]
+#[should_panic(expected = "another tenant ingested the append")]
+async fn an_unannounced_append_whose_name_is_garbled_changes_no_other_tenant() {
+    assert_neighbour_is_spared(&[FIRST_OFFSET + 4, APPEND_OFFSET + DIGIT_OFFSET]).await;
 }
 
 /// Given up: the refusal of that request looks like an earlier server's.
