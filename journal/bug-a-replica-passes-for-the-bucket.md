@@ -41,6 +41,11 @@ In `tidewell/tests/promises/replica.rs`, `a_server_on_a_replica_of_the_bucket…
 - The first server with a new endpoint starts later by a PUT, a GET and a second registration. If the others hang it starts about 5 s later, and at most about 12 s if they are well but too slow to answer.
 - A change to a replica that was refused within the last minute waits for that minute to end.
 
+## The attack on the fix
+
+An independent tester attacked the fix. A replica was refused 11 times of 11, and all 20 starts of sound servers on new endpoints were admitted.
+The tester found [one needless failover](bug-a-challenged-server-was-failed-over.md), which has been fixed since.
+
 ## What remains
 
 **No other server answers.** The leader then sees the same whether the newcomer is on a replica or has a new way to the bucket: its label, its keys and its own writes are alike in both. To wait for another server would keep

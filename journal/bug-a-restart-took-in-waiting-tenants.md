@@ -27,6 +27,10 @@ Before the fix, a restart brought the indexes to 1,589,248 bytes, and appends we
 Availability: a tenant that has been refused for want of room waits up to 30 s longer if its next server has just restarted with other tenants. That is also so when the restart was to give the server more memory.
 Such a tenant can no longer get the last thirty-second of a server's room by a restart, even if it was once that server's own. No format or message has changed.
 
+## The attack on the fix
+
+An independent tester attacked the fix. Full servers took back all their own tenants in 6 restarts. The tester found [one needless delay](bug-waiting-tenants-ignored-an-empty-server.md), which has been fixed since.
+
 ## What remains
 
 - The controller keeps this in memory alone. If a new leader has not yet seen a tenant refused when the server starts, as when `tidewell up` restarts both, the server still takes that tenant for its own.

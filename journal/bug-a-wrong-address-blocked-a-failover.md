@@ -25,3 +25,7 @@ Both handlers note lookups.
 ## What it cost
 
 If most servers have wrong addresses, all their tenants go to the few that have right ones.
+
+## The attack on the fix
+
+An independent tester attacked the fix. Four layouts of three servers with wrong addresses all recovered. One of five servers [did not](bug-misaddressed-servers-were-no-witnesses.md), and has been fixed since.

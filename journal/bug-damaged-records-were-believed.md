@@ -18,6 +18,10 @@ An error of the disk, and a file or a record of another version, are not taken f
 
 `a_damaged_database_is_set_aside_and_never_believed`, in `controller/tests/embedded.rs`, with 32 damaged files.
 
+## What held under attack
+
+An independent tester attacked the fix. Sound records were never set aside, over 104 restarts and 312 kills during the start. The controller started on all 1,645 damaged files.
+
 ## What it cost
 
 A start reads the file once more. With a damaged file go the pins, the drains and the floors that only it had.

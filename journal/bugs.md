@@ -64,6 +64,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Any process at a server's URL was taken for that server](bug-another-process-answered-for-a-server.md)
 - [A server stayed well although its address for clients led to another](bug-an-address-for-clients-led-to-another-server.md)
 - [A server with a wrong address kept a frozen one from being failed over](bug-a-wrong-address-blocked-a-failover.md)
+- [Servers with wrong addresses did not count as in sight, and frozen ones kept their tenants](bug-misaddressed-servers-were-no-witnesses.md)
 - [A server whose path to the store carried only small messages stayed well](bug-a-narrow-path-to-the-store-passed-its-trial.md) (partly open)
 - [A lone controller believed a damaged database, or would not start on it](bug-damaged-records-were-believed.md) (partly open)
 - [A fill just after a restart moved tenants to the run that had ended](bug-fill-moved-tenants-to-an-ended-run.md)
@@ -125,6 +126,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [A server with the wrong bucket was admitted](bug-wrong-bucket-admitted.md)
 - [A replica passes for the bucket](bug-a-replica-passes-for-the-bucket.md)
+- [A sound server was failed over while it waited for its challenge](bug-a-challenged-server-was-failed-over.md)
 - [Two clusters on one prefix adopted each other's tenants](bug-two-clusters-on-one-prefix.md)
 - [An index that had been rolled back was adopted](bug-rolled-back-index-adopted.md)
 - [A deletion that had waited removed layers that a restore had put back](bug-a-queued-deletion-removed-restored-layers.md)
@@ -224,6 +226,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [The indexes of attached tenants were in no budget](bug-indexes-were-in-no-budget.md)
 - [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
 - [A restarted server took in the tenants that were waiting for room, and held every append](bug-a-restart-took-in-waiting-tenants.md) (partly open)
+- [Tenants that waited for room on a restarted server ignored an empty one](bug-waiting-tenants-ignored-an-empty-server.md)
 - [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
 - [After a failover had been undone, a nearly full server outgrew a server as large](bug-appends-stopped-too-late-after-a-failover.md)
 - No bug: a full server does take all of its tenants back after a restart, also with a real controller (`promises/room.rs`).

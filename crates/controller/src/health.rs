@@ -31,6 +31,8 @@ const CLIENTLESS_REST: Duration = Duration::from_secs(300);
 const STALLED_CHANGES_PATIENCE: Duration = Duration::from_secs(30);
 /// Fewer brief runs in a row than this may be an operator's restarts.
 const CRASH_LOOP_RUNS: u32 = 3;
+/// The challenge of a new run's endpoint puts a failover off by at most this. One has taken 14 s.
+const CHALLENGE_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How a server met the controller's last question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +79,10 @@ pub(crate) struct Signs {
     have_disk_reads_stalled: bool,
     /// It has been well from then until its last sign.
     well_since: Instant,
+    /// It has been well, but perhaps for a wrong address, from then until its last sign.
+    in_sight_since: Instant,
+    /// When a new run last had to wait for the outcome of a challenge of its endpoint.
+    challenged: Option<Instant>,
 }
 
 impl Signs {
@@ -104,6 +110,8 @@ impl Signs {
             disk_since: now,
             have_disk_reads_stalled: false,
             well_since: now,
+            in_sight_since: now,
+            challenged: None,
         }
     }
 
@@ -242,7 +250,20 @@ impl Signs {
     fn note_any_gap(&mut self, now: Instant) {
         if self.health(now) != Health::Well {
             self.well_since = now;
+            if !self.is_only_misaddressed(now) {
+                self.in_sight_since = now;
+            }
         }
+    }
+
+    pub(crate) fn note_challenge(&mut self, is_waiting: bool, now: Instant) {
+        self.challenged = is_waiting.then_some(now);
+    }
+
+    /// Whether it has restarted, and is silent only because the controller is keeping it waiting.
+    fn is_kept_waiting(&self, now: Instant) -> bool {
+        self.challenged.is_some_and(|at| now - at < self.failover)
+            && now - self.heard < self.failover + CHALLENGE_PATIENCE
     }
 
     pub(crate) fn health(&self, now: Instant) -> Health {
@@ -266,6 +287,7 @@ impl Signs {
         let lasted = match health {
             Health::Well => return None,
             Health::Silent if self.is_in_crash_loop(now) => now - self.brief_runs.1,
+            Health::Silent if self.is_kept_waiting(now) => return None,
             Health::Silent => now - self.heard,
             // It is running, and may only be very busy.
             Health::Unreachable => (now - self.answered) / 2,
@@ -310,13 +332,24 @@ impl Signs {
 
     /// Whether it has had, for as long as a failover takes, what a server with `failure` lacks.
     pub(crate) fn is_witness_to(&self, failure: Health, now: Instant) -> bool {
-        let has_it = match failure {
+        self.has_what_is_lacking(failure, now) && self.well_for(now) >= Some(self.failover)
+    }
+
+    /// Whether it is such a witness, or would be one if its address for clients were right.
+    pub(crate) fn is_in_sight_as_witness_to(&self, failure: Health, now: Instant) -> bool {
+        let is_in_sight = self.health(now) == Health::Well || self.is_only_misaddressed(now);
+        is_in_sight
+            && now - self.in_sight_since >= self.failover
+            && self.has_what_is_lacking(failure, now)
+    }
+
+    fn has_what_is_lacking(&self, failure: Health, now: Instant) -> bool {
+        match failure {
             Health::Storeless => {
                 self.store == StoreReach::Proved && now - self.store_since >= self.failover
             }
             Health::Clientless => self.visited.is_some_and(|at| now - at < self.silence / 2),
             Health::Well | Health::Silent | Health::Unreachable => true,
-        };
-        has_it && self.well_for(now) >= Some(self.failover)
+        }
     }
 }

@@ -84,8 +84,8 @@ pub(crate) struct Placement {
     crash_loops_left: HashMap<TenantName, (u8, Instant)>,
     /// When a server last had no room for a tenant.
     refusals: HashMap<(TenantName, ServerId), Instant>,
-    /// The tenants whose attach has been refused for want of room, until one succeeds.
-    waiting_for_room: HashSet<TenantName>,
+    /// The tenants whose attach has been refused for want of room, until one succeeds, and who refused last.
+    waiting_for_room: HashMap<TenantName, ServerId>,
     /// When each server last started with tenants of its own to take back.
     restarts: HashMap<ServerId, Instant>,
 }
@@ -114,7 +114,7 @@ impl Placement {
             term: None,
             crash_loops_left: HashMap::new(),
             refusals: HashMap::new(),
-            waiting_for_room: HashSet::new(),
+            waiting_for_room: HashMap::new(),
             restarts: HashMap::new(),
         };
         for (name, mut record) in saved.tenants {

@@ -142,6 +142,11 @@ impl Roster {
         }
     }
 
+    /// Notes whether a new run of the server is waiting for the outcome of a challenge.
+    pub(crate) fn note_challenge(&mut self, id: ServerId, is_waiting: bool, now: Instant) {
+        self.servers.entry(id).and_modify(|server| server.signs.note_challenge(is_waiting, now));
+    }
+
     /// The runs that have said which endpoint they have, whether or not they still run.
     pub(crate) fn endpoints(&self) -> impl Iterator<Item = (Run, u32)> {
         self.members().filter_map(|(id, it)| Some((self.run(id)?, it.record.endpoint?)))
@@ -377,6 +382,7 @@ impl Roster {
     /// If more servers are out of sight than in sight, it is likelier that the controller is on the
     /// wrong side of a cut, and those that it sees could not carry the rest anyway. A cut does not
     /// explain a refused connection or another server's answer, so those need only one server that is well.
+    /// A server with a wrong address is in sight, but cannot be the only witness, since it takes no tenants.
     pub(crate) fn failed(&self, now: Instant) -> BTreeMap<ServerId, Health> {
         let is_proven = |it: &Signs| it.is_surely_dead(now) || it.is_only_misaddressed(now);
         let is_doubtful = |signs: &Signs| signs.well_for(now).is_none() && !is_proven(signs);
@@ -385,8 +391,10 @@ impl Roster {
             let failure = signs.failure(now)?;
             let (lack, needed) =
                 if is_proven(signs) { (Health::Well, 1) } else { (failure, doubtful) };
-            let witnesses = self.members().filter(|(_, it)| it.signs.is_witness_to(lack, now));
-            (witnesses.count() >= needed).then_some((id, failure))
+            let all = || self.members().map(|(_, server)| &server.signs);
+            let in_sight = all().filter(|it| it.is_in_sight_as_witness_to(lack, now)).count();
+            let is_any_well = all().any(|it| it.is_witness_to(lack, now));
+            (is_any_well && in_sight >= needed).then_some((id, failure))
         };
         self.owners().filter_map(verdict).collect()
     }

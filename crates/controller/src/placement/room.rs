@@ -32,21 +32,21 @@ impl Placement {
         // A planned move is refused while its tenant is still recorded on another server.
         let record = self.record(name).filter(|record| record.server == server);
         if record.is_some_and(|record| matches!(record.life, Life::Attaching(_))) {
-            self.waiting_for_room.insert(name.clone());
+            self.waiting_for_room.insert(name.clone(), server);
         }
     }
 
     /// Gives the tenants that a new run of a server has to take back a head start, if there are any.
     pub(super) fn note_start(&mut self, server: ServerId, now: Instant) {
         let mut names = self.owned.get(&server).into_iter().flat_map(|owned| owned.keys());
-        if names.any(|name| !self.waiting_for_room.contains(name)) {
+        if names.any(|name| !self.waiting_for_room.contains_key(name)) {
             self.restarts.insert(server, now);
         }
     }
 
     /// Whether the tenant is waiting for room on a server whose own tenants still have their head start.
     pub(super) fn must_let_residents_pass(&self, name: &TenantName, now: Instant) -> bool {
-        let record = self.waiting_for_room.get(name).and_then(|name| self.record(name));
+        let record = self.waiting_for_room.get(name).and_then(|_| self.record(name));
         let restart = record.and_then(|record| self.restarts.get(&record.server));
         restart.is_some_and(|&at| now < at + HEAD_START)
     }
@@ -60,12 +60,20 @@ impl Placement {
         self.refusals.is_empty() || !self.refusals.contains_key(&(name.clone(), server))
     }
 
+    /// Whether the last word of the tenant's server is that it has no room. A call that failed while
+    /// the server was down replaces that failure, and no call renews it during a head start.
+    fn stands_refused(&self, name: &TenantName, server: ServerId, now: Instant) -> bool {
+        let failure = self.unfinished.get(name).and_then(Option::as_ref);
+        failure.is_some_and(is_lack_of_room)
+            || self.waiting_for_room.get(name) == Some(&server)
+                && self.must_let_residents_pass(name, now)
+    }
+
     /// Gives a tenant that its server has refused to one that has not, unless a user chose that server
     /// for its creation. The last resort is a former owner that is being drained: it has not been told
     /// to let go, so its drain has not ended.
     pub(super) fn hand_over_if_refused(&mut self, name: &TenantName, now: Instant) {
-        let failure = self.unfinished.get(name).and_then(Option::as_ref);
-        let Some(record) = self.record(name).filter(|_| failure.is_some_and(is_lack_of_room))
+        let Some(record) = self.record(name).filter(|it| self.stands_refused(name, it.server, now))
         else {
             return;
         };

@@ -2,6 +2,7 @@
 
 use tidewell_protocol::bucket::{Admission, BucketReport, Evidence, Objection, Registration};
 
+use super::failover::Seems::{Dead, Well};
 use super::*;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -238,5 +239,49 @@ fn a_new_endpoint_waits_for_a_slow_witness_only_while_that_is_well_and_at_most_t
             }
         }
         assert_eq!(world.start_at(1, Some(11), Some(Sighting::Late)), None);
+    }
+}
+
+/// Server 0 has a tenant and has ended 3 s ago. Server 1 is well, and is a witness.
+fn with_an_ended_owner() -> World {
+    let mut world = World::with_tenants(&[1, 0], true);
+    assert_eq!([0, 1].map(|id| world.start_at(id, Some(10), None)), [None, None]);
+    world.pass(10, &[Well, Well]);
+    world.pass(3, &[Dead, Well]);
+    world
+}
+
+#[test]
+fn a_restarted_server_keeps_its_tenants_while_it_waits_for_a_slow_witness() {
+    let mut world = with_an_ended_owner();
+    assert_eq!(world.start_at(0, Some(11), None), Some(Objection::Unproven));
+    for _ in 0..5 {
+        world.pass(2, &[Dead, Well]);
+        assert_eq!(world.start_at(0, Some(11), Some(Sighting::Late)), Some(Objection::Early));
+    }
+    world.pass(2, &[Dead, Well]);
+    assert_eq!(world.start_at(0, Some(11), Some(Sighting::Late)), None);
+    world.pass(10, &[Well, Well]);
+    assert_eq!(world.counts(), [1, 0]);
+}
+
+#[test]
+fn a_challenge_that_fails_or_never_ends_does_not_prevent_a_failover() {
+    // The new run is refused, and its supervisor starts it again.
+    let mut world = with_an_ended_owner();
+    for sighting in [None, Some(Sighting::MissedBy(ServerId(1))), None] {
+        assert!(world.start_at(0, Some(11), sighting).is_some());
+    }
+    world.pass(1, &[Dead, Well]);
+    assert_eq!(world.counts(), [0, 1]);
+
+    // It ends while it waits, once or again and again.
+    for (starts, seconds) in [(1, 5), (17, 1)] {
+        let mut world = with_an_ended_owner();
+        for _ in 0..starts {
+            assert_eq!(world.start_at(0, Some(11), None), Some(Objection::Unproven));
+            world.pass(seconds, &[Dead, Well]);
+        }
+        assert_eq!(world.counts(), [0, 1]);
     }
 }

@@ -153,6 +153,29 @@ fn a_server_with_a_wrong_address_keeps_no_other_from_being_failed_over() {
 }
 
 #[test]
+fn servers_with_wrong_addresses_count_as_in_sight() {
+    for failed in [Frozen, Mute, Deaf, Storeless] {
+        let mut world = World::with_tenants(&[1; 5], true);
+        world.pass(10, &[Well; 5]);
+        world.pass(10, &[Misaddressed, Misaddressed, failed, failed, Well]);
+        assert_eq!(world.counts(), [0, 0, 0, 0, 5]);
+    }
+    let mut world = World::with_tenants(&[1; 5], true);
+    world.pass(10, &[Well; 5]);
+    world.pass(30, &[Misaddressed, Frozen, Frozen, Frozen, Well]);
+    assert_eq!(world.counts(), [0, 1, 1, 1, 2], "most servers are out of sight");
+}
+
+#[test]
+fn a_server_with_a_wrong_address_is_no_witness_to_a_cut_that_it_shared() {
+    let mut world = World::with_tenants(&[1; 4], true);
+    world.pass(10, &[Misaddressed, Well, Well, Well]);
+    world.pass(30, &[Frozen, Frozen, Frozen, Well]);
+    world.pass(3, &[Misaddressed, Frozen, Frozen, Well]);
+    assert_eq!([world.owner("1-0"), world.owner("2-0")], [1, 2]);
+}
+
+#[test]
 fn servers_that_all_have_wrong_addresses_keep_their_tenants() {
     let mut world = World::with_tenants(&[1, 1], true);
     world.pass(30, &[Misaddressed; 2]);

@@ -119,3 +119,31 @@ fn a_tenant_that_is_waiting_for_room_goes_at_once_to_a_server_that_starts_with_n
     assert_eq!(world.given(7), std::slice::from_ref(&shop));
     world.attach(&shop);
 }
+
+#[test]
+fn a_tenant_that_is_waiting_for_room_on_a_restarted_server_goes_to_one_that_joins() {
+    for has_own_tenants in [false, true] {
+        let (mut world, [own, waiting]) = (World::new(1), ["own", "waiting"].map(name));
+        world.create(&own, None);
+        world.attach(&own);
+        world.create_and_lose(&waiting);
+        world.refuse(&waiting);
+        let retry = world.next_call(&waiting).unwrap();
+        world.placement.failed(&retry, Error::unavailable("connection refused"));
+        world.wait_until_refusals_are_forgotten();
+        assert_eq!(world.given(7), [own]);
+        assert!(world.next_call(&waiting).is_none());
+
+        world.boots.push(0);
+        world.register(1, 100).unwrap();
+        if has_own_tenants {
+            world.create(&name("other"), Some(1));
+            world.register(1, 7).unwrap();
+        }
+        // It must not go back and forth between two servers that both have a head start.
+        for _ in 0..3 {
+            let asked = world.next_call(&waiting).map(|call| call.run.server.0);
+            assert_eq!((world.owner("waiting"), asked), (1, (!has_own_tenants).then_some(1)));
+        }
+    }
+}
