@@ -66,6 +66,10 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A server with a wrong address kept a frozen one from being failed over](bug-a-wrong-address-blocked-a-failover.md)
 - [Servers with wrong addresses did not count as in sight, and frozen ones kept their tenants](bug-misaddressed-servers-were-no-witnesses.md)
 - [A server whose path to the store carried only small messages stayed well](bug-a-narrow-path-to-the-store-passed-its-trial.md) (partly open)
+- [A sound server on a busy link was failed over](bug-a-busy-link-failed-its-trial.md)
+- [A nearly full bucket stopped all failovers](bug-a-full-bucket-failed-every-trial.md)
+- [A store that limits the writes to a key kept every server `storeless`](bug-trials-shared-one-key.md)
+- [Two controllers ran on one directory after both had found its database damaged](bug-two-controllers-set-a-database-aside.md)
 - [A lone controller believed a damaged database, or would not start on it](bug-damaged-records-were-believed.md) (partly open)
 - [A fill just after a restart moved tenants to the run that had ended](bug-fill-moved-tenants-to-an-ended-run.md)
 - [A forced deletion put an index that had gone back into service](bug-forced-deletion-accepted-a-rollback.md)

@@ -4,7 +4,7 @@
 //! and the controller goes on as if it had been lost.
 
 use std::cell::Cell;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::panic;
 use std::path::{Path, PathBuf};
@@ -34,6 +34,13 @@ impl Embedded {
     pub fn open(dir: &Path) -> Result<Embedded, StorageError> {
         let path = dir.join("placement.redb");
         fs::create_dir_all(dir).map_err(|why| failed(&path, why))?;
+        // The file's own lock is given up before a damaged file is set aside. Without this one,
+        // another process that had seen the damage could set the new file aside too.
+        let directory = File::open(dir).map_err(|why| failed(&path, why))?;
+        // Some network file systems cannot lock a directory, which must not prevent a start.
+        if let Err(TryLockError::WouldBlock) = directory.try_lock() {
+            return Err(StorageError::InUse(dir.into()));
+        }
         let mut opened = open_verified(&path);
         if let Err(why) = &opened
             && is_damage(why)
@@ -49,7 +56,7 @@ impl Embedded {
         })?;
         // Saving nothing makes the tables.
         save(&database, &Records::default()).map_err(|why| failed(&path, why))?;
-        File::open(dir).and_then(|dir| dir.sync_all()).map_err(|why| failed(&path, why))?;
+        directory.sync_all().map_err(|why| failed(&path, why))?;
         Ok(Embedded { path, database: Arc::new(database) })
     }
 

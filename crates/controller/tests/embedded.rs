@@ -61,6 +61,20 @@ async fn a_damaged_database_is_set_aside_and_never_believed() {
 }
 
 #[tokio::test]
+async fn only_one_of_two_controllers_that_start_together_sets_a_database_aside() {
+    let (backend, (sound, _)) = (Backend::new().await, sound_database().await);
+    let dir = backend.0.path();
+    fs::write(dir.join("placement.redb"), &sound[..sound.len() / 4]).unwrap();
+    // This is all that the first holds between finding the damage and renaming the file.
+    let first = fs::File::open(dir).unwrap();
+    first.lock().unwrap();
+    assert!(matches!(Embedded::open(dir), Err(StorageError::InUse(_))));
+    assert!(!dir.join("placement.redb.damaged").exists());
+    first.unlock().unwrap();
+    backend.open();
+}
+
+#[tokio::test]
 async fn a_second_controller_on_one_directory_is_refused() {
     let rig = Rig::new(TIMELESS).await;
     assert!(matches!(Embedded::open(rig.backend.0.path()), Err(StorageError::InUse(_))));

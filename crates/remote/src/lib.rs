@@ -53,8 +53,8 @@ pub use ledger::{Names, NewObject};
 pub use scrub::{Finding, Orphan, ScrubOptions, ScrubReport, scrub};
 pub use store::{
     Body, Bucket, Checksums, Condition, Download, Failure, Listed, ObjectInfo, OpenError, Payload,
-    Priority, ProbeError, ReadError, Receipt, S3Bucket, Store, StoreOptions, UnfinishedUpload,
-    Version, WallClock,
+    Priority, ProbeError, ReadError, Receipt, S3Bucket, Store, StoreOptions, Trial,
+    UnfinishedUpload, Version, WallClock,
 };
 pub use stored::{Corruption, IndexError, Ownership, check_owner, read_index, reserve_for_index};
 pub use sweep::{SweepError, Sweeper, Swept};

@@ -77,7 +77,7 @@ impl HeartbeatLoop {
     /// Ends only if the server is refused before it has ever been admitted.
     pub async fn keep_in_touch(&self, membership: Membership) -> Result<(), WrongBucket> {
         let store = StoreWatch::default();
-        let watching = store.keep_watching(&self.server.store).map(Ok);
+        let watching = store.keep_watching(&self.server.store, self.identity.server).map(Ok);
         let reporting = self.keep_reporting_floors().map(Ok);
         let renewing = keep_renewing_leases(&self.server, &self.http).map(Ok);
         tokio::try_join!(self.keep_beating(&store, membership), watching, reporting, renewing)

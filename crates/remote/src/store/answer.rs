@@ -18,6 +18,8 @@ use super::bucket::Failure;
 
 /// Refusals of a request's form, which no repetition changes.
 const NOT_OFFERED: &[&str] = &["InvalidRequest", "InvalidArgument", "MethodNotAllowed"];
+/// What the codes for a full store or bucket have in them. S3 itself has no such code.
+const NO_ROOM: &[&str] = &["InsufficientStorage", "StorageFull", "QuotaExceeded"];
 
 impl Failure {
     /// What an HTTP reply that is not a success says, if anything. `why` describes it for the log.
@@ -37,6 +39,12 @@ impl Failure {
             (401 | 403 | 501, _) => Failure::Denied(why),
             _ => Failure::Unsettled(why),
         }
+    }
+
+    /// Whether the reply, which the description quotes, said that there is no room for a write.
+    pub(super) fn is_lack_of_room(&self) -> bool {
+        let (Failure::Denied(why) | Failure::Unsettled(why)) = self else { return false };
+        NO_ROOM.iter().any(|code| why.contains(code))
     }
 }
 

@@ -17,6 +17,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewell_types::ServerId;
 
 use super::bucket::{Condition, Failure, UnfinishedUpload, Version};
 use super::client::{Request, Store, Tries};
@@ -28,7 +29,6 @@ const KEY: &str = "probe";
 /// A completion changes an object's version, so multipart uploads are tried on another key.
 const PARTS_KEY: &str = "probes/parts";
 /// Some broken paths carry small messages only, so a trial moves more than a few packets.
-const TRIAL_KEY: &str = "probes/trial";
 static TRIAL_BODY: [u8; 64 << 10] = [0; _];
 const PARTS_PREFIX: &str = "probes/";
 /// An upload is begun again if the reply to its completion was lost, which is never this often.
@@ -70,6 +70,17 @@ pub enum Checksums {
     Ignored,
 }
 
+/// How a write and a read of 64 KiB went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trial {
+    /// Both succeeded.
+    Passed,
+    /// The store has no room for the write, which says nothing against the path to it.
+    NoRoom,
+    /// One of them failed for another reason.
+    Failed,
+}
+
 fn probe(operation: Operation, tries: Tries) -> Request<'static> {
     let bytes = BODY.len() as u64;
     Request { operation, lane: Lane::Index, tenant: None, key: KEY, bytes, tries }
@@ -81,17 +92,31 @@ fn wrong_payload() -> Payload {
 }
 
 impl Store {
-    /// Whether the store takes a write and answers a read, within a few attempts.
+    /// Whether the store takes a small write and answers a small read, within a few attempts.
     pub async fn answers(&self) -> bool {
+        let put = || self.bucket().put(KEY, BODY.into(), Condition::None);
+        let (written, read) = tokio::join!(
+            self.send(probe(Operation::Put, Tries::Few), put),
+            self.get(probe(Operation::Get, Tries::Few), 0),
+        );
+        written.is_ok() && read.is_ok()
+    }
+
+    /// Writes and reads 64 KiB, with a few attempts. Some stores take only one write a second to a
+    /// key, so each server has two keys, and its trials use them in turn by their `number`.
+    pub async fn trial(&self, server: ServerId, number: u64) -> Trial {
+        let key = &format!("probes/trial-{}-{}", server.0, number % 2);
         let (body, bytes) =
             (Payload::from(Bytes::from_static(&TRIAL_BODY)), TRIAL_BODY.len() as u64);
-        let trial = |operation| Request { key: TRIAL_KEY, bytes, ..probe(operation, Tries::Few) };
-        let put = || self.bucket().put(TRIAL_KEY, body.clone(), Condition::None);
+        let trial = |operation| Request { key, bytes, ..probe(operation, Tries::Few) };
+        let put = || self.bucket().put(key, body.clone(), Condition::None);
         let get = || self.get(trial(Operation::Get), bytes);
         match tokio::join!(self.send(trial(Operation::Put), put), get()) {
-            // This is the bucket's first trial.
-            (Ok(_), Err(Failure::Missing)) => get().await.is_ok(),
-            (written, read) => written.is_ok() && read.is_ok(),
+            (Ok(_), Ok(_)) => Trial::Passed,
+            // This is the key's first trial.
+            (Ok(_), Err(Failure::Missing)) if get().await.is_ok() => Trial::Passed,
+            (Err(why), Ok(_) | Err(Failure::Missing)) if why.is_lack_of_room() => Trial::NoRoom,
+            _ => Trial::Failed,
         }
     }
 

@@ -267,6 +267,9 @@ impl TestBucket {
         {
             return Err(Failure::Denied("its policy forbids that".into()));
         }
+        if faults.nearly_full && request.is_write() && request.bytes > 40_000 {
+            return Err(Failure::Unsettled("InsufficientStorage".into()));
+        }
         let travel = || async {
             match faults.latency.is_zero() {
                 true => tokio::task::yield_now().await,

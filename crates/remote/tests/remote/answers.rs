@@ -6,9 +6,9 @@ use tidewell_emulator::{Faults, aws_variables};
 use tidewell_remote::testing::{self, TestBucket};
 use tidewell_remote::{
     Bucket, Checksums, Condition, Failure, IndexError, Payload, ProbeError, S3Bucket, ScrubOptions,
-    ScrubReport, Store, StoreOptions, census, delete_tenant, purge, read_index, scrub,
+    ScrubReport, Store, StoreOptions, Trial, census, delete_tenant, purge, read_index, scrub,
 };
-use tidewell_types::{Generation, Incarnation};
+use tidewell_types::{Generation, Incarnation, ServerId};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
@@ -69,6 +69,13 @@ async fn assert_nothing_is_settled(gateway: Faults) {
     let index = read_index(&owner.store, &tenant()).await;
     assert!(matches!(index, Err(IndexError::Unavailable(_))), "{index:?}");
     assert!(!owner.store.answers().await);
+    assert_eq!(owner.store.trial(ServerId(0), 0).await, Trial::Failed);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trial_tells_a_full_bucket_from_a_broken_path() {
+    let s3 = S3::start(Faults { max_mb: 0.04, ..Faults::default() }).await;
+    assert_eq!(s3.store(BUCKET).trial(ServerId(0), 0).await, Trial::NoRoom);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,14 +5,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tidewell_protocol::control::{Load, StoreReach};
-use tidewell_remote::Store;
+use tidewell_remote::{Store, Trial};
 use tidewell_tenant::{Host, Tenant, Traffic};
-use tidewell_types::TenantName;
+use tidewell_types::{ServerId, TenantName};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 const TRIAL_PAUSE: Duration = Duration::from_millis(500);
 const TRIAL_LIMIT: Duration = Duration::from_secs(2);
+/// A trial that has not passed by then is joined by small requests.
+const SMALL_REQUESTS_AFTER: Duration = Duration::from_millis(250);
 const LOAD_PERIOD: Duration = Duration::from_secs(3);
 
 /// Tries the store out while there is a doubt about it, here or elsewhere, and is idle otherwise.
@@ -32,23 +34,37 @@ impl StoreWatch {
         self.asked.store(asked, Relaxed);
     }
 
-    pub async fn keep_watching(&self, store: &Store) {
-        loop {
+    pub async fn keep_watching(&self, store: &Store, server: ServerId) {
+        for number in 0.. {
             let is_doubted = store.take_struggle() || store.is_in_doubt();
             let is_tried =
                 is_doubted || self.asked.load(Relaxed) || self.reach() == StoreReach::Lost;
-            let reach = if is_tried { try_out(store).await } else { StoreReach::Untested };
+            let reach =
+                if is_tried { try_out(store, server, number).await } else { StoreReach::Untested };
             self.reach.send_replace(reach);
             sleep(TRIAL_PAUSE).await;
         }
     }
 }
 
-async fn try_out(store: &Store) -> StoreReach {
-    match timeout(TRIAL_LIMIT, store.answers()).await {
-        Ok(true) => StoreReach::Proved,
-        // Smaller requests may get through, and end the doubt.
-        Ok(false) => StoreReach::Lost,
+/// A trial that passes or fails decides. One that is late or finds no room does not, since a sound
+/// server's link may be busy and its bucket full. Small requests decide then.
+async fn try_out(store: &Store, server: ServerId, number: u64) -> StoreReach {
+    let trial = async {
+        match timeout(TRIAL_LIMIT, store.trial(server, number)).await {
+            Ok(Trial::Passed) => Err(StoreReach::Proved),
+            // Smaller requests may get through, and end the doubt.
+            Ok(Trial::Failed) => Err(StoreReach::Lost),
+            Ok(Trial::NoRoom) | Err(_) => Ok(()),
+        }
+    };
+    let small_requests = async {
+        sleep(SMALL_REQUESTS_AFTER).await;
+        Ok(timeout(TRIAL_LIMIT, store.answers()).await.unwrap_or(false))
+    };
+    match tokio::try_join!(trial, small_requests) {
+        Err(decided) => decided,
+        Ok(((), true)) => StoreReach::Proved,
         _ if store.seems_down() || store.is_in_doubt() => StoreReach::Lost,
         // Other requests get through, so the link is only busy.
         _ => StoreReach::Untested,
@@ -99,5 +115,57 @@ impl LoadMeter {
             (load != Load::default()).then(|| (tenant.namespace().tenant.clone(), load))
         };
         Some(host.tenants().into_iter().filter_map(load).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tidewell_remote::testing::{Faults, Logged, TestBucket};
+
+    use super::*;
+
+    async fn started() -> (std::sync::Arc<TestBucket>, Store) {
+        let bucket = TestBucket::new(1);
+        let store = bucket.store();
+        store.probe().await.unwrap();
+        bucket.take_log();
+        (bucket, store)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_whose_link_is_only_busy_proves_its_way_to_the_store() {
+        let (bucket, store) = started().await;
+        bucket.set_down(true);
+        assert_eq!(try_out(&store, ServerId(0), 0).await, StoreReach::Lost);
+        bucket.set_down(false);
+        assert!(store.is_in_doubt());
+        let _slow = bucket.hold(|request| request.bytes > 16_000);
+        assert_eq!(try_out(&store, ServerId(0), 1).await, StoreReach::Proved);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_server_whose_bucket_is_nearly_full_proves_its_way_to_the_store() {
+        let (bucket, store) = started().await;
+        bucket.set_faults(Faults { nearly_full: true, ..Faults::default() });
+        assert_eq!(try_out(&store, ServerId(0), 0).await, StoreReach::Proved);
+        let _full = bucket.refuse(Logged::is_write);
+        assert_eq!(try_out(&store, ServerId(0), 1).await, StoreReach::Lost);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn trials_write_no_key_twice_in_a_second() {
+        let (bucket, store) = started().await;
+        let watches = [(); 2].map(|()| StoreWatch::default());
+        watches.iter().for_each(|watch| watch.ask(true));
+        let watching = futures::future::join(
+            watches[0].keep_watching(&store, ServerId(0)),
+            watches[1].keep_watching(&store, ServerId(1)),
+        );
+        _ = timeout(Duration::from_millis(999), watching).await;
+        let writes = Vec::from_iter(bucket.take_log().into_iter().filter(Logged::is_write));
+        let keys = BTreeSet::from_iter(writes.iter().map(|write| &write.key));
+        assert_eq!((writes.len(), keys.len()), (4, 4));
     }
 }
