@@ -32,6 +32,12 @@ and `each_accepted_rollback_begins_an_era…` in `remote/tests/remote/rollback.r
 - After an accepted rollback, sequence numbers have 13 digits. No format changes.
 - A rollback that an earlier server has accepted begins no era, so a note from before it can raise the alarm again. That loses nothing.
 
+## The attempt to break it
+
+An independent tester found that a note could still be [dropped before the census](bug-a-late-note-was-dropped-before-the-census.md), and that [an era could be begun twice](bug-two-rollbacks-began-the-same-era.md). Both need a restore.
+Without a restore of the bucket, 44 minutes of fuzzing gave no false alarm. That had 127 old and 46 lost sets of records, 130 stale notes and 399 deletions. With a restore, a late note in eight other orders of starting
+had 48 of 48 tenants refused.
+
 ## What remains
 
 The old index is served until the note comes, since nothing else shows the rollback. If the tenant has made as many commits by then as were lost, two cases stay unnoticed.

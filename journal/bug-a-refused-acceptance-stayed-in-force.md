@@ -21,3 +21,5 @@ so a tenant that is not attached by then gets a new generation.
 ## What it cost
 
 An `accept-rollback` that times out, as in an outage of the store, no longer takes effect by itself later, and must be run again. Its outcome is still unknown, since its attach may be under way.
+
+An independent tester then found that a server which was paused, or whose leader had died, [still carried it out later](bug-a-failed-acceptance-was-carried-out-later.md).

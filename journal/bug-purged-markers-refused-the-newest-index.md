@@ -18,8 +18,7 @@ An accepted rollback now begins an *era* of sequence numbers ([rule F10](../docs
 
 `rollback::purged_markers_from_a_backup_do_not_refuse…` (`remote`).
 
-## What remains
+## A second case
 
-If a rollback had also been accepted between A and B, then B is of a later era than A. The tombstone does not record that, so the tenant that is brought back begins the same era
-again, and B's markers refuse it as before. `accept-rollback` still ends that without loss. A tombstone that had the era would fix it, but that is a new format, which has not been tried.
-`purged_markers_of_a_later_era…` shows it.
+If a rollback had also been accepted between A and B, the tenant that was brought back began B's era again, and B's markers refused it as before.
+[The era now follows the generation](bug-two-rollbacks-began-the-same-era.md).

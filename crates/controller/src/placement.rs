@@ -249,7 +249,8 @@ impl Placement {
         if let Some(loads) = heartbeat.loads.as_deref().filter(|_| registered) {
             self.reweigh(heartbeat.server, loads);
         }
-        HeartbeatReply { registered, try_store: self.roster.wants_store_tried(now) }
+        let accepting = Some(self.running_acceptances());
+        HeartbeatReply { registered, try_store: self.roster.wants_store_tried(now), accepting }
     }
 
     fn reweigh(&mut self, server: ServerId, loads: &[(TenantName, Load)]) {

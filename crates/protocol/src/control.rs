@@ -190,6 +190,9 @@ pub struct HeartbeatReply {
     pub registered: bool,
     /// Whether to try the store before the next heartbeat, because another server has lost it.
     pub try_store: bool,
+    /// The tenants for which a request to accept a rollback is running. An earlier controller does not say.
+    #[serde(default)]
+    pub accepting: Option<Vec<TenantName>>,
 }
 
 /// Asks the leader which attachments a server is to have. That renews their serving leases.

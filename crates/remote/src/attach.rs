@@ -13,6 +13,7 @@ use tidewell_layer::Namespace;
 use tidewell_memory::{Charge, Meter};
 use tidewell_types::{
     Floor, FloorSet, Generation, Incarnation, Malformed, TenantName, TenantSettings,
+    start_of_era_in,
 };
 
 use crate::clock::Tenure;
@@ -206,7 +207,8 @@ impl Attach<'_> {
             let floor = must_reach.then_some(demand);
             let era_start = match &found {
                 Found::Whole(_, Decoded::Live(root)) if !must_reach => {
-                    markers.sequence_to_accept(&root.head, &floors)
+                    let least = start_of_era_in(self.generation);
+                    markers.sequence_to_accept(&root.head, &floors).map(|next| next.max(least))
                 }
                 _ => None,
             };
@@ -237,6 +239,11 @@ impl Attach<'_> {
             }
             if memory.bytes() == 0 {
                 *memory = budget.reserve(root.memory_bytes())?;
+            }
+            // The request may have ended before this index was put there. The PUT replaces no other.
+            let may_give_up = !must_reach && (era_start.is_some() || is_creation);
+            if may_give_up && !store.floors().confirm_acceptance(tenant, self.generation).await {
+                continue;
             }
             // Our root would explain that owner's next marker, whether or not it has its commit.
             if let Some((last, _)) = left_open.filter(|_| left_open != sealed) {

@@ -230,7 +230,7 @@ impl HeartbeatLoop {
         let reply: HeartbeatReply =
             hedged(&self.server.config.controller, HEARTBEAT_PERIOD, send).await?;
         if reply.registered {
-            self.server.leader_check.record_accepted(number);
+            self.server.leader_check.record_accepted(number, reply.accepting);
         }
         store.ask(reply.try_store);
         Ok(reply.registered)

@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 use crate::admission::caller::Admission;
 use crate::cache_directory::{self, Lock};
 use crate::cluster::health_report::Visits;
+use crate::cluster::leader_check::LeaderCheck;
 use crate::cluster::membership::{Membership, WrongBucket};
 use crate::config::Config;
 use crate::heartbeat::HeartbeatLoop;
@@ -284,7 +285,12 @@ pub(crate) fn assemble(
         admission.keys.clone(),
         environment.resident_bytes,
     )));
-    let registered = SetOnce::new();
+    let (registered, leader_check) = (SetOnce::new(), Arc::<LeaderCheck>::default());
+    let asked = leader_check.clone();
+    store.floors().check_acceptances_with(Arc::new(move |tenant| {
+        let asked = asked.clone();
+        Box::pin(async move { asked.is_accepting(&tenant).await })
+    }));
     Arc::new(Server {
         started: tokio::time::Instant::now(),
         boot: *boot,
@@ -297,7 +303,7 @@ pub(crate) fn assemble(
         visits: Visits::default(),
         registered,
         attempt: 0.into(),
-        leader_check: Arc::default(),
+        leader_check,
     })
 }
 

@@ -8,6 +8,8 @@ use crate::Generation;
 
 /// More commits than a tenant makes, and round, so that a sequence number is easy to read.
 const ERA_SEQUENCES: u64 = 1_000_000_000_000;
+/// More generations than a tenant is given one by one. Twice as many eras fit in 63 bits.
+const COUNTED_GENERATIONS: u64 = 4_000_000;
 
 /// A point that a name's index is known to have reached. Every later version of the index is at or
 /// above it, through deletions and creations too, so one that is below it has been rolled back.
@@ -79,6 +81,13 @@ impl Floor {
     pub fn start_of_next_era(self) -> u64 {
         (self.era() + 1).saturating_mul(ERA_SEQUENCES)
     }
+}
+
+/// The least sequence number for a rollback that `generation` accepts. A deletion leaves no trace of
+/// the earlier eras, but generations go on rising through it, so the era is the generation.
+/// A generation that has jumped to a time (rule F7) is too large for that, and only its last digits count.
+pub fn start_of_era_in(Generation(generation): Generation) -> u64 {
+    generation.min(COUNTED_GENERATIONS + generation % COUNTED_GENERATIONS) * ERA_SEQUENCES
 }
 
 /// An origin that says when it was made. `random` tells apart those of one second.

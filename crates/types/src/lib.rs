@@ -17,7 +17,7 @@ mod time;
 pub use change::{Change, IMAGE_KIND, SyntheticRedo};
 pub use cursor::{Cursor, Malformed, put_varint};
 pub use error::{Error, ErrorCode, NO_ROOM_FOR_TENANT};
-pub use floor::{Floor, FloorSet, dated_origin, origin_seconds};
+pub use floor::{Floor, FloorSet, dated_origin, origin_seconds, start_of_era_in};
 pub use ids::{Digest, Generation, Incarnation, Lsn, Mark, PageNo, ServerId, TenantName};
 pub use lease::{SERVING_LEASE, SERVING_LEASE_WAIT};
 pub use log::{Entry, LogRecord, LogScanner, scan_log};

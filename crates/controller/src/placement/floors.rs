@@ -57,6 +57,7 @@ impl Placement {
                 self.raise_floor(name, *floor);
             } else {
                 self.floors.early.entry(name.clone()).or_default().raise(*floor);
+                self.floors.lineages.add_early(name, *floor);
                 is_whole = self.has_census;
             }
         }
@@ -73,6 +74,9 @@ impl Placement {
 
     /// The generation that a new tenant must be above, lest a server's floor for the name refuse it.
     pub(super) fn take_early_generation(&mut self, name: &TenantName) -> Generation {
+        if !self.tenants.contains_key(name) {
+            self.floors.lineages.forget(name);
+        }
         self.floors.early.remove(name).unwrap_or_default().highest().generation
     }
 
@@ -125,6 +129,12 @@ impl Placement {
             self.floors.accepted.get(name).is_some_and(|it| floor.generation < it.generation);
         let floor = Some(floor).filter(|_| !is_waived);
         (floor, floors.other_than(floor))
+    }
+
+    /// The tenants whose acceptance a request still waits for.
+    pub(super) fn running_acceptances(&self) -> Vec<TenantName> {
+        let running = self.floors.accepted.iter().filter(|(_, it)| it.consent.strong_count() > 0);
+        running.map(|(name, _)| name.clone()).collect()
     }
 
     /// The generations before this one are being given up.

@@ -45,6 +45,15 @@ impl Lineages {
     pub(super) fn give_up_before(&mut self, name: &TenantName, accepted: Generation) {
         self.by_name.entry(name.clone()).or_default().accepted = accepted;
     }
+
+    /// Remembers a floor of a name that has no record yet. It is judged with the next floor that is traced.
+    pub(super) fn add_early(&mut self, name: &TenantName, floor: Floor) {
+        self.by_name.entry(name.clone()).or_default().add(floor);
+    }
+
+    pub(super) fn forget(&mut self, name: &TenantName) {
+        self.by_name.remove(name);
+    }
 }
 
 impl Lineage {

@@ -1,5 +1,7 @@
 //! An attach takes no index that has gone back, and creates no tenant over another's objects.
 
+use std::sync::Arc;
+
 use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_remote::{
     AttachError, CommitError, Edit, delete_tenant, fence_creations, purge, read_index,
@@ -106,7 +108,7 @@ async fn each_accepted_rollback_begins_an_era_and_a_needless_acceptance_begins_n
     let mut owner = Owner::attach(bucket.store(), 1).await;
     let (earlier, store) = (bucket.object(INDEX).unwrap(), owner.store.clone());
     owner.flush(1).await;
-    for (generation, goes_back, era) in [(2, false, 0), (3, true, 1), (4, true, 2), (5, false, 2)] {
+    for (generation, goes_back, era) in [(2, false, 0), (3, true, 3), (4, true, 4), (5, false, 4)] {
         if goes_back {
             bucket.plant(INDEX, earlier.clone());
             markers(&bucket).iter().for_each(|key| bucket.lose(key));
@@ -117,9 +119,9 @@ async fn each_accepted_rollback_begins_an_era_and_a_needless_acceptance_begins_n
     }
 }
 
-/// Deletes a tenant that has had so many accepted rollbacks, brings its first index back, and then
+/// Deletes a tenant that has had rollbacks accepted in those generations, brings its first index back, and then
 /// restores the markers that its purge had removed. The newest index is in place throughout.
-async fn attach_beside_purged_markers(rollbacks: u64) {
+async fn attach_beside_purged_markers(rollbacks: &[u64], back: u64) {
     let bucket = TestBucket::new(1);
     let mut owner = Owner::attach(bucket.store(), 1).await;
     let first = bucket.object(INDEX).unwrap();
@@ -129,7 +131,7 @@ async fn attach_beside_purged_markers(rollbacks: u64) {
         store.floors().expect(&tenant(), Generation(generation), None);
         Owner::attach(store, generation).await
     };
-    for generation in 2..2 + rollbacks {
+    for &generation in rollbacks {
         owner.flush(1).await;
         owner = go_back(generation).await;
     }
@@ -137,12 +139,12 @@ async fn attach_beside_purged_markers(rollbacks: u64) {
         owner.flush(1).await;
     }
     let backup: Vec<_> = markers(&bucket).into_iter().map(|it| (bucket.object(&it), it)).collect();
-    let deletion = Generation(2 + rollbacks);
+    let deletion = Generation(rollbacks.last().unwrap_or(&1) + 1);
     let tombstone = delete_tenant(&owner.store, &tenant(), Incarnation(1), deletion).await;
     purge(&owner.store, &tombstone.unwrap()).await;
-    go_back(10).await.flush(1).await;
+    go_back(back).await.flush(1).await;
     backup.into_iter().for_each(|(body, key)| bucket.plant(&key, body.unwrap()));
-    let refusal = Owner::try_attach(bucket.store(), 11).await.err();
+    let refusal = Owner::try_attach(bucket.store(), back + 1).await.err();
     assert!(
         !matches!(refusal, Some(AttachError::RolledBack { .. })),
         "the newest index was refused"
@@ -152,13 +154,55 @@ async fn attach_beside_purged_markers(rollbacks: u64) {
 
 #[tokio::test(start_paused = true)]
 async fn purged_markers_from_a_backup_do_not_refuse_a_tenant_that_was_brought_back() {
-    attach_beside_purged_markers(0).await;
+    attach_beside_purged_markers(&[], 10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn purged_markers_of_a_later_era_do_not_refuse_a_tenant_that_was_brought_back() {
+    attach_beside_purged_markers(&[2], 10).await;
+    attach_beside_purged_markers(&[2, 3], 1_800_000_000_001).await;
+    attach_beside_purged_markers(&[2, 1_800_003_000_001], 1_800_003_000_003).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the newest index was refused")]
-async fn purged_markers_of_a_later_era_do_not_refuse_a_tenant_that_was_brought_back() {
-    attach_beside_purged_markers(1).await;
+async fn eras_rise_through_a_deletion_although_the_generation_jumps_to_a_time_twice() {
+    attach_beside_purged_markers(&[1_800_003_000_001], 1_800_004_000_001).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_accepts_a_rollback_only_if_the_request_outlasts_its_read_of_the_index() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let earlier = bucket.object(INDEX).unwrap();
+    owner.flush(1).await;
+    bucket.plant(INDEX, earlier.clone());
+    let accept = async |stands| {
+        let store = bucket.store();
+        store.floors().check_acceptances_with(Arc::new(move |_| Box::pin(async move { stands })));
+        store.floors().expect(&tenant(), Generation(2), None);
+        Owner::try_attach(store, 2).await
+    };
+    assert_rolled_back(accept(false).await);
+    assert_eq!(bucket.object(INDEX), Some(earlier));
+    assert_eq!(accept(true).await.unwrap().durable(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_note_is_still_reported_after_an_attach_that_does_not_descend_from_it() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await;
+    Owner::attach(bucket.store(), 2).await;
+    let (store, note) = (bucket.store(), (Generation(1), 9).into());
+    store.floors().expect(&tenant(), Generation(0), Some(note));
+    store.floors().report_again();
+    let mut owner = Owner::attach(store.clone(), 3).await;
+    owner.flush(1).await;
+    let report = store.floors().unreported(1);
+    assert!(report.contains(&(tenant(), note)), "{report:?}");
+    store.floors().reported(&report);
+    owner.flush(1).await;
+    assert!(!store.floors().unreported(1).contains(&(tenant(), note)));
 }
 
 #[tokio::test(start_paused = true)]

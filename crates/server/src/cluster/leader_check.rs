@@ -5,6 +5,8 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
+use parking_lot::Mutex;
+use tidewell_types::TenantName;
 use tokio::sync::{Notify, watch};
 
 /// Heartbeats are numbered from 1.
@@ -13,6 +15,8 @@ pub struct LeaderCheck {
     begun: AtomicU64,
     accepted: watch::Sender<u64>,
     wanted: Notify,
+    /// From the answer to the last accepted heartbeat.
+    accepting: Mutex<Option<Vec<TenantName>>>,
 }
 
 impl LeaderCheck {
@@ -21,6 +25,13 @@ impl LeaderCheck {
         let earlier = self.begun.load(SeqCst);
         self.wanted.notify_one();
         _ = self.accepted.subscribe().wait_for(|&accepted| accepted > earlier).await;
+    }
+
+    /// Whether the leader has a request to accept a rollback of `tenant`, after this was first polled.
+    /// An earlier leader does not say, so its order has to do.
+    pub async fn is_accepting(&self, tenant: &TenantName) -> bool {
+        self.goes_on().await;
+        self.accepting.lock().as_ref().is_none_or(|names| names.contains(tenant))
     }
 
     /// Resolves when a heartbeat is being waited for.
@@ -32,7 +43,8 @@ impl LeaderCheck {
         self.begun.fetch_add(1, SeqCst) + 1
     }
 
-    pub fn record_accepted(&self, heartbeat: u64) {
+    pub fn record_accepted(&self, heartbeat: u64, accepting: Option<Vec<TenantName>>) {
+        *self.accepting.lock() = accepting;
         self.accepted.send_replace(heartbeat);
     }
 }

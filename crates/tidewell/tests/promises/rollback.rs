@@ -6,6 +6,7 @@ use bytes::Bytes;
 use reqwest::redirect::Policy;
 use rustix::fs::{CWD, Mode, mkfifoat};
 use tidewell_client::WriterOptions;
+use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
 use tidewell_protocol::http::CreateTenant;
 use tidewell_remote::keys;
@@ -115,6 +116,29 @@ async fn an_acceptance_that_was_refused_does_not_hold_for_an_index_that_is_put_b
     rig.store().put(INDEX, earlier).await.unwrap();
     rig.restart(Node::Server(0)).await;
     assert_rolled_back(&rig).await;
+}
+
+#[tokio::test]
+async fn an_acceptance_that_ended_with_its_leader_is_not_carried_out_by_the_attach_that_it_began() {
+    let (rig, shop, earlier) = scene(1).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().put(INDEX, Bytes::from("damaged ".repeat(20))).await.unwrap();
+    rig.restart(Node::Server(0)).await;
+    assert_eq!(refusal(shop.tenant.state().await), ErrorCode::Corrupt);
+
+    let store = rig.store();
+    let read = store.hold(Hold::before(Method::Get, INDEX)).await.unwrap();
+    tokio::select! {
+        biased;
+        ended = rig.client.accept_rollback(shop.tenant.name()) => panic!("{ended:?}"),
+        held = store.wait_until_held(read, 1) => drop(held.unwrap()),
+    }
+    rig.cluster.kill(Node::Controller).await;
+    store.put(INDEX, earlier.clone()).await.unwrap();
+    store.release(read).await.unwrap();
+    rig.restart(Node::Controller).await;
+    assert_rolled_back(&rig).await;
+    assert_eq!(index(&rig).await, earlier);
 }
 
 #[tokio::test]

@@ -69,7 +69,12 @@ fn an_acceptance_ends_with_the_last_request_that_waits_for_it() {
             true => _ = world.attach(&names[0]),
             false => world.placement.failed(&waived, Error::corrupt("the index is damaged")),
         }
+        let accepting = |world: &mut World| {
+            world.placement.heartbeat(&world.plain_heartbeat(0), world.now).accepting.unwrap()
+        };
+        assert_eq!(accepting(&mut world), names);
         drop(first);
+        assert_eq!(accepting(&mut world), []);
         world.placement.end_acceptances();
         assert_eq!(world.placement.floors_to_order(&names[0]).0, Some(floor));
         let next = world.next_call(&names[0]).map(|call| call.generation);
@@ -236,6 +241,20 @@ fn a_floor_that_a_later_generation_does_not_descend_from_refuses_it_in_any_order
             let expected = Floor { generation: Generation(4), ..lost };
             assert_eq!(verdict(&mut holding(1), &floors), Some(expected), "{floors:?}");
         }
+    }
+}
+
+#[test]
+fn floors_that_come_before_their_name_has_a_record_are_compared_too() {
+    let lost = noted(1, 6);
+    for floors in [[lost, witnessed(3, 2)], [witnessed(3, 2), lost]] {
+        let mut world = World::new(1);
+        for floor in floors {
+            world.placement.note_floors(&report(&[name("a")], floor), world.now);
+        }
+        world.claim(0, (1, 3));
+        world.placement.note_early_floors();
+        assert_eq!(verdict(&mut world, &[]), Some(Floor { generation: Generation(4), ..lost }));
     }
 }
 

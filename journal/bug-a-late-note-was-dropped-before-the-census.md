@@ -1,0 +1,23 @@
+# A late note was dropped before the leader had compared it
+
+## How it showed
+
+A restore set the whole bucket back, and the records were lost. The owner's notes had the floor 1-9. Another server attached the old roots as 2-2. The records were lost again, and both servers started together.
+Half of the tenants were then served at position 10, where they had been durable to 80, and no alarm ever came. An independent tester who attacked [the fix for late notes](bug-a-late-note-was-void-after-another-attach.md) found it.
+
+## The cause
+
+The note was lost in two places. The leader kept only the highest floor of a name that had no record yet, so 2-2 replaced 1-9 before the two were compared. The server repeats such a report, but
+its own attach had by then replaced the floor that was still to be reported.
+
+## The fix
+
+The leader adds such early floors to the name's lineage too. A server keeps an unreported floor until the leader has it, if a write of a later generation has no higher sequence number.
+
+## The test
+
+`floors_that_come_before_their_name_has_a_record…` in `placement/tests/floors.rs`, and `a_note_is_still_reported_after_an_attach…` in `remote/tests/remote/rollback.rs`.
+
+## What it cost
+
+The leader keeps a lineage, about 500 bytes, for a reported name that has no record. No format changes.
