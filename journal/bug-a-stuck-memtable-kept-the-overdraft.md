@@ -28,6 +28,14 @@ The stuck appends were 53 to 62 MB of images or 3 to 4.4 million tiny records. T
 
 Beside an overdue loan, large appends are acknowledged only once they are durable, and each first waits 2 s. One that is being written through does not move to a memtable meanwhile. No format or frame has changed.
 
+## Attempts to break it
+
+An independent tester of this fix found that [a second loan in an outage of the whole store got modest tenants refused](bug-a-second-loan-held-modest-tenants.md). The rest held in that tester's runs:
+
+- Beside a stuck memtable, the peak was 453 MB of 500 in 13 rounds, and 1,919 MB of 2,000 in 3 rounds. No append was written through at 2,000 MB, so those rounds did not test the second loan.
+- Under mixed faults, 3.15 million pages were exact.
+- Around waiting cuts, 214,068 pages were exact.
+
 ## What remains
 
 Others still wait for the stuck upload if the process lacks that room. At 500 MB they did beside a stuck memtable of 4.4 million tiny records, which is nearly the largest.

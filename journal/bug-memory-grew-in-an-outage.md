@@ -56,3 +56,13 @@ Both runs were repeated after indexes had been given a limit and large appends w
 | | release | 480,000 | 0 | 177 | 11 |
 | Of 200 bytes, beside four tenants that append 1 MB | debug | 75,692 | 404,788 | 217 | 25 |
 | | release | 74,950 | 405,530 | 214 | 10 |
+
+An independent tester of the overdraft repeated the ten-minute outage at 43d729a, with 4,000 tenants that appended every 5 s to a server of 500 MB. Each row is one run on a busy machine.
+
+| Appends | Taken | Refused | Peak, MB | All durable after, s |
+|---|--:|--:|--:|--:|
+| Of 20 bytes | 480,000 | 0 | 225 | 19.1 |
+| Of 200 bytes, beside four tenants that append 1 MB | 37,363 | 442,637 | 267 | 17.5 |
+| Of 20 bytes, beside four tenants that append 37 to 62 MB | 258,394 | 221,606 | 439 | 18.4 |
+
+That build still [granted a second loan in an outage](bug-a-second-loan-held-modest-tenants.md), which got tiny appends refused beside large ones. The ten-minute runs have not been repeated since that was fixed.

@@ -219,6 +219,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md)
 - [One tenant's stuck upload kept the overdraft from all others](bug-a-stuck-upload-kept-the-overdraft.md)
 - [A lent memtable whose upload was stuck kept the overdraft from all others](bug-a-stuck-memtable-kept-the-overdraft.md)
+- [A second loan in an outage of the store got modest tenants refused](bug-a-second-loan-held-modest-tenants.md)
 - [A sweep spared the upload of a refused append](bug-a-sweep-spared-a-refused-appends-upload.md)
 - [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md) (partly open)
 - [The cuts of many tenants took a server past its memory](bug-cuts-passed-the-memory-budget.md)
@@ -235,7 +236,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A restarted server took in the tenants that were waiting for room, and held every append](bug-a-restart-took-in-waiting-tenants.md) (partly open)
 - [Tenants that waited for room on a restarted server ignored an empty one](bug-waiting-tenants-ignored-an-empty-server.md)
 - [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
-- [After a failover had been undone, a nearly full server outgrew a server as large](bug-appends-stopped-too-late-after-a-failover.md)
+- [After a failover had been undone, a nearly full server outgrew a server as large](bug-appends-stopped-too-late-after-a-failover.md) (partly open)
 - No bug: a full server does take all of its tenants back after a restart, also with a real controller (`promises/room.rs`).
 - [A tenant that fitted on no server could not be deleted](bug-a-tenant-without-room-could-not-be-deleted.md)
 - [A list of layers, a sweep and tiny files each took memory for every layer](bug-work-on-many-layers-passed-the-budget.md)

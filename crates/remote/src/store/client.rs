@@ -127,6 +127,11 @@ impl Store {
         self.0.read_outage.is_on() || self.0.write_outage.is_on()
     }
 
+    /// Whether writes have been failing without exception, whoever made them.
+    pub fn seems_down_for_writes(&self) -> bool {
+        self.0.write_outage.is_on()
+    }
+
     /// Whether the last few reads or writes have failed, which may be chance.
     pub fn is_in_doubt(&self) -> bool {
         self.0.read_outage.may_be_on() || self.0.write_outage.may_be_on()

@@ -96,7 +96,9 @@ fn reserve_memory(attachment: &Attachment, need: Need) -> Option<(Charge, Option
 /// Asks for the overdraft, and charges what the loan has yet to take.
 fn borrow(attachment: &Attachment, need: Need, wanted: Wanted) -> Option<(Charge, Option<Loan>)> {
     let overdraft = &attachment.context.overdraft;
-    let loan = overdraft.ask(&attachment.namespace.tenant, need.log_bytes, wanted)?;
+    let is_store_down = attachment.context.store.seems_down_for_writes();
+    let loan =
+        overdraft.ask(&attachment.namespace.tenant, need.log_bytes, wanted, is_store_down)?;
     let bytes = match loan.is_written_through {
         true => write_through::memory_bytes(need.log_bytes),
         false => need.memory_bytes,

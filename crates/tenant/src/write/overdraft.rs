@@ -14,7 +14,8 @@
 //!
 //! A memtable's log has been acknowledged, so its loan cannot be taken back if its upload is stuck. Such
 //! a loan becomes *overdue*, and one other append at a time may then be written through beside it. That
-//! needs measured room for both.
+//! needs measured room for both, and a store that takes writes. In an outage a second loan would save
+//! nothing, and the memory that it kept would cut the budget for every tenant's log.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -83,6 +84,8 @@ struct Place {
 pub struct Loan {
     /// Set if it is too small for a memtable.
     pub is_written_through: bool,
+    /// Set if it was granted beside an overdue loan.
+    pub is_second: bool,
     layer_bytes: Arc<AtomicU64>,
 }
 
@@ -114,7 +117,13 @@ impl Overdraft {
 
     /// Gives `tenant` the loan for an append of `log_bytes`, if it is its turn and there is room, and
     /// otherwise a place.
-    pub fn ask(&self, tenant: &TenantName, log_bytes: u64, wanted: Wanted) -> Option<Loan> {
+    pub fn ask(
+        &self,
+        tenant: &TenantName,
+        log_bytes: u64,
+        wanted: Wanted,
+        is_store_down: bool,
+    ) -> Option<Loan> {
         let (mut queue, now) = (self.queue.lock(), Instant::now());
         queue.retain(|place| now - place.asked_at < PLACE_KEPT_FOR);
         match queue.iter_mut().find(|place| place.tenant == *tenant) {
@@ -132,6 +141,7 @@ impl Overdraft {
         let room_bytes = match (is_second, self.overdue_reserve.bytes()) {
             (false, _) => room_bytes.unwrap_or(u64::MAX),
             (true, 0) => return None,
+            (true, _) if is_store_down => return None,
             (true, reserve_bytes) => room_bytes?.saturating_sub(reserve_bytes),
         };
         let fits = !is_second
@@ -151,7 +161,7 @@ impl Overdraft {
         let layer_bytes = if is_second { &self.second_layer_bytes } else { &self.layer_bytes };
         // With its table, a layer of tiny records to scattered pages takes 19 bytes for 14 of log.
         layer_bytes.store(if fits { log_bytes + log_bytes / 5 * 2 } else { 1 }, Relaxed);
-        Some(Loan { is_written_through: !fits, layer_bytes: layer_bytes.clone() })
+        Some(Loan { is_written_through: !fits, is_second, layer_bytes: layer_bytes.clone() })
     }
 
     /// Whether some other tenant is waiting for the loan.

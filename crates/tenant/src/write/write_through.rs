@@ -9,7 +9,8 @@
 //! - Any other append ends an upload that nobody waits for. While somebody does, and during the
 //!   commit, the tenant takes no other. A copy ends a stalled upload too, if a memtable now has room for it.
 //! - An upload gives its loan back if others want that, and the store does not take even an empty layer
-//!   of this tenant. Its copies ask for no new loan until the store has taken that layer.
+//!   of this tenant. Its copies ask for no new loan until the store has taken that layer. A second loan is
+//!   also given back if the store takes nobody's writes.
 //!
 //! The caches of pages and records [follow the log through memtables](crate::write::page_cache_refresh).
 //! So all earlier memtables are retired first, and the caches are emptied before the commit.
@@ -144,11 +145,12 @@ pub fn begin(
     attachment.wake.page_cache_refresh.notify_one();
     drop(attachment.spawn(|attachment| async move {
         let log_bytes = entries.len();
+        let is_second_loan = admission.loan.as_ref().is_some_and(|loan| loan.is_second);
         let ready = async {
             let uploaded = tokio::select! {
                 biased;
                 uploaded = upload(&attachment, marks, entries, admission) => uploaded?,
-                () = wait_until_in_the_way(&attachment, marks) => {
+                () = wait_until_in_the_way(&attachment, marks, is_second_loan) => {
                     start_over(&attachment, marks, &given_up, &restart).await;
                     return Ok(None);
                 }
@@ -173,9 +175,14 @@ pub fn begin(
 
 /// Returns once another tenant wants the loan, and the store takes no upload of this one. A store that
 /// is merely slow gets twice as long after each time, so slow uploads cannot end each other for ever.
-async fn wait_until_in_the_way(attachment: &Attachment, marks: [Mark; 2]) {
+/// In an outage, the other tenants' log wants the memory of a second loan.
+async fn wait_until_in_the_way(attachment: &Attachment, marks: [Mark; 2], is_second_loan: bool) {
+    let context = &attachment.context;
     let patience = STALLED_AFTER * (1 << attachment.log.lock().loans_given_back.min(16));
-    let is_wanted = || attachment.context.overdraft.is_wanted_beside(&attachment.namespace.tenant);
+    let is_wanted = || {
+        context.overdraft.is_wanted_beside(&attachment.namespace.tenant)
+            || is_second_loan && context.store.seems_down_for_writes()
+    };
     loop {
         sleep(STALLED_AFTER).await;
         if is_wanted()

@@ -319,6 +319,37 @@ fn what_grows_after_a_failover_fits_elsewhere_although_the_server_was_over_seven
     });
 }
 
+/// Still open: writers take what each newcomer frees, so the point at which they stop never falls.
+#[test]
+#[should_panic(expected = "the server has outgrown one as large")]
+fn what_grows_while_a_failover_is_being_undone_fits_on_a_server_as_large() {
+    const MEMORY_BYTES: u64 = 8 * self::MEMORY_BYTES;
+    simulate(async {
+        let server = Server::new(with_memory(MEMORY_BYTES));
+        let mut tenants = Vec::new();
+        for number in 0..40 {
+            tenants.push(Checked::create(&server, &format!("own{number}")).await);
+        }
+        for turn in
+            (0..).take_while(|_| server.host.usage().index_memory_bytes < MEMORY_BYTES / 64 * 58)
+        {
+            tenants[turn % 40].fill(0..200).await;
+            tenants[turn % 40].flush().await;
+        }
+        let failed = server.neighbour_with(with_memory(2 * MEMORY_BYTES));
+        for newcomer in overfill(&server, &failed).await {
+            for checked in &mut tenants {
+                grow(checked, 20).await;
+            }
+            server.host.detach(&newcomer.tenant.namespace().tenant, Generation(3)).await;
+        }
+        let other = server.neighbour_with(with_memory(MEMORY_BYTES));
+        for checked in &tenants {
+            assert!(fits(&other, checked, 2).await, "the server has outgrown one as large");
+        }
+    });
+}
+
 /// Still open: a server that starts cannot tell the tenants that it had from those that were waiting for it.
 /// The controller leaves those out, unless it has only just begun to lead.
 #[test]

@@ -109,6 +109,71 @@ fn a_slow_upload_beside_an_overdue_loan_is_not_ended_by_its_own_copies() {
     });
 }
 
+/// Stops the store, and has so many tenants flush that the server notices.
+async fn begin_outage(server: &Server) -> Vec<Checked> {
+    let mut modest = Vec::new();
+    for number in 0..16 {
+        modest.push(Checked::create(server, &format!("modest{number}")).await);
+    }
+    server.bucket.set_down(true);
+    for checked in &mut modest {
+        checked.touch([0]).await;
+        checked.tenant.flush(None, SECOND / 10).await.unwrap_err();
+    }
+    modest
+}
+
+/// Whether the append's refusal says that it is being written through.
+async fn is_written_through(checked: &mut Checked, entries: &[Entry<Vec<u8>>]) -> bool {
+    let refused = checked.try_append_at(entries.to_vec(), 15 * SECOND).await.unwrap_err();
+    assert_eq!(refused.code, ErrorCode::Overloaded);
+    refused.message.contains("must be saved first")
+}
+
+#[test]
+fn no_second_loan_is_granted_while_the_store_is_down() {
+    simulate(async {
+        let server = small_server();
+        let _stuck_upload = server.bucket.hold(is_stuck);
+        set_room(&server, 200_000_000);
+        let mut other = Checked::create(&server, "other").await;
+        let _stuck = borrower(&server, 2 * PAGES).await;
+        let _modest = begin_outage(&server).await;
+        let entries = vec![Entry { lsn: Lsn(1), changes: other.images(0..PAGES).concat() }];
+        for _ in 0..4 {
+            assert!(!is_written_through(&mut other, &entries).await, "it has a loan of no use");
+        }
+        server.bucket.set_down(false);
+        other.try_append_at(entries, 15 * SECOND).await.unwrap();
+        other.check_at(other.tip()).await;
+    });
+}
+
+#[test]
+fn a_second_loan_is_given_back_in_an_outage_although_nobody_wants_it() {
+    simulate(async {
+        let server = small_server();
+        let _stuck_upload = server.bucket.hold(is_stuck);
+        set_room(&server, 200_000_000);
+        let _stuck = borrower(&server, 2 * PAGES).await;
+        let (mut slow, mut third) =
+            (Checked::create(&server, "slow").await, Checked::create(&server, "third").await);
+        let upload = server.bucket.hold(|it| is_layer_write(it) && it.key.contains("slow"));
+        let entries = vec![Entry { lsn: Lsn(1), changes: slow.images(0..PAGES).concat() }];
+        assert!(is_written_through(&mut slow, &entries).await);
+        let _modest = begin_outage(&server).await;
+        sleep(MINUTE).await;
+        server.bucket.set_down(false);
+        // To take the loan back only now would need 20 s.
+        let thirds = third.images(0..PAGES);
+        third.try_append(thirds, 10 * SECOND).await.expect("the loan was kept");
+        upload.release();
+        sleep(SECOND).await;
+        slow.try_append_at(entries, MINUTE).await.unwrap();
+        slow.check_at(slow.tip()).await;
+    });
+}
+
 /// Still open: the stuck flush may go on at any moment, so the room for its layers is not lent.
 #[test]
 #[should_panic(expected = "it waits for another's upload")]
