@@ -20,3 +20,7 @@ It ends only when none is left, and otherwise tries again after 5 s.
 ## What it cost
 
 One failing call every 5 s for as long as a disk refuses.
+
+## Attempts to break it
+
+Another independent tester showed that a file which was being written at the unmount still stayed, since only a later write removed it. A task now tries that every 30 s (`the_file_of_a_write_that_was_cut_short…`).

@@ -108,7 +108,8 @@ impl Snapshot {
         let Some(witness) = self.witness else { return Ok(true) };
         match self.read_witness(Position { lsn: witness.at, generation }).await {
             Err(error) if error.code == ErrorCode::BelowHorizon => {
-                Ok(generation == self.durable.generation)
+                // A later owner than was asked for may have answered.
+                Ok(generation.max(self.tenant.generation()) == self.durable.generation)
             }
             found => Ok(found? == witness),
         }

@@ -6,11 +6,11 @@
 //! No caller waits for a disk that the [watchdog](super::watchdog) has declared stalled: a read
 //! fails, a write is given up, and a removal goes on unattended.
 
-use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
+use std::{io, mem};
 
 use bytes::Bytes;
 use futures::channel::oneshot;
@@ -59,6 +59,8 @@ pub struct DiskCache {
     is_saturated: AtomicBool,
     /// When a file was last set aside. While this is set, a job tends the spares.
     spared_at: Mutex<Option<Instant>>,
+    /// Whether a task is removing the files that failed writes have left.
+    is_tidying: Mutex<bool>,
     background: Handle,
     metrics: Metrics,
 }
@@ -84,6 +86,7 @@ impl DiskCache {
             failed_at: Mutex::new(None),
             is_saturated: AtomicBool::new(false),
             spared_at: Mutex::new(None),
+            is_tidying: Mutex::default(),
             background,
             metrics,
         }
@@ -291,7 +294,23 @@ impl DiskCache {
             Ok(()) => self.extent_table().written(file),
             Err(_) => self.extent_table().write_failed(&file),
         }
+        if self.disk.has_leftovers() && !mem::replace(&mut *self.is_tidying.lock(), true) {
+            self.background.spawn(self.clone().keep_tidying());
+        }
         written
+    }
+
+    /// Removes what failed writes have left, since there may be no later write to do so.
+    async fn keep_tidying(self: Arc<Self>) {
+        loop {
+            sleep(RETRY_UNLINK_AFTER).await;
+            _ = self.change(Disk::remove_leftovers).await;
+            let mut is_tidying = self.is_tidying.lock();
+            *is_tidying = self.disk.has_leftovers();
+            if !*is_tidying {
+                return;
+            }
+        }
     }
 
     /// As [`DiskCache::remove_for_room`], but the file may stay for a while as a spare.

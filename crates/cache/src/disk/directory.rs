@@ -175,8 +175,12 @@ impl Disk {
         written
     }
 
+    pub fn has_leftovers(&self) -> bool {
+        !self.leftovers.lock().is_empty()
+    }
+
     /// Their room is no longer counted, so they must go before a write takes it.
-    fn remove_leftovers(&self) {
+    pub fn remove_leftovers(&self) {
         let next = || self.leftovers.lock().pop();
         while let Some(path) = next() {
             if self.unlink(&path).is_err() {

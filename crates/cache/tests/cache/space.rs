@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -246,6 +247,67 @@ async fn a_spare_that_cannot_be_removed_for_a_while_goes_once_it_can() {
     fs::remove_dir(&spare).and_then(|()| fs::write(&spare, "old bytes")).unwrap();
     sleep(Duration::from_secs(12)).await;
     assert!(!spare.exists());
+}
+
+/// The real disk, but while the flag is set nothing can be renamed or removed.
+#[derive(Debug)]
+struct Vanishing(Arc<dyn FileSystem>, Arc<AtomicBool>);
+
+impl Vanishing {
+    fn check(&self) -> io::Result<()> {
+        if self.1.load(SeqCst) { Err(io::Error::other("it is not mounted")) } else { Ok(()) }
+    }
+}
+
+impl FileSystem for Vanishing {
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        self.0.sync_directory(path)
+    }
+
+    fn run(&self, runtime: &Handle, work: Box<dyn FnOnce() + Send>) {
+        self.0.run(runtime, work)
+    }
+
+    fn list(&self, directories: &[PathBuf]) -> io::Result<Vec<PathBuf>> {
+        self.0.list(directories)
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.0.open(path)
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.0.create(path)
+    }
+
+    fn open_to_write(&self, path: &Path) -> io::Result<Arc<dyn OpenFile>> {
+        self.0.open_to_write(path)
+    }
+
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.0.link(from, to)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.check().and_then(|()| self.0.rename(from, to))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.check().and_then(|()| self.0.remove(path))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_file_of_a_write_that_was_cut_short_goes_without_another_write() {
+    let is_gone = Arc::new(AtomicBool::new(false));
+    let rig = Rig::with(|it| it.files = Arc::new(Vanishing(it.files.clone(), is_gone.clone())));
+    is_gone.store(true, SeqCst);
+    let _layer = rig.stage(1, 130, false).await;
+    sleep(Duration::from_secs(40)).await;
+    assert!(!rig.files().is_empty());
+    is_gone.store(false, SeqCst);
+    sleep(Duration::from_secs(31)).await;
+    assert_eq!(rig.files(), [] as [PathBuf; 0]);
 }
 
 /// The real disk, but no directory can be synced.

@@ -268,6 +268,32 @@ async fn a_restart_amid_a_first_read_fails_nothing_although_the_last_snapshot_ha
 }
 
 #[tokio::test]
+async fn a_connection_that_is_paused_across_a_rollback_as_it_moves_forgets_its_schema() {
+    let (rig, mut writer) = start().await;
+    let earlier = rig.store().get("indexes/shop").await.unwrap().unwrap();
+    writer.ok("CREATE TABLE notes AS SELECT 'given up' AS x;").await;
+    let mut shell = rig.open("shop").await;
+    shell.ok("SELECT * FROM notes;").await;
+    writer.ok("UPDATE t SET x = 2;").await;
+    rig.finish_writes(Node::Server(0)).await;
+    rig.tenant("shop").evict().await.unwrap();
+    // It has the marks, and waits for its next witness.
+    let hold = rig.store().hold(Hold::before(Method::Get, "objects/shop/")).await.unwrap();
+    shell.send("SELECT * FROM notes;").await;
+    rig.store().wait_until_held(hold, 1).await.unwrap();
+    shell.process().pause();
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().release(hold).await.unwrap();
+    roll_back(&rig, earlier).await;
+    let new = "CREATE TABLE payments AS SELECT 500 AS x; UPDATE t SET x = 3;";
+    rig.open("shop").await.ok(new).await;
+    expire_all_but_the_present(&rig).await;
+    shell.process().signal(Signal::CONT);
+    assert!(shell.answer().await.is_err(), "a table that was given up was read");
+    shell.fails("DELETE FROM notes;", "no such table").await;
+}
+
+#[tokio::test]
 async fn a_restart_of_the_server_changes_no_schema_version() {
     let (rig, mut shell) = start().await;
     let before = shell.ok("PRAGMA schema_version;").await;
