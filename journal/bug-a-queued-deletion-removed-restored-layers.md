@@ -31,7 +31,7 @@ finds what was left, and that a store which takes 5 s for a request is still cle
 ## What the fix cost
 
 Nothing for a deletion that is sent within 2 s of its commit. A later one costs a GET and a listing for each tenant in its batch, at most every 2 s.
-A purge makes one more GET and two more listings for each page of keys. What a former owner had yet to delete stays in the bucket until its successor sweeps.
+A purge makes one more GET and one more listing for each page of keys. What a former owner had yet to delete stays in the bucket until its successor sweeps.
 
 ## What remains
 

@@ -32,7 +32,7 @@ The layers of a tenant that is given up for an old tombstone now go at once, and
 An independent tester who attacked this fix found both.
 
 - **A purge that had waited believed a tombstone that had been put back.** It judged the index by rule F9 only at its start and after a refusal. After any other wait it read the index alone. If the tenant was undeleted during
-  that wait, and its tombstone then put back, the purge deleted the layers from before the deletion. Every look that a purge takes at the index now follows F9, which costs two more listings for each page of keys that it deletes.
+  that wait, and its tombstone then put back, the purge deleted the layers from before the deletion. Every look that a purge takes at the index now judges it by the floors and the markers, which costs [one more listing](bug-a-slow-purge-deleted-nothing.md) for each page of keys that it deletes.
 - **A plain deletion was confirmed by a tombstone that had been put back.** The owner took any tombstone for its own, so it wrote none, nothing was purged, and the deleted name later turned `corrupt`. A tombstone that the owner finds
   must now be above its attachment and pass F9. Otherwise the deletion is refused as it is over an old root: the tenant is `corrupt`, and `--force` deletes it. A deletion whose first answer was lost makes two more listings and a GET.
 

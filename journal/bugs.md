@@ -154,6 +154,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A third restore went unnoticed, and an acceptance had to be repeated](bug-a-third-restore-went-unnoticed.md)
 - [`scrub` called a bucket sound whose index had gone back](bug-scrub-missed-a-rollback.md)
 - [A tombstone that a restore had put back had a living tenant purged](bug-old-tombstone-purged-a-living-tenant.md)
+- [A purge on a slow store deleted nothing](bug-a-slow-purge-deleted-nothing.md)
 - [A tombstone that a restore had put back was believed if the records agreed](bug-old-tombstone-denied-a-living-tenant.md)
 - [A tenant was created over the layers of one whose index was lost](bug-created-over-a-lost-index.md)
 - [A tenant whose index and records were lost was said not to exist](bug-lost-index-denied-its-tenant.md)

@@ -45,7 +45,8 @@ impl Tombstone {
     /// Whether the index still shows that what this covers is dead. A restore may have revived it, and
     /// another may have put this very tombstone back.
     async fn still_stands(&self, store: &Store, floors: &FloorSet) -> bool {
-        let (traces, found) = Traces::read(IndexKey { store, tenant: &self.tenant }, floors).await;
+        let key = IndexKey { store, tenant: &self.tenant };
+        let (traces, found) = Traces::read_without_objects(key, floors).await;
         match found {
             Found::Whole(_, index) if traces.refute(&index) => false,
             Found::Whole(_, Decoded::Tombstone { generation, .. }) => generation >= self.generation,

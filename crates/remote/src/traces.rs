@@ -21,10 +21,27 @@ pub(crate) struct Traces {
 impl Traces {
     /// Gathers them and then reads the index, however long that takes. `ordered` has the controller's floors.
     pub(crate) async fn read(key: IndexKey<'_>, ordered: &FloorSet) -> (Traces, Found<Decoded>) {
+        Traces::read_with(key, ordered, newest_object(key)).await
+    }
+
+    /// The same without the objects, whose walk takes a request for each generation. That is for
+    /// looking again and again, after one whole look.
+    pub(crate) async fn read_without_objects(
+        key: IndexKey<'_>,
+        ordered: &FloorSet,
+    ) -> (Traces, Found<Decoded>) {
+        Traces::read_with(key, ordered, async { None }).await
+    }
+
+    async fn read_with(
+        key: IndexKey<'_>,
+        ordered: &FloorSet,
+        newest_object: impl Future<Output = Option<(Incarnation, Generation)>>,
+    ) -> (Traces, Found<Decoded>) {
         let (own, _) = key.store.floors().of(key.tenant, Generation(0));
         let floors = own.iter().chain(ordered.iter()).collect();
         let (markers, newest_object) =
-            tokio::join!(biased; Markers::list(key.store, key.tenant), newest_object(key));
+            tokio::join!(biased; Markers::list(key.store, key.tenant), newest_object);
         (Traces { floors, markers, newest_object }, key.read().await)
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewell_remote::testing::{Kind, TestBucket};
+use tidewell_remote::testing::{Faults, Kind, TestBucket};
 use tidewell_remote::{
     AttachError, DeleteError, ScrubOptions, ScrubReport, accept_tombstone, census, delete_tenant,
     delete_unreadable, fence_creations, identify_with_objects, purge_dead, scrub,
@@ -221,6 +221,21 @@ async fn a_purge_that_has_waited_does_not_believe_its_tombstone_once_that_has_be
         purging.await;
         assert_eq!(layers(&bucket), 2, "{kind:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_ends_although_a_walk_through_the_tenants_generations_takes_over_a_minute() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await.flush(1).await;
+    for (generation, number) in (2..60).flat_map(|it| (0..120).map(move |number| (it, number))) {
+        bucket.plant(&format!("objects/t/1/{generation}-{number}"), Bytes::new());
+    }
+    Owner::attach(bucket.store(), 60).await;
+    delete_tenant(&bucket.store(), &tenant(), Incarnation(1), Generation(61)).await.unwrap();
+    bucket.set_faults(Faults { latency: Duration::from_millis(1500), ..Faults::default() });
+    let (store, name, floors) = (bucket.store(), tenant(), FloorSet::default());
+    timeout(Duration::from_secs(3600), purge_dead(&store, &name, &floors)).await.unwrap();
+    assert_eq!(layers(&bucket), 0);
 }
 
 #[tokio::test(start_paused = true)]
