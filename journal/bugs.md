@@ -131,7 +131,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [A server with the wrong bucket was admitted](bug-wrong-bucket-admitted.md)
 - [A replica passes for the bucket](bug-a-replica-passes-for-the-bucket.md)
-- [A sound server was failed over while it waited for its challenge](bug-a-challenged-server-was-failed-over.md)
+- [A sound server was failed over while it waited for its challenge](bug-a-challenged-server-was-failed-over.md) (given up)
 - [Two clusters on one prefix adopted each other's tenants](bug-two-clusters-on-one-prefix.md)
 - [An index that had been rolled back was adopted](bug-rolled-back-index-adopted.md)
 - [A deletion that had waited removed layers that a restore had put back](bug-a-queued-deletion-removed-restored-layers.md)
@@ -237,7 +237,6 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
 - [A restarted server took in the tenants that were waiting for room, and held every append](bug-a-restart-took-in-waiting-tenants.md) (partly open)
 - [Tenants that waited for room on a restarted server ignored an empty one](bug-waiting-tenants-ignored-an-empty-server.md)
-- [A failover to a nearly full server held every append there](bug-a-failover-held-every-append.md)
 - [After a failover had been undone, a nearly full server outgrew a server as large](bug-appends-stopped-too-late-after-a-failover.md) (partly open)
 - No bug: a full server does take all of its tenants back after a restart, also with a real controller (`promises/room.rs`).
 - [A tenant that fitted on no server could not be deleted](bug-a-tenant-without-room-could-not-be-deleted.md)

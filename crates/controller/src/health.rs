@@ -31,8 +31,6 @@ const CLIENTLESS_REST: Duration = Duration::from_secs(300);
 const STALLED_CHANGES_PATIENCE: Duration = Duration::from_secs(30);
 /// Fewer brief runs in a row than this may be an operator's restarts.
 const CRASH_LOOP_RUNS: u32 = 3;
-/// The challenge of a new run's endpoint puts a failover off by at most this. One has taken 14 s.
-const CHALLENGE_PATIENCE: Duration = Duration::from_secs(15);
 
 /// How a server met the controller's last question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,8 +79,6 @@ pub(crate) struct Signs {
     well_since: Instant,
     /// It has been well, but perhaps for a wrong address, from then until its last sign.
     in_sight_since: Instant,
-    /// When a new run last had to wait for the outcome of a challenge of its endpoint.
-    challenged: Option<Instant>,
 }
 
 impl Signs {
@@ -111,7 +107,6 @@ impl Signs {
             have_disk_reads_stalled: false,
             well_since: now,
             in_sight_since: now,
-            challenged: None,
         }
     }
 
@@ -256,16 +251,6 @@ impl Signs {
         }
     }
 
-    pub(crate) fn note_challenge(&mut self, is_waiting: bool, now: Instant) {
-        self.challenged = is_waiting.then_some(now);
-    }
-
-    /// Whether it has restarted, and is silent only because the controller is keeping it waiting.
-    fn is_kept_waiting(&self, now: Instant) -> bool {
-        self.challenged.is_some_and(|at| now - at < self.failover)
-            && now - self.heard < self.failover + CHALLENGE_PATIENCE
-    }
-
     pub(crate) fn health(&self, now: Instant) -> Health {
         let answers = matches!(self.probed, Probed::Answered | Probed::Late);
         if !self.is_heard(now) || self.is_in_crash_loop(now) {
@@ -287,7 +272,6 @@ impl Signs {
         let lasted = match health {
             Health::Well => return None,
             Health::Silent if self.is_in_crash_loop(now) => now - self.brief_runs.1,
-            Health::Silent if self.is_kept_waiting(now) => return None,
             Health::Silent => now - self.heard,
             // It is running, and may only be very busy.
             Health::Unreachable => (now - self.answered) / 2,

@@ -142,11 +142,6 @@ impl Roster {
         }
     }
 
-    /// Notes whether a new run of the server is waiting for the outcome of a challenge.
-    pub(crate) fn note_challenge(&mut self, id: ServerId, is_waiting: bool, now: Instant) {
-        self.servers.entry(id).and_modify(|server| server.signs.note_challenge(is_waiting, now));
-    }
-
     /// The runs that have said which endpoint they have, whether or not they still run.
     pub(crate) fn endpoints(&self) -> impl Iterator<Item = (Run, u32)> {
         self.members().filter_map(|(id, it)| Some((self.run(id)?, it.record.endpoint?)))

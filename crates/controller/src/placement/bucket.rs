@@ -104,10 +104,7 @@ impl Placement {
         let endpoint = bucket.as_ref().and_then(|report| report.endpoint);
         let judge = |report| {
             let bucket = self.judge_bucket(report, now)?;
-            let verdict = self.judge_endpoint(report, sighting, now);
-            let is_refuted = endpoint.is_some_and(|it| self.bucket_rule.refuted.contains_key(&it));
-            self.roster.note_challenge(run.server, verdict.is_err() && !is_refuted, now);
-            verdict.map(|()| bucket)
+            self.judge_endpoint(report, sighting, now).map(|()| bucket)
         };
         let bucket = match bucket.as_ref().map(judge) {
             Some(Err(objection)) => return Ok(Admission::Withheld(objection)),
