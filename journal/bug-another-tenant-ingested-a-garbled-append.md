@@ -35,3 +35,8 @@ The protocol has one more kind of request. Without TLS, each append takes 30 mor
 An append that is not announced can still be ingested by another tenant: one from an earlier client, to an earlier server, or over HTTP, and one whose announcement is garbled too.
 That is given up, since such an append is byte for byte a sound one for the other tenant, and to refuse all of them would stop earlier clients and `curl`. TLS prevents the fault.
 `an_unannounced_append_whose_name…` is expected to fail.
+
+## Attempts to break it
+
+An independent tester flipped 309 single bits of announcements and of appends' headers, from the command line, Python and SQLite. No neighbour ingested anything, where a build without the fix took 9 garbled names of 9.
+The Python example announces nothing once its request for checksums has been garbled, so a second flip then gets through. The tester also read the changes to four existing tests, and found each as strict as before.

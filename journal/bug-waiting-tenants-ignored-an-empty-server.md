@@ -21,3 +21,8 @@ It is not enough that the tenant is waiting. It would then go back and forth bet
 ## What it cost
 
 The controller keeps one server's number for each waiting tenant. No format or message has changed.
+
+## Attempts to break it
+
+Another independent tester restarted full servers 12 times, and all 84 tenants were then read correctly. A tenant that is handed to a server which has just restarted still waits out that server's head start,
+for 21 to 25 s in those runs, even if an empty server joins meanwhile. That is [the cost of the head start](bug-a-restart-took-in-waiting-tenants.md#what-it-cost).
