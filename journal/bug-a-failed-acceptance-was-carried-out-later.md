@@ -25,3 +25,8 @@ An acceptance that expires on the server was also considered. It would leave a w
 
 An accepted rollback waits for one more heartbeat, which is sent at once. The answer to a heartbeat has a new field, `accepting`. An earlier server ignores it and an earlier controller does not send it,
 so the fault remains until both have been upgraded.
+
+## An index that is a tombstone
+
+Another independent tester found that the fix had missed these. While listings hung, `accept-rollback` failed. Once they worked again, the server replaced the old tombstone all the same, and the tenant's layers were purged.
+The server now asks the leader before that write too (`an_acceptance_whose_request_has_ended…`), which costs one heartbeat.

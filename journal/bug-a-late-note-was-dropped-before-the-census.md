@@ -21,3 +21,8 @@ The leader adds such early floors to the name's lineage too. A server keeps an u
 ## What it cost
 
 The leader keeps a lineage, about 500 bytes, for a reported name that has no record. No format changes.
+
+## A note that a leader had acknowledged
+
+Another independent tester restarted the leader after it had acknowledged such a note, and while the note's server was attaching the tenant. The leader had kept the note only in memory, and the order to attach replaced it on the server,
+so the rollback went unnoticed. A server now reports a floor that its order or its write does not descend from even if it has reported it before (`so_is_a_note_that_a_leader_had_acknowledged…`). That costs one more floor in one report.

@@ -29,3 +29,6 @@ After an accepted rollback, sequence numbers have 13 to 19 digits. No format cha
 To accept an earlier tenant of a name in the place of a later one makes the generation jump to a time in milliseconds (rule F7). That is too large for an era, so the era is 4,000,000 plus the generation modulo 4,000,000.
 It is above the eras from before the first jump, and rises after it. But a second jump, or a generation that passes a multiple of 4,000,000, may lower it. The old fault then remains if a deletion lies between
 the two acceptances, as `eras_rise_through_a_deletion_although…` shows. A tombstone that had the era would close this, but that is a new format, which has not been tried.
+
+Another independent tester showed that a forced deletion of a damaged index, or the acceptance of a tombstone, is such a jump too. Two jumps that are hours apart lower the era about half the time.
+That tester also found that the changed `each_accepted_rollback_begins_an_era…` no longer demanded an era above every floor, and supplied two rows with which it does.

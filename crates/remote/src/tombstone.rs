@@ -241,14 +241,22 @@ fn generation_of_the_time(store: &Store, floors: &FloorSet) -> Generation {
 
 /// Carries out an operator's acceptance of a rollback, if the index is a tombstone that has gone back.
 /// The new tombstone is above all that was given up, so that is purged and raises no second alarm.
-pub async fn accept_tombstone(store: &Store, tenant: &TenantName, floors: &FloorSet) {
-    replace_with_tombstone(IndexKey { store, tenant }, floors, |traces, found| match found {
-        Found::Whole(_, old @ Decoded::Tombstone { .. }) if traces.refute(old) => {
-            Some(traces.next_generation().max(generation_of_the_time(store, floors)))
-        }
-        _ => None,
-    })
-    .await;
+///
+/// Returns false, with nothing written, if the operator's request had ended before the index was read.
+pub async fn accept_tombstone(store: &Store, tenant: &TenantName, floors: &FloorSet) -> bool {
+    let stands = || store.floors().confirm_acceptance(tenant, Generation(0));
+    replace_with_tombstone(
+        IndexKey { store, tenant },
+        floors,
+        stands,
+        |traces, found| match found {
+            Found::Whole(_, old @ Decoded::Tombstone { .. }) if traces.refute(old) => {
+                Some(traces.next_generation().max(generation_of_the_time(store, floors)))
+            }
+            _ => None,
+        },
+    )
+    .await
 }
 
 /// Deletes incarnation `meant` without reading a chunk, for an index that no server has room for (rule D9).
@@ -289,36 +297,47 @@ pub async fn fence_creations(
     generation: Generation,
     floors: &FloorSet,
 ) {
-    replace_with_tombstone(IndexKey { store, tenant }, floors, |traces, found| match found {
-        // A new tombstone would hide that an old one has been put back.
-        Found::Whole(_, old @ Decoded::Tombstone { .. }) => {
-            (old.generation() < generation && !traces.refute(old)).then_some(generation)
-        }
-        // Objects without an index are a damaged tenant's, and a tombstone would have them purged.
-        Found::Missing => {
-            traces.newest_object.is_none().then(|| generation.max(traces.next_generation()))
-        }
-        Found::Whole(_, Decoded::Live(_)) | Found::Unreadable(..) => None,
-    })
+    let always = || std::future::ready(true);
+    replace_with_tombstone(
+        IndexKey { store, tenant },
+        floors,
+        always,
+        |traces, found| match found {
+            // A new tombstone would hide that an old one has been put back.
+            Found::Whole(_, old @ Decoded::Tombstone { .. }) => {
+                (old.generation() < generation && !traces.refute(old)).then_some(generation)
+            }
+            // Objects without an index are a damaged tenant's, and a tombstone would have them purged.
+            Found::Missing => {
+                traces.newest_object.is_none().then(|| generation.max(traces.next_generation()))
+            }
+            Found::Whole(_, Decoded::Live(_)) | Found::Unreadable(..) => None,
+        },
+    )
     .await;
 }
 
 /// Proposes a tombstone of the generation that `decide` gives, until one is stored or it gives none.
-async fn replace_with_tombstone(
+/// Returns false if it stopped because a proposal was no longer permitted.
+async fn replace_with_tombstone<F: Future<Output = bool>>(
     key: IndexKey<'_>,
     floors: &FloorSet,
+    is_permitted: impl Fn() -> F,
     decide: impl Fn(&Traces, &Found<Decoded>) -> Option<Generation>,
-) {
+) -> bool {
     let mut refused = None;
     loop {
         let (traces, found) = Traces::read(key, floors).await;
-        let Some(generation) = decide(&traces, &found) else { return };
+        let Some(generation) = decide(&traces, &found) else { return true };
+        if !is_permitted().await {
+            return false;
+        }
         let condition = found.condition();
         if refused.as_ref() == Some(&condition) {
             key.store.pause(u32::MAX).await;
         }
         if key.replace(&encode_tombstone(key.tenant, generation), &condition).await.is_some() {
-            return;
+            return true;
         }
         refused = Some(condition);
     }

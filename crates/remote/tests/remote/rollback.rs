@@ -108,7 +108,14 @@ async fn each_accepted_rollback_begins_an_era_and_a_needless_acceptance_begins_n
     let mut owner = Owner::attach(bucket.store(), 1).await;
     let (earlier, store) = (bucket.object(INDEX).unwrap(), owner.store.clone());
     owner.flush(1).await;
-    for (generation, goes_back, era) in [(2, false, 0), (3, true, 3), (4, true, 4), (5, false, 4)] {
+    for (generation, goes_back, era) in [
+        (2, false, 0),
+        (3, true, 3),
+        (4, true, 4),
+        (5, false, 4),
+        (1_800_003_000_001, true, 7_000_001),
+        (1_800_004_000_001, true, 7_000_002),
+    ] {
         if goes_back {
             bucket.plant(INDEX, earlier.clone());
             markers(&bucket).iter().for_each(|key| bucket.lose(key));
@@ -203,6 +210,21 @@ async fn a_note_is_still_reported_after_an_attach_that_does_not_descend_from_it(
     store.floors().reported(&report);
     owner.flush(1).await;
     assert!(!store.floors().unreported(1).contains(&(tenant(), note)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_a_note_that_a_leader_had_acknowledged_before_it_ended() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await;
+    Owner::attach(bucket.store(), 2).await;
+    let (store, note) = (bucket.store(), (Generation(1), 9).into());
+    store.floors().expect(&tenant(), Generation(0), Some(note));
+    store.floors().report_again();
+    store.floors().reported(&store.floors().unreported(1));
+    store.floors().expect(&tenant(), Generation(3), Some((Generation(2), 1).into()));
+    Owner::attach(store.clone(), 3).await;
+    store.floors().report_again();
+    assert!(store.floors().unreported(1).contains(&(tenant(), note)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -165,6 +165,17 @@ async fn an_old_tombstone_that_is_accepted_or_forced_frees_the_name_for_good() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_acceptance_whose_request_has_ended_leaves_an_old_tombstone_alone() {
+    with_each_proof(async |bucket, floors, proof| {
+        let (store, before) = (bucket.store(), bucket.object(INDEX));
+        store.floors().check_acceptances_with(Arc::new(|_| Box::pin(async { false })));
+        accept_tombstone(&store, &tenant(), floors).await;
+        assert_eq!(bucket.object(INDEX), before, "{proof:?}");
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_acceptance_leaves_a_sound_tombstone_and_any_root_alone() {
     let bucket = TestBucket::new(1);
     let (root, tombstone) = delete_first(&bucket).await;

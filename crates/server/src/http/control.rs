@@ -196,9 +196,7 @@ pub async fn inspect(State(server): Shared, body: Body) -> Result<Json<Outcome>,
     let Inspect { tenant, fence, is_accepted, floors } = parse_body(body, SMALL_BODY_BYTES).await?;
     let floors = floors.into_iter().collect();
     server.wait_until_registered(START_LIMIT).await?;
-    if is_accepted {
-        accept_tombstone(&server.store, &tenant, &floors).await;
-    }
+    let is_accepted = is_accepted && accept_tombstone(&server.store, &tenant, &floors).await;
     for generation in fence_announced_creations(&server.store, &tenant, fence, &floors).await {
         forget_announcement(&server, tenant.clone(), generation);
     }
