@@ -149,6 +149,24 @@ fn no_second_loan_is_granted_while_the_store_is_down() {
     });
 }
 
+/// Still open: small writes succeed, so the server sees no outage.
+#[test]
+#[should_panic(expected = "it has a loan of no use")]
+fn no_second_loan_is_granted_while_the_store_takes_nobodys_layers() {
+    simulate(async {
+        let server = small_server();
+        let _stuck_uploads = server.bucket.hold(is_layer_write);
+        set_room(&server, 200_000_000);
+        let mut other = Checked::create(&server, "other").await;
+        let _stuck = borrower(&server, 2 * PAGES).await;
+        let mut modest = Checked::create(&server, "modest").await;
+        modest.touch([0]).await;
+        modest.tenant.flush(None, MINUTE).await.unwrap_err();
+        let entries = vec![Entry { lsn: Lsn(1), changes: other.images(0..PAGES).concat() }];
+        assert!(!is_written_through(&mut other, &entries).await, "it has a loan of no use");
+    });
+}
+
 #[test]
 fn a_second_loan_is_given_back_in_an_outage_although_nobody_wants_it() {
     simulate(async {
