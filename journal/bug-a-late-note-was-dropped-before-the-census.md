@@ -25,4 +25,8 @@ The leader keeps a lineage, about 500 bytes, for a reported name that has no rec
 ## A note that a leader had acknowledged
 
 Another independent tester restarted the leader after it had acknowledged such a note, and while the note's server was attaching the tenant. The leader had kept the note only in memory, and the order to attach replaced it on the server,
-so the rollback went unnoticed. A server now reports a floor that its order or its write does not descend from even if it has reported it before (`so_is_a_note_that_a_leader_had_acknowledged…`). That costs one more floor in one report.
+so the rollback went unnoticed. That is open, and `so_is_a_note_that_a_leader_had_acknowledged…` is expected to fail.
+
+A fix had the server report again every floor that an order or a write replaced without descending from it. It cured that case, but a further tester found that it also reported the floors that the leader makes up to have a note judged.
+A note that was rightly void then had a sound tenant attached about ten times a second, without end. That was worse, so the fix was undone. To report again only the floors from notes and from the server's own writes ended that loop in one
+trial, and is the next thing to try.

@@ -144,7 +144,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [An earlier tenant was copied over a new one](bug-an-earlier-tenant-was-copied-over-a-new-one.md)
 - [A late note was void after another server's attach](bug-a-late-note-was-void-after-another-attach.md)
 - [An `accept-rollback` that was refused stayed in force](bug-a-refused-acceptance-stayed-in-force.md)
-- [A late note was dropped before the leader had compared it](bug-a-late-note-was-dropped-before-the-census.md)
+- [A late note was dropped before the leader had compared it](bug-a-late-note-was-dropped-before-the-census.md) (partly open)
 - [An `accept-rollback` that had failed was carried out later](bug-a-failed-acceptance-was-carried-out-later.md)
 - [Two accepted rollbacks began the same era](bug-two-rollbacks-began-the-same-era.md)
 - [A delayed `accept-rollback` accepted a later rollback](bug-a-late-acceptance-accepted-a-later-rollback.md)
@@ -221,7 +221,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md)
 - [One tenant's stuck upload kept the overdraft from all others](bug-a-stuck-upload-kept-the-overdraft.md)
 - [A lent memtable whose upload was stuck kept the overdraft from all others](bug-a-stuck-memtable-kept-the-overdraft.md)
-- [A second loan in an outage of the store got modest tenants refused](bug-a-second-loan-held-modest-tenants.md)
+- [A second loan in an outage of the store got modest tenants refused](bug-a-second-loan-held-modest-tenants.md) (partly open)
+- [A tenant with small layers is held for a whole compaction](bug-a-tenant-is-held-for-a-whole-compaction.md) (open)
 - [A sweep spared the upload of a refused append](bug-a-sweep-spared-a-refused-appends-upload.md)
 - [An append without room was never taken, or passed the limit on undurable log](bug-an-append-without-room-was-never-taken.md) (partly open)
 - [The cuts of many tenants took a server past its memory](bug-cuts-passed-the-memory-budget.md)

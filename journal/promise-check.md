@@ -469,3 +469,53 @@ The two history checks of the suite now each run in a process of their own, sinc
 with a server that cannot be restarted, both fail.
 
 The check allows reads that are refused as `overloaded`. It counted 580 unchanged, and 339 extended. A server exited 9 times at its start while its clock was far off, which is documented.
+
+## Both forms, at the end of the round
+
+Somebody who had written no fix ran these on release builds and fresh seeds, at load averages of up to 200 on 32 cores. **In the runs with random faults no page was wrong and no durable log was lost.**
+They found that a tenant with small layers can be held for a whole compaction, which is older than the last fixes.
+
+| Check | Commit | Clusters | Without a violation | Seconds of faults | Faults | Pages checked | Appends acknowledged | Routes | Answers of `lsn-at` |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Unchanged | `013aa9f` | 12 | 9 | 2,449 | 1,527 | 26,470,612 | 436,595 | 275,828 | 16,553 |
+| Unchanged | `ba86bc0` | 4 | 3 | 798 | 502 | 7,304,873 | 122,589 | 85,646 | 5,203 |
+| Extended | `013aa9f` | 5 | 3 | 890 | 323 | 3,591,234 | 116,058 | 37,965 | 2,973 |
+| Extended | `ba86bc0` | 3 | 2 | 525 | 185 | 2,774,806 | 55,298 | 15,007 | 1,492 |
+
+None of the four unchanged runs passed as a whole. Each time 18 of the 19 directed cases held, and that of a lost only copy could not set itself up, as before. With 1,500 MB it passes. Its other replacement was not run.
+The clusters with violations had the seeds 57167246, 1283252977, 1996030119 and 2036034814. Two clusters that repeated the third seed, one of them at `85d1db8`, had none and are not counted.
+
+The extension now also has these requests and faults. They were not tried on builds from before the fixes.
+
+- 6,213 flipped bits between SQLite and the servers, without TLS, beside 1,785 commits.
+- 34 times that the lone controller's database was flipped, zeroed or truncated.
+- 129 calls of `accept-rollback` without a ticket, beside 9 indexes that were rolled back, damaged or removed. None was adopted.
+- 4 spells in which one server could use only part of the store, and 4 disks that were unmounted and mounted again.
+- Directed cases of late requests for settings, late and failed acceptances, a note after another attach, and an old tombstone over a later tenant. All held on both commits.
+
+| Violation | Count | Cause |
+|---|--:|---|
+| In the unchanged check, a flooding tenant took no log for 36 s with no fault. | 1 | [New, and open](bug-a-tenant-is-held-for-a-whole-compaction.md). It was held for its compaction, and a job commits only at its end. With layers of 64 KiB and no faults beyond the store's usual weather, the longest holds were 105 s and 18 s, and 93 s at `85d1db8`. Uploads went on throughout. That the first event was the same is inferred. |
+| Reads were refused with no fault on record, while their tenant waited for its former owner's lease. | 7 reads, in 2 clusters | They allowed at most 1 s. Six came during the check's own forced move, which overtook another move. The seventh allowed 0.2 s, and came 0.6 s after a server with a frozen disk had been failed over. We infer that its tenant was among those moved. |
+| The same, since an object kept arriving damaged. | 1 | An error of the unchanged check: the store began to garble replies just as the read was sent. |
+| A server exited at its start. | 1 | The check took its descriptors away 0.1 s after starting it, so it could not listen. |
+| A server could not be filled. | 1 | Old records brought back its removal, which is documented. That the backup was from between that removal and its next registration is inferred from the times. |
+| `lsn-at` was too old after an index had been copied back. | 8 | A known issue: the copy came within a minute of the commit. Three of the answers were looked at. |
+| A server wrote over an index that had been rolled back. | 1 | A held copy of its newest commit landed, since the rollback had made its condition true again. It wrote that same root, so nothing was lost. |
+| A throttled server was failed over, one whose listings hung was not, and a lone controller exited on a full or read-only disk. | 4 directed cases | Known issues. |
+| A restore with no floor, an earlier tenant within two minutes, a garbled append without a digest, and a mistyped prefix went unnoticed. | 4 directed cases | Known issues. A server on a replica, and an earlier tenant that is copied over a new one, are now refused. |
+
+The fix that [grants no second loan in an outage](bug-a-second-loan-held-modest-tenants.md) was attacked with 120,000 tiny appends beside four large senders, for 150 s. It holds if the store is down, and is incomplete if only layers hang.
+No run passed 420 MB of 500, and all tiny appends that were taken became durable.
+
+| The store | Tiny appends refused at `013aa9f`, by run | At `85d1db8` |
+|---|---|---|
+| is down | 0, 0 | 0 |
+| answers nothing | 0 | 0 |
+| answers nothing about layers | 4,000, 0, 0, 0, 16,000, 0 | 0, 0, 0, 0, 0 |
+| answers nothing about the large senders' layers, and then goes down | 4,000 | 20,000 |
+
+The check allows reads that are refused as `overloaded`. It counted 1,566 unchanged, and 376 extended.
+
+At `b526380`, `scripts/check-promises 1800` had no violation on either cluster (seed 2749608286), and `scripts/check-sqlite 600` passed (seed 154714149, 9,080 transfers).
+After `ba86bc0`, one part of that commit was [undone](bug-a-late-note-was-dropped-before-the-census.md#a-note-that-a-leader-had-acknowledged), which put that file back as it was at `013aa9f`.

@@ -30,8 +30,8 @@ pub struct Floors {
 struct State {
     known: BTreeMap<TenantName, Known>,
     unreported: BTreeMap<TenantName, FloorSet>,
-    /// Floors that a write or an order has replaced without descending from them. They are reported with their
-    /// successors, even if a leader has had them, since they may be the only proof of a rollback (rule F10).
+    /// Unreported floors that a write has replaced without descending from them. They are reported with
+    /// their successors, since they may be the only proof of a rollback (rule F10).
     overtaken: BTreeMap<TenantName, FloorSet>,
 }
 
@@ -54,32 +54,15 @@ impl Known {
     }
 }
 
-/// Keeps those of `floors` that `floor` is about to replace, although it does not descend from them.
-fn keep_overtaken(
-    overtaken: &mut BTreeMap<TenantName, FloorSet>,
-    tenant: &TenantName,
-    floors: &FloorSet,
-    floor: Floor,
-) {
-    for lost in floors.iter() {
-        if lost.generation < floor.generation && lost.sequence >= floor.sequence.max(1) {
-            overtaken.entry(tenant.clone()).or_default().raise(lost);
-        }
-    }
-}
-
 impl Floors {
     /// Takes in what the controller knows, before an attach in `generation`. `None` means that an
     /// operator has accepted a rollback.
     pub fn expect(&self, tenant: &TenantName, generation: Generation, floor: Option<Floor>) {
-        let State { known, overtaken, .. } = &mut *self.state.lock();
-        let known = known.entry(tenant.clone()).or_default();
+        let mut state = self.state.lock();
+        let known = state.known.entry(tenant.clone()).or_default();
         known.generation = known.generation.max(generation);
         match floor {
-            Some(floor) => {
-                keep_overtaken(overtaken, tenant, &known.floors, floor);
-                known.floors.raise(floor);
-            }
+            Some(floor) => _ = known.floors.raise(floor),
             None => known.waived_in = known.waived_in.max(Some(generation)),
         }
     }
@@ -172,7 +155,6 @@ impl Floors {
     pub(crate) fn raise(&self, tenant: &TenantName, floor: Floor, origins: &[u64]) {
         let State { known, unreported, overtaken } = &mut *self.state.lock();
         let known = known.entry(tenant.clone()).or_default();
-        keep_overtaken(overtaken, tenant, &known.floors, floor);
         known.floors.raise(floor);
         for &origin in origins {
             known.floors.raise(Floor { origin: Some(origin), ..Floor::default() });
@@ -182,7 +164,11 @@ impl Floors {
         }
         known.generation = known.generation.max(floor.generation);
         let replaced = unreported.insert(tenant.clone(), known.floors.clone()).unwrap_or_default();
-        keep_overtaken(overtaken, tenant, &replaced, floor);
+        for lost in replaced.iter() {
+            if lost.generation < floor.generation && lost.sequence >= floor.sequence.max(1) {
+                overtaken.entry(tenant.clone()).or_default().raise(lost);
+            }
+        }
         self.announce(unreported.len());
     }
 

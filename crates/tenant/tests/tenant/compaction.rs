@@ -208,6 +208,28 @@ fn only_the_tenant_that_outruns_compaction_is_held_back_and_only_until_that_catc
     });
 }
 
+/// Still open: a job commits only at its end, so the debt does not fall before that.
+#[test]
+#[should_panic(expected = "it took no log for 30 s")]
+fn a_tenant_that_outruns_a_slow_compaction_takes_some_log_meanwhile() {
+    simulate(async {
+        let server = Server::new(Setup::roomy().layers_of(64 << 10).without_cache().without_disk());
+        let mut fast = Checked::create(&server, "fast").await;
+        let reads = server.bucket.hold(is_layer_read);
+        loop {
+            let entries = fast.images(0..64);
+            match fast.try_append(entries, SECOND).await {
+                Ok(()) => fast.flush().await,
+                Err(_) => break,
+            }
+        }
+        crate::long_jobs::delay_requests(&server, 10_000);
+        reads.release();
+        let entries = fast.images(0..2);
+        fast.try_append(entries, 30 * SECOND).await.expect("it took no log for 30 s");
+    });
+}
+
 #[test]
 fn deltas_of_sizes_that_are_never_similar_do_not_hold_ingest_back_for_ever() {
     simulate(async {
