@@ -342,3 +342,7 @@ baseline no longer count towards it either, which made the bounds on latency str
 The last two are not kept in `crates/sim/planted`, because `scripts/plant-bugs` tries only 10,000 seeds. A refusal costs
 a simulated server nothing, which is probably why needless retries do no harm here. Shared back-pressure was at first
 caught in only 1 seed of 50, so the bulk writer now writes 800 KB a second in place of 500.
+
+## After the last fixes
+
+At `b526380`, the 29,132 fresh seeds from 869,164,275,000,000 on passed, which was all that fitted in 40 minutes on a busy machine.
