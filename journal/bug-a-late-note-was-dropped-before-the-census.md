@@ -28,5 +28,5 @@ Another independent tester restarted the leader after it had acknowledged such a
 so the rollback went unnoticed. That is open, and `so_is_a_note_that_a_leader_had_acknowledged…` is expected to fail.
 
 A fix had the server report again every floor that an order or a write replaced without descending from it. It cured that case, but a further tester found that it also reported the floors that the leader makes up to have a note judged.
-A note that was rightly void then had a sound tenant attached about ten times a second, without end. That was worse, so the fix was undone. To report again only the floors from notes and from the server's own writes ended that loop in one
-trial, and is the next thing to try.
+A note that was rightly void then had a sound tenant attached about ten times a second, without end. That was worse, so the fix was undone. To report again only the floors from notes and from the server's own writes ended that loop and cured the first case in that tester's
+trials. It has not been through the tests, and is the next thing to try.

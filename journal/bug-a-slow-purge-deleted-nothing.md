@@ -20,6 +20,12 @@ A purge walks through the objects once, as it begins. Its later looks judge the 
 ## What it cost
 
 If a tenant is brought back and its tombstone is then put back, both while one purge waits, it takes a floor or a marker to show that. A newer object alone no longer does.
+The same holds for a tombstone that an owner finds in place of the root that it is to delete.
+
+## The first case again
+
+Another independent tester found the first case faulty. Its store cut every page of a listing short, so no listing could end, and it still deletes nothing. The test above shows the bug without that flaw.
+With 30% or 60% of the pages cut short, the fixed server purged everything in 32 and 54 s. With 90% it began after 124 s, and the earlier build had not begun after 135 s. Those are single runs.
 
 ## What else the tester tried
 
