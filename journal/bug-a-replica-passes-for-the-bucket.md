@@ -10,7 +10,7 @@ A replica under another name, as between two buckets of S3, is refused as [a cop
 | lacks a commit that the leader has heard of | The floor catches that. The tenant is `corrupt` on that server, and is served whole again by one on the bucket. |
 | lacks only commits that no floor outside the bucket has | The old index is served, as after a restore that deletes the newer markers. |
 | is up to date for the tenant | The attach lands in the replica, and so does everything that the server then reports durable. A server on the bucket later finds an index below its floor. Replication may overwrite the replica's. |
-| is up to date, and the former owner does not hear of its replacement | Nothing fences that owner, since the bucket's index still names it. It goes on reporting log durable that its successor lacks. No floor shows this, because the successor's generation is higher. |
+| is up to date, and the former owner does not hear of its replacement | Nothing fences that owner, since the bucket's index still names it. It goes on reporting log durable that its successor lacks. That log is not served. The leader notices only if the former owner's next floor reaches it and is no lower in sequence than the successor's, and the tenant is then `corrupt`. |
 
 The tests show the first and the last row. The other two are by reading.
 
@@ -44,7 +44,7 @@ In `tidewell/tests/promises/replica.rs`, `a_server_on_a_replica_of_the_bucket…
 ## The attack on the fix
 
 An independent tester attacked the fix. A replica was refused 11 times of 11, and all 20 starts of sound servers on new endpoints were admitted.
-The tester found [one needless failover](bug-a-challenged-server-was-failed-over.md), which has been fixed since.
+The tester found [one needless failover](bug-a-challenged-server-was-failed-over.md), whose fix was undone.
 
 ## What remains
 

@@ -1,5 +1,6 @@
 //! A server whose endpoint leads to a replica of the bucket, with the same name and label.
 
+use tidewell_check::Direct;
 use tidewell_local::Node;
 use tidewell_protocol::http::Migrate;
 use tidewell_types::{ErrorCode, ServerId};
@@ -39,23 +40,24 @@ async fn a_replica_that_lacks_a_reported_commit_does_not_serve_its_tenant() {
 async fn start_a_server_on_a_replica(is_owner_paused: bool) {
     let rig = Rig::start_with_untold_owner(1, |_| {}).await;
     let mut shop = rig.create("shop", 0).await;
-    shop.save(20).await;
+    let saved = shop.save(20).await;
     let (owner, replica) = (shop.owner().await, replicate(&rig).await);
     if is_owner_paused {
         rig.cluster.pause(Node::Server(0)).await.unwrap();
     }
     let mut stray = rig.add_server(1, &replica, &[]).await;
-    if is_owner_paused {
-        rig.cluster.resume(Node::Server(0)).unwrap();
-    }
     if stray.try_wait().unwrap().is_some() {
         return;
     }
     let migrate = Migrate { server: ServerId(1), force: true };
-    rig.client.migrate(shop.tenant.name(), &migrate).await.unwrap();
+    let successor = Direct::new(rig.client.migrate(shop.tenant.name(), &migrate).await.unwrap());
+    assert_eq!(successor.route.server, ServerId(1));
+    // The former owner must not be heard again. Its next floor would show up the successor's index.
+    rig.cluster.pause(Node::Controller).await.unwrap();
+    rig.cluster.resume(Node::Server(0)).unwrap();
     let tip = shop.append_at(&owner, 20).await;
     assert_eq!(owner.flush(tip).await.unwrap().durable, tip);
-    assert_eq!(durable(&shop.state().await), tip, "durable log was lost");
+    assert_eq!(successor.flush(saved).await.unwrap().durable, tip, "durable log was lost");
 }
 
 #[tokio::test]
