@@ -7,6 +7,10 @@
 //! with none is admitted even to a full budget, up to a quarter beyond it. A cut takes nothing
 //! back from a flood, so such a holder is also admitted beyond what two floods took before the cut.
 //!
+//! Reads that wait for log can fill their budget for as long as the store is down, and reads of earlier
+//! positions must go on meanwhile. So the queues for the processor and the disk may always hold a
+//! quarter of that budget, by the same rule, provided that the whole stays within the same bound.
+//!
 //! A backlog can fill the budgets faster than the cache can give way. So while the process waits for
 //! memory to be reclaimed, a read is admitted only if its holder has nothing waiting. The log is not
 //! refused for that reason, because a refused append must be sent again with all that follow it, and
@@ -51,15 +55,24 @@ impl WaitKind {
 
 /// The bytes that one holder, or the whole server, has of each budget. Clones share the counts.
 #[derive(Clone, Default)]
-pub struct Holdings([Meter; WaitKind::Socket as usize + 1]);
+pub struct Holdings {
+    kinds: [Meter; WaitKind::Socket as usize + 1],
+    /// The part of [`WaitKind::QueuedRead`] that waits for log or for an attach.
+    unready: Meter,
+}
 
 impl Holdings {
     pub fn bytes(&self, kind: WaitKind) -> u64 {
-        self.0[kind as usize].bytes()
+        self.kinds[kind as usize].bytes()
+    }
+
+    /// The part of [`WaitKind::QueuedRead`] that waits for the processor or the disk.
+    pub fn bytes_in_queues(&self) -> u64 {
+        self.bytes(WaitKind::QueuedRead).saturating_sub(self.unready.bytes())
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.iter().all(|meter| meter.bytes() == 0)
+        self.kinds.iter().all(|meter| meter.bytes() == 0)
     }
 }
 
@@ -91,6 +104,16 @@ impl WaitBudgets {
         self.has_room_while(PROCESS_MEMORY.awaits_reclaim(), limit_bytes, kind, held_bytes)
     }
 
+    /// Whether a holder with these [bytes in queues](Holdings::bytes_in_queues) may queue a read that
+    /// is ready, although reads that wait for log have left it no room by [`WaitBudgets::has_room`].
+    pub fn has_spare_room_in_queues(&self, held_bytes: u64) -> bool {
+        let free_bytes =
+            (PROCESS_MEMORY.allow(self.limit_bytes) / 4).checked_sub(self.used.bytes_in_queues());
+        free_bytes.is_some_and(|free_bytes| held_bytes <= free_bytes)
+            && (held_bytes == 0 || !PROCESS_MEMORY.awaits_reclaim())
+            && self.has_room(WaitKind::QueuedRead, || 0)
+    }
+
     /// `limit_bytes` is what a cut has left of the budget.
     fn has_room_while(
         &self,
@@ -112,8 +135,13 @@ impl WaitBudgets {
     }
 
     pub fn reserve(&self, kind: WaitKind, holder: &Holdings, bytes: usize) -> Reservation {
-        let charge = |holdings: &Holdings| holdings.0[kind as usize].charge(bytes as u64);
+        let charge = |holdings: &Holdings| holdings.kinds[kind as usize].charge(bytes as u64);
         Reservation { _charges: [charge(&self.used), charge(holder)] }
+    }
+
+    /// Marks bytes that `holder` has reserved as those of a read that waits for log or an attach.
+    pub fn mark_unready(&self, holder: &Holdings, bytes: usize) -> Reservation {
+        Reservation { _charges: [&self.used, holder].map(|it| it.unready.charge(bytes as u64)) }
     }
 }
 

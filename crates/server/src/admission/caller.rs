@@ -160,11 +160,11 @@ impl Caller {
         }
     }
 
-    /// The memory of one kind that its waiting requests for `tenant` hold.
-    pub fn held_bytes(&self, kind: WaitKind, tenant: &TenantName) -> u64 {
+    /// The memory that its waiting requests for `tenant` hold, as `measure` counts it.
+    pub fn held_bytes(&self, tenant: &TenantName, measure: impl FnOnce(&Holdings) -> u64) -> u64 {
         match &self.account.shares {
-            Shares::Scope(holdings) => holdings.bytes(kind),
-            Shares::ByTenant(all) => all.get(tenant).map_or(0, |holdings| holdings.bytes(kind)),
+            Shares::Scope(holdings) => measure(holdings),
+            Shares::ByTenant(all) => all.get(tenant).map_or(0, measure),
         }
     }
 

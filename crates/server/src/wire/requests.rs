@@ -39,7 +39,7 @@ use tidewell_types::{Error, PageNo, TenantName};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 
-use crate::admission::budget::{Reservation, WaitKind};
+use crate::admission::budget::{Holdings, Reservation, WaitKind};
 use crate::admission::caller::Caller;
 use crate::admission::read_queue::{Next, ReadQueue, TenantQueue};
 use crate::server::ServerRef;
@@ -283,7 +283,7 @@ impl Requests {
         if self.queue.is_empty() && !self.is_turn_over() {
             return self.run(id, read, false);
         }
-        self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
+        self.check_room_in_queue(&read)?;
         tracing::trace!(target: "overload", "queueing a read");
         self.enqueue(id, read, now);
         Ok(())
@@ -297,7 +297,7 @@ impl Requests {
 
     fn enqueue_for_disk(&mut self, id: u64, mut read: Read) -> Result<(), Error> {
         let (tenant, now) = (read.target.tenant.clone(), Instant::now());
-        self.check_room(WaitKind::QueuedRead, &tenant)?;
+        self.check_room_in_queue(&read)?;
         read.queued_for_disk.get_or_insert(now);
         self.server.admission.reads_queued_for_disk.inc();
         if !self.disk_queues.contains_key(&tenant) {
@@ -406,9 +406,11 @@ impl Requests {
         self.check_room(WaitKind::QueuedRead, &read.target.tenant)?;
         let bytes = FUTURE_BYTES + size_of_val::<[PageNo]>(&read.pages);
         let reservation = self.reserve(WaitKind::QueuedRead, &read.target.tenant, bytes);
+        let holder = self.caller.holdings(&read.target.tenant);
+        let unready = self.server.admission.waiting.mark_unready(holder, bytes);
         let ready = self.steps.clone().limit(Box::pin(read.wait_until_ready(self.server.clone())));
         self.waiting_reads.push(Box::pin(async move {
-            let _reservation = reservation;
+            let _reserved = (reservation, unready);
             match ready.await {
                 Ok(read) => Resumed::Ready(id, read),
                 Err(error) => Resumed::Refused(id, error),
@@ -469,7 +471,18 @@ impl Requests {
     }
 
     fn has_room(&self, kind: WaitKind, tenant: &TenantName) -> bool {
-        self.server.admission.waiting.has_room(kind, || self.caller.held_bytes(kind, tenant))
+        let held_bytes = || self.caller.held_bytes(tenant, |holdings| holdings.bytes(kind));
+        self.server.admission.waiting.has_room(kind, held_bytes)
+    }
+
+    /// Reads that wait for log must not keep out one that is ready to begin.
+    fn check_room_in_queue(&self, read: &Read) -> Result<(), Error> {
+        let (kind, tenant) = (WaitKind::QueuedRead, &read.target.tenant);
+        let held_bytes = || self.caller.held_bytes(tenant, Holdings::bytes_in_queues);
+        let has_room = self.has_room(kind, tenant)
+            || (self.server.admission.waiting.has_spare_room_in_queues(held_bytes())
+                && matches!(read.tenant_if_ready(&self.server), Ok(Some(_))));
+        if has_room { Ok(()) } else { Err(self.no_room(kind)) }
     }
 
     fn check_room(&self, kind: WaitKind, tenant: &TenantName) -> Result<(), Error> {

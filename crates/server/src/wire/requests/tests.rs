@@ -2,6 +2,8 @@
 //!
 //! Every file that is opened for reading is a pipe to which nobody writes.
 
+mod outage;
+
 use std::fs::File;
 use std::io::{self, PipeWriter};
 use std::os::fd::OwnedFd;
@@ -92,6 +94,10 @@ struct Scene {
 
 impl Scene {
     async fn new() -> Scene {
+        Scene::with_budgets_of(None).await
+    }
+
+    async fn with_budgets_of(waiting_bytes: Option<u64>) -> Scene {
         tokio::spawn(serve_disk_reads());
         let (directory, bucket) = (TempDir::new().unwrap(), TestBucket::new(1));
         let line = "--id 0 --store s3://none --controller http://none --dir".split(' ');
@@ -109,7 +115,7 @@ impl Scene {
             )),
             store: Store::new(bucket.clone(), bucket.options()),
             tenants: config.tenants(1, 1),
-            waiting_bytes: config.waiting_bytes(),
+            waiting_bytes: waiting_bytes.unwrap_or(config.waiting_bytes()),
             open_files: 1024,
             note_path: None,
             resident_bytes: || None,

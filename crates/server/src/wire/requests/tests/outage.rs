@@ -1,0 +1,135 @@
+//! Reads of log that is in memory, beside reads that wait because the store is down.
+
+use super::*;
+
+const BUDGET_BYTES: u64 = 1_000_000;
+/// Its page is only in the store.
+const SAVED: (Lsn, PageNo) = (Lsn(1), PageNo(0));
+/// Its page is in memory.
+const INGESTED: (Lsn, PageNo) = (Lsn(2), PageNo(READS));
+/// Its append never comes, like that of a writer that is held.
+const NOT_INGESTED: (Lsn, PageNo) = (Lsn(3), PageNo(READS));
+
+impl Scene {
+    async fn in_an_outage() -> Scene {
+        let scene = Scene::with_budgets_of(Some(BUDGET_BYTES)).await;
+        scene.tenant.evict().await;
+        scene.bucket.set_down(true);
+        let (image, mut log) = (Change::Image { data: vec![7; PAGE_BYTES] }, Vec::new());
+        Entry { lsn: INGESTED.0, changes: vec![(INGESTED.1, image)] }.encode(&mut log).unwrap();
+        scene.tenant.append(SAVED.0, None, &log, SECOND).await.unwrap();
+        scene
+    }
+
+    /// Admits a read as the first of its turn, and says whether the server had room for it.
+    fn offer(&mut self, read: (Lsn, PageNo)) -> bool {
+        self.requests.begin_turn();
+        self.admit(read)
+    }
+
+    /// The same for one that arrives behind a turn's worth of others, and so has to queue.
+    fn offer_in_a_burst(&mut self, read: (Lsn, PageNo)) -> bool {
+        self.requests.steps.0.store(0, Relaxed);
+        self.admit(read)
+    }
+
+    fn admit(&mut self, (lsn, page): (Lsn, PageNo)) -> bool {
+        let namespace = self.tenant.namespace();
+        let (tenant, incarnation) = (namespace.tenant.clone(), namespace.incarnation);
+        let target = Target { tenant, incarnation, generation: self.tenant.generation() };
+        let (operation, mut frames) = (Operation::Read { lsn, pages: vec![page] }, BytesMut::new());
+        Request::Tenant { target, wait_ms: 5000, operation }.encode(1, &mut frames);
+        let refused = self.refused();
+        let frame = Frame::split_from(&mut frames).unwrap().unwrap();
+        self.requests.admit(&frame, None, Instant::now());
+        self.refused() == refused
+    }
+
+    fn refused(&self) -> u64 {
+        self.requests.server.admission.refused_requests()
+    }
+
+    fn queued_bytes(&self) -> u64 {
+        self.requests.server.admission.waiting.used().bytes(WaitKind::QueuedRead)
+    }
+
+    /// Offers `read` until it is refused.
+    fn flood(&mut self, read: (Lsn, PageNo)) {
+        assert!((0..10_000).any(|_| !self.offer(read)), "the reads did not wait");
+    }
+
+    /// Goes on with another connection, and returns the last.
+    async fn connect_again(&mut self) -> Requests {
+        let server = self.requests.server.clone();
+        let permit = ConnectionLimiter::new(1).acquire([127, 0, 0, 1].into()).await;
+        let caller = Caller::new(&server.admission, permit);
+        std::mem::replace(&mut self.requests, Requests::new(server, caller))
+    }
+
+    /// Works until the queue is empty, and counts the pages that were answered.
+    fn answer_queue(&mut self) -> usize {
+        let (mut context, mut pages) = (Context::from_waker(std::task::Waker::noop()), 0);
+        while !self.requests.queue.is_empty() {
+            self.requests.outbox = Outbox::default();
+            self.requests.begin_turn();
+            self.requests.work(&mut context, Instant::now()).unwrap();
+            pages += self.requests.outbox.bytes() / PAGE_BYTES;
+        }
+        pages
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_ingested_log_are_answered_beside_their_callers_reads_that_wait_for_log() {
+    let mut scene = Scene::in_an_outage().await;
+    scene.flood(NOT_INGESTED);
+    assert!((0..100).all(|_| scene.offer_in_a_burst(INGESTED)), "a read of memory was refused");
+    assert_eq!(scene.answer_queue(), 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_ingested_log_are_answered_when_reads_that_wait_for_log_have_filled_the_budget() {
+    let (mut scene, mut others) = (Scene::in_an_outage().await, Vec::new());
+    while scene.queued_bytes() < BUDGET_BYTES {
+        scene.flood(NOT_INGESTED);
+        others.push(scene.connect_again().await);
+    }
+    assert!((0..100).all(|_| scene.offer_in_a_burst(INGESTED)), "a read of memory was refused");
+    assert_eq!(scene.answer_queue(), 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_waits_for_log_and_floods_the_queue_still_leaves_room_for_others() {
+    let mut scene = Scene::in_an_outage().await;
+    scene.flood(NOT_INGESTED);
+    let waiting_for_log = scene.queued_bytes();
+    assert!(!scene.offer_in_a_burst(NOT_INGESTED), "the room is only for reads that are ready");
+    assert!((0..10_000).any(|_| !scene.offer_in_a_burst(INGESTED)));
+    assert!(scene.queued_bytes() < BUDGET_BYTES / 3 * 2);
+    scene.answer_queue();
+    assert_eq!(scene.queued_bytes(), waiting_for_log);
+
+    // Once those waits have ended, they earn the caller no more than one share of the queue.
+    assert!(scene.are_answered_within(6 * SECOND).await);
+    assert!((0..10_000).any(|_| !scene.offer_in_a_burst(INGESTED)));
+    assert!(scene.queued_bytes() < BUDGET_BYTES / 100 * 51);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a read of memory was refused")]
+async fn a_local_read_is_answered_although_its_callers_other_reads_wait_for_the_store() {
+    let mut scene = Scene::in_an_outage().await;
+    scene.flood(SAVED);
+    assert!(scene.offer(INGESTED), "a read of memory was refused");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a read of memory was refused")]
+async fn a_local_read_is_answered_although_very_many_callers_wait_for_log() {
+    let (mut scene, mut others) = (Scene::in_an_outage().await, Vec::new());
+    for _ in 0..1000 {
+        scene.offer(NOT_INGESTED);
+        others.push(scene.connect_again().await);
+    }
+    assert!(scene.offer_in_a_burst(INGESTED), "a read of memory was refused");
+}
