@@ -235,7 +235,11 @@ async fn a_spare_that_cannot_be_removed_for_a_while_goes_once_it_can() {
         |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("spare-");
     let (mut layers, mut numbers) = (Vec::new(), 0..=u8::MAX);
     let spare = loop {
-        layers.push(rig.stage(numbers.next().unwrap(), 130, false).await.layer().clone());
+        // A write takes a spare that it covers. So large files nearly fill the disk, and those that
+        // evict them are shorter than a spare is even once it has been shortened.
+        let number = numbers.next().unwrap();
+        let pages = if number < 160 { 130 } else { 40 };
+        layers.push(rig.stage(number, pages, false).await.layer().clone());
         sleep(LATENCY).await;
         if let Some(spare) = rig.files().into_iter().find(is_spare) {
             break spare;
