@@ -85,9 +85,10 @@ impl Rig {
         self.client.create_tenant(&name.parse().unwrap(), &create).await.unwrap()
     }
 
+    /// A server that is taking up its disk has a file beside them for a moment.
     pub fn directories(&self) -> Vec<PathBuf> {
-        let directories = fs::read_dir(self.cluster.dir_of(SERVER).join("layers")).unwrap();
-        directories.map(|entry| entry.unwrap().path()).collect()
+        let entries = fs::read_dir(self.cluster.dir_of(SERVER).join("layers")).unwrap();
+        entries.map(|entry| entry.unwrap().path()).filter(|it| !it.ends_with("probe.tmp")).collect()
     }
 
     pub fn files(&self) -> BTreeSet<PathBuf> {
