@@ -4,7 +4,8 @@ use bytes::Bytes;
 use rustix::process::Signal;
 use tidewell_emulator::{Hold, Method};
 use tidewell_local::Node;
-use tidewell_types::PageNo;
+use tidewell_protocol::http::Compaction;
+use tidewell_types::{PageNo, ServerId};
 
 use crate::rig::{Rig, outage};
 use crate::shell::{BUSY, Shell, extension};
@@ -249,6 +250,8 @@ async fn an_idle_connection_reads_in_an_outage_although_its_old_position_is_only
 #[tokio::test]
 async fn a_restart_amid_a_first_read_fails_nothing_although_the_last_snapshot_has_expired() {
     let (rig, mut writer) = start().await;
+    // Expiry makes a compaction due, whose output would be local again, so that no read was held.
+    rig.client.set_compaction(ServerId(0), Compaction { paused: true }).await.unwrap();
     let mut shell = rig.open("shop").await;
     shell.ok(ROWS).await;
     writer.ok("UPDATE t SET x = 2;").await;
