@@ -144,7 +144,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [An earlier tenant was copied over a new one](bug-an-earlier-tenant-was-copied-over-a-new-one.md)
 - [A late note was void after another server's attach](bug-a-late-note-was-void-after-another-attach.md)
 - [An `accept-rollback` that was refused stayed in force](bug-a-refused-acceptance-stayed-in-force.md)
-- [A late note was dropped before the leader had compared it](bug-a-late-note-was-dropped-before-the-census.md) (partly open)
+- [A late note was dropped before the leader had compared it](bug-a-late-note-was-dropped-before-the-census.md)
 - [An `accept-rollback` that had failed was carried out later](bug-a-failed-acceptance-was-carried-out-later.md)
 - [Two accepted rollbacks began the same era](bug-two-rollbacks-began-the-same-era.md)
 - [A delayed `accept-rollback` accepted a later rollback](bug-a-late-acceptance-accepted-a-later-rollback.md)

@@ -115,6 +115,7 @@ pub async fn attach_within(
     let (marked, ()) = tokio::join!(biased; marking, listed.mark_sole_origin(store, tenant));
     marked.map_err(|stored| AttachError::Superseded { stored })?;
     store.floors().raise(tenant, root.head.floor(), &origins);
+    store.floors().drop_those_of_other_tenants(tenant, root.head.namespace.incarnation, &origins);
     let tenure = Tenure::begin(store, &root.head.timeline).after_unsaved(markers.bare_attaches());
     loop {
         match key.load(root.clone(), Tries::ForEver).await {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
 use tidewell_remote::{
-    AttachError, CommitError, Edit, delete_tenant, fence_creations, purge, read_index,
+    AttachError, CommitError, Edit, Store, delete_tenant, fence_creations, purge, read_index,
 };
-use tidewell_types::{FloorSet, Generation, Incarnation};
+use tidewell_types::{Floor, FloorSet, Generation, Incarnation};
 
 use crate::owner::{Owner, start_deleter, tenant};
 
@@ -201,7 +201,7 @@ async fn a_note_is_still_reported_after_an_attach_that_does_not_descend_from_it(
     Owner::attach(bucket.store(), 1).await;
     Owner::attach(bucket.store(), 2).await;
     let (store, note) = (bucket.store(), (Generation(1), 9).into());
-    store.floors().expect(&tenant(), Generation(0), Some(note));
+    store.floors().recall(&tenant(), note);
     store.floors().report_again();
     let mut owner = Owner::attach(store.clone(), 3).await;
     owner.flush(1).await;
@@ -212,21 +212,134 @@ async fn a_note_is_still_reported_after_an_attach_that_does_not_descend_from_it(
     assert!(!store.floors().unreported(1).contains(&(tenant(), note)));
 }
 
-/// Still open: the leader keeps such a note only in memory, and the order to attach replaces it here.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the note is lost")]
-async fn so_is_a_note_that_a_leader_had_acknowledged_before_it_ended() {
+/// Takes a report as a leader would.
+fn acknowledge(store: &Store) -> Vec<Floor> {
+    let report = store.floors().unreported(1);
+    store.floors().reported(&report);
+    report.into_iter().map(|(_, floor)| floor).collect()
+}
+
+fn told_to_a_new_leader(store: &Store) -> Vec<Floor> {
+    store.floors().report_again();
+    acknowledge(store)
+}
+
+/// A server whose note a leader has acknowledged, and which has then been ordered to attach an index
+/// that does not descend from the note.
+async fn ordered_past(note: Floor) -> Store {
     let bucket = TestBucket::new(1);
     Owner::attach(bucket.store(), 1).await;
     Owner::attach(bucket.store(), 2).await;
-    let (store, note) = (bucket.store(), (Generation(1), 9).into());
-    store.floors().expect(&tenant(), Generation(0), Some(note));
-    store.floors().report_again();
-    store.floors().reported(&store.floors().unreported(1));
+    let store = bucket.store();
+    store.floors().recall(&tenant(), note);
+    assert_eq!(told_to_a_new_leader(&store), [note]);
     store.floors().expect(&tenant(), Generation(3), Some((Generation(2), 1).into()));
+    store
+}
+
+/// The leader keeps such a note only in memory until the attach is done, and so does its successor.
+#[tokio::test(start_paused = true)]
+async fn so_is_a_note_that_a_leader_had_acknowledged_before_it_ended() {
+    let note = (Generation(1), 9).into();
+    let store = ordered_past(note).await;
+    assert!(told_to_a_new_leader(&store).contains(&note), "the order has replaced the note");
     Owner::attach(store.clone(), 3).await;
+    assert!(!acknowledge(&store).contains(&note), "one leader is told twice");
+    assert!(told_to_a_new_leader(&store).contains(&note), "the attach has replaced the note");
+    store.floors().forget(&tenant(), Generation(3));
+    assert!(told_to_a_new_leader(&store).contains(&note), "the note has left with the tenant");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_is_a_write_of_the_same_run() {
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    let earlier = bucket.object(INDEX).unwrap();
+    for _ in 0..5 {
+        owner.flush(1).await;
+    }
+    let store = owner.store.clone();
+    let written = *acknowledge(&store).last().unwrap();
+    bucket.plant(INDEX, earlier);
+    markers(&bucket).iter().for_each(|key| bucket.lose(key));
+    Owner::attach(bucket.store(), 2).await;
+    Owner::attach(store.clone(), 3).await;
+    acknowledge(&store);
+    assert!(told_to_a_new_leader(&store).iter().any(|it| it.without_origin() == written));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_note_is_handed_on_to_the_next_run() {
+    let note = (Generation(1), 9).into();
+    let (store, next) = (ordered_past(note).await, TestBucket::new(1).store());
+    Owner::attach(store.clone(), 3).await;
+    for (name, floor) in store.floors().to_hand_on() {
+        next.floors().recall(&name, floor);
+    }
+    assert!(told_to_a_new_leader(&next).contains(&note));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_note_is_reported_although_an_earlier_report_is_answered_meanwhile() {
+    let note = (Generation(1), 9).into();
+    let store = ordered_past(note).await;
+    Owner::attach(store.clone(), 3).await;
+    let on_its_way = store.floors().unreported(1);
     store.floors().report_again();
-    assert!(store.floors().unreported(1).contains(&(tenant(), note)), "the note is lost");
+    store.floors().reported(&on_its_way);
+    assert_eq!(acknowledge(&store), [note]);
+    assert_eq!(store.floors().unreported(1), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overtaken_note_ends_with_an_accepted_rollback() {
+    let note = (Generation(1), 9).into();
+    let store = ordered_past(note).await;
+    Owner::attach(store.clone(), 3).await;
+    store.floors().expect(&tenant(), Generation(5), Some((Generation(4), 9).into()));
+    store.floors().expect(&tenant(), Generation(5), None);
+    Owner::attach(store.clone(), 5).await;
+    acknowledge(&store);
+    assert!(!told_to_a_new_leader(&store).contains(&note));
+    assert!(!store.floors().to_hand_on().contains(&(tenant(), note)));
+}
+
+/// The leader answers each overtaken floor with one that it makes up, and with an attach that judges that.
+/// If the made-up floor came back, the tenant would be attached without end.
+#[tokio::test(start_paused = true)]
+async fn a_floor_that_a_leader_has_made_up_for_a_void_note_is_not_reported_back() {
+    let void = Floor { generation: Generation(1), sequence: 150, origin: Some(7) };
+    for (is_noted_here, commits_meanwhile) in [(false, false), (true, false), (true, true)] {
+        let bucket = TestBucket::new(1);
+        Owner::attach(bucket.store(), 1).await;
+        let store = bucket.store();
+        if is_noted_here {
+            store.floors().recall(&tenant(), void);
+        }
+        told_to_a_new_leader(&store);
+        let mut owner = Owner::attach(store.clone(), 2).await;
+        acknowledge(&store);
+        let made_up = Floor { generation: Generation(3), ..void };
+        store.floors().expect(&tenant(), Generation(4), Some(made_up));
+        if commits_meanwhile {
+            owner.flush(1).await;
+        }
+        Owner::attach(store.clone(), 4).await;
+        let handed_on = store.floors().to_hand_on().into_iter().map(|(_, floor)| floor).collect();
+        for floors in [acknowledge(&store), told_to_a_new_leader(&store), handed_on] {
+            assert!(floors.iter().all(|it| it.origin != void.origin), "{floors:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_floors_of_a_deleted_tenant_are_not_kept_beside_its_successors() {
+    let store = TestBucket::new(1).store();
+    Owner::attach(store.clone(), 1).await.flush(1).await;
+    delete_tenant(&store, &tenant(), Incarnation(1), Generation(2)).await.unwrap();
+    Owner::attach(store.clone(), 3).await;
+    acknowledge(&store);
+    assert!(told_to_a_new_leader(&store).iter().all(|it| it.generation != Generation(1)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -442,7 +555,7 @@ async fn a_marker_that_lands_after_an_accepted_rollback_raises_no_second_alarm()
 async fn a_floor_of_an_earlier_run_is_handed_on_only_until_it_has_been_reported() {
     let (store, floor) = (TestBucket::new(1).store(), (Generation(3), 7).into());
     let (floors, all) = (store.floors(), [(tenant(), floor)]);
-    floors.expect(&tenant(), Generation(0), Some(floor));
+    floors.recall(&tenant(), floor);
     floors.report_again();
     assert_eq!(floors.to_hand_on(), all);
     floors.reported(&all);

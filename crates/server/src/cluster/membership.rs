@@ -15,7 +15,6 @@ use tidewell_protocol::bucket::{BucketReport, Evidence, Objection, normal_url};
 use tidewell_remote::{
     Label, Store, census, forget_challenge, read_label, revise_label, write_challenge,
 };
-use tidewell_types::Generation;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -234,7 +233,7 @@ impl Membership {
 fn take_in_floors(note: Option<DirectoryNote>, url: &str, id: &str, store: &Store) {
     let note = note.filter(|it| it.url == url && it.id == id);
     for (tenant, floor) in note.into_iter().flat_map(|note| note.floors) {
-        store.floors().expect(&tenant, Generation(0), Some(floor));
+        store.floors().recall(&tenant, floor);
     }
 }
 
