@@ -149,7 +149,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Two accepted rollbacks began the same era](bug-two-rollbacks-began-the-same-era.md)
 - [A delayed `accept-rollback` accepted a later rollback](bug-a-late-acceptance-accepted-a-later-rollback.md)
 - [Markers from a backup made the newest index `corrupt`](bug-purged-markers-refused-the-newest-index.md)
-- [Accepting a rollback to a tombstone is reported as a failure](bug-an-accepted-tombstone-is-reported-as-a-failure.md), which is still open
+- [Accepting a rollback to a tombstone was reported as a failure](bug-an-accepted-tombstone-is-reported-as-a-failure.md)
 - [A later origin that came after the attach was not judged](bug-a-late-origin-was-not-judged.md)
 - [A third restore went unnoticed, and an acceptance had to be repeated](bug-a-third-restore-went-unnoticed.md)
 - [`scrub` called a bucket sound whose index had gone back](bug-scrub-missed-a-rollback.md)

@@ -141,7 +141,8 @@ impl Client {
     }
 
     /// Has a tenant served from the index that it has now, even if that is an earlier version than
-    /// the cluster has known. What was durable after that version is given up for good.
+    /// the cluster has known. What was durable after that version is given up for good. If that
+    /// version is a tombstone, this succeeds and the tenant is deleted.
     pub async fn accept_rollback(&self, name: &TenantName) -> Result<(), Error> {
         let call = Call::new(Method::POST, format!("/v1/tenants/{name}/accept-rollback"));
         self.ask_controller::<IgnoredAny>(call).await.map(drop)

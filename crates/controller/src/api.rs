@@ -267,7 +267,10 @@ async fn accept_rollback(
         let base = url_as_reached(&api, &headers);
         return Ok(moved_to(format!("{base}{}?ticket={ticket}", uri.path())));
     }
-    Ok(Json(api.lifecycle.accept_rollback(&name).await?).into_response())
+    Ok(match api.lifecycle.accept_rollback(&name).await? {
+        Some(state) => Json(state).into_response(),
+        None => Json(Deleted { tenant: name, deleted: true }).into_response(),
+    })
 }
 
 async fn redirect(

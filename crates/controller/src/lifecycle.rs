@@ -147,7 +147,11 @@ impl Lifecycle {
     }
 
     /// Answers once the tenant is served from the index that it has, even if that has gone back.
-    pub(crate) async fn accept_rollback(&self, name: &TenantName) -> Result<TenantState, Error> {
+    /// There is no state if the index is a tombstone. A name that had no tenant to begin with is an error.
+    pub(crate) async fn accept_rollback(
+        &self,
+        name: &TenantName,
+    ) -> Result<Option<TenantState>, Error> {
         self.know(name).await?;
         // The operator may have put a deleted tenant's index back.
         self.ledger.with(|placement| placement.look_up_again(name)).await?;
@@ -158,7 +162,10 @@ impl Lifecycle {
         let state = self.state_once_served(name, deadline, |_| Ok(true)).await;
         drop(consent);
         self.ledger.with(Placement::end_acceptances).await?;
-        state
+        match state {
+            Err(why) if why.code == ErrorCode::NoSuchTenant => Ok(None),
+            state => state.map(Some),
+        }
     }
 
     /// Asks only an owner whose record `is_trusted`, and asks again if the record changes meanwhile.

@@ -127,7 +127,7 @@ pub struct CreateTenant {
     pub settings: TenantSettings,
 }
 
-/// The answer to `DELETE /v1/tenants/T`.
+/// The answer to `DELETE /v1/tenants/T`, and to accepting a rollback to a tombstone.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Deleted {
     /// Its name.

@@ -8,8 +8,8 @@ use utoipa::openapi::path::{Operation, OperationBuilder, ParameterBuilder, Param
 use utoipa::openapi::request_body::RequestBodyBuilder;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme};
 use utoipa::openapi::{
-    Array, Components, Content, HttpMethod, Info, OpenApi, Paths, Ref, RefOr, Required,
-    ResponseBuilder, Schema,
+    Array, Components, Content, HttpMethod, Info, OneOfBuilder, OpenApi, Paths, Ref, RefOr,
+    Required, ResponseBuilder, Schema,
 };
 use utoipa::{IntoParams, ToSchema};
 
@@ -60,7 +60,7 @@ fn tenants(api: &mut Api) {
         .takes::<Migrate>().answers::<TenantState>();
     let path = "/v1/tenants/{tenant}/accept-rollback";
     api.add(Post, path, "accept_rollback", "Attaches it even if its index has gone back")
-        .query::<AcceptQuery>().answers::<TenantState>();
+        .query::<AcceptQuery>().answers_either::<TenantState, Deleted>();
     api.add(Get, "/v1/tenants/{tenant}/route", "route", "Where a tenant is")
         .answers::<RouteAnswer>();
     let name = api.refer::<TenantName>();
@@ -194,6 +194,11 @@ impl Draft<'_> {
     fn answers<T: ToSchema>(self) {
         let schema = self.api.refer::<T>();
         self.with_answer(JSON, Some(schema));
+    }
+
+    fn answers_either<T: ToSchema, U: ToSchema>(self) {
+        let either = OneOfBuilder::new().item(self.api.refer::<T>()).item(self.api.refer::<U>());
+        self.with_answer(JSON, Some(either.into()));
     }
 
     fn lists<T: ToSchema>(self) {

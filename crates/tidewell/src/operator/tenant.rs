@@ -10,12 +10,12 @@ use anyhow::Result;
 use serde_json::json;
 use tidewell_client::{Client, Tenant};
 use tidewell_protocol::http::{CreateTenant, Migrate};
-use tidewell_types::{Lsn, ServerId, TenantName, TenantSettings};
+use tidewell_types::{ErrorCode, Lsn, ServerId, TenantName, TenantSettings};
 
 use super::confirm::Confirm;
 use super::connect::Connect;
 use super::node;
-use crate::output::doing;
+use crate::output::{Format, doing};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -124,8 +124,7 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
                 true => doing("deleting", client.force_delete_tenant(&tenant)).await?,
                 false => doing("deleting", client.delete_tenant(&tenant)).await?,
             }
-            let answer = json!({"tenant": tenant, "deleted": true});
-            return format.print(&answer, format!("deleted {tenant}"));
+            return print_deleted(format, &tenant);
         }
         Action::Create { tenant, server, keep } => {
             let retention = keep.retention().unwrap_or_default();
@@ -149,7 +148,13 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
                 format!("What {tenant} saved after its present index is lost for good.");
             confirm.ask(&consequence, tenant.as_str())?;
             doing("attaching", client.accept_rollback(&tenant)).await?;
-            client.tenant(&tenant).state().await?
+            match client.tenant(&tenant).state().await {
+                // The index had gone back to a tombstone.
+                Err(why) if why.code == ErrorCode::NoSuchTenant => {
+                    return print_deleted(format, &tenant);
+                }
+                state => state?,
+            }
         }
         Action::Retention(args) => retention::run(&client, args).await?,
         Action::Migrate { tenant, server, force, confirm } => {
@@ -164,6 +169,10 @@ pub async fn run(Args { action, connect }: Args) -> Result<()> {
         }
     };
     format.print(&state, show::describe(&state))
+}
+
+fn print_deleted(format: Format, tenant: &TenantName) -> Result<()> {
+    format.print(&json!({"tenant": tenant, "deleted": true}), format!("deleted {tenant}"))
 }
 
 impl Name {

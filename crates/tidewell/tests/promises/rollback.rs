@@ -263,7 +263,8 @@ async fn a_tombstone_that_is_put_back_denies_no_later_tenant_until_that_is_accep
     let client = rig.new_client();
     assert_refused(client.tenant(name).state().await, "has gone back");
 
-    assert_eq!(refusal(client.accept_rollback(name).await), ErrorCode::NoSuchTenant);
+    client.accept_rollback(name).await.unwrap();
+    assert_eq!(refusal(client.tenant(name).state().await), ErrorCode::NoSuchTenant);
     let mut next = rig.create("shop", 0).await;
     next.save(10).await;
     next.assert_exact().await;
@@ -319,7 +320,6 @@ async fn a_tombstone_that_is_put_back_over_an_undeleted_tenant_costs_it_no_layer
 }
 
 #[tokio::test]
-#[should_panic(expected = "the acceptance took effect, but reported a failure")]
 async fn accepting_a_rollback_to_a_tombstone_reports_success() {
     let (rig, mut shop, _) = scene(1).await;
     let tombstone = delete_and_undelete(&rig, &mut shop).await;
@@ -329,6 +329,8 @@ async fn accepting_a_rollback_to_a_tombstone_reports_success() {
     let answer = client.accept_rollback(name).await;
     assert_eq!(refusal(rig.new_client().tenant(name).state().await), ErrorCode::NoSuchTenant);
     answer.expect("the acceptance took effect, but reported a failure");
+    let mistyped = "shpo".parse().unwrap();
+    assert_eq!(refusal(client.accept_rollback(&mistyped).await), ErrorCode::NoSuchTenant);
 }
 
 #[tokio::test]
@@ -338,7 +340,8 @@ async fn a_tombstone_that_was_put_back_and_accepted_raises_no_second_alarm() {
     lose_all_and_restore(&rig, Some(tombstone)).await;
     let name = shop.tenant.name();
     assert_refused(rig.new_client().tenant(name).state().await, "has gone back");
-    assert_eq!(refusal(rig.new_client().accept_rollback(name).await), ErrorCode::NoSuchTenant);
+    rig.new_client().accept_rollback(name).await.unwrap();
+    assert_eq!(refusal(rig.new_client().tenant(name).state().await), ErrorCode::NoSuchTenant);
 
     rig.wipe(Node::Controller).await;
     assert_eq!(refusal(rig.new_client().tenant(name).state().await), ErrorCode::NoSuchTenant);
