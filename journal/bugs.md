@@ -639,6 +639,10 @@ test now takes a little whenever it sees no charge, which moves that point. Its 
 |---|---|---|
 | The test of retention by position allowed 120 pages in the bucket, and reached that in 1 of 4,000 runs on a busy machine. Its writer raced with the disk's real threads. When a compaction was late, one image covered 26 deltas, and expired deltas wait for the horizon to reach the next image unless they are more than twice what is retained. The server was right. | The test's disk runs on the test's own thread. The same bound is checked at 13 lengths of log, which leave 60 to 80 pages. A second test makes compaction late on purpose, which leaves up to 161, and checks the planner's own bound. | `retention_by_position_trails…`, `a_late_compaction_leaves…` (`tenant`) |
 
+`a_client_that_wrote_in_an_earlier_generation…` kills a server and demands that its unsaved log is gone. That log is larger than a layer, so the server
+set out to save it unasked, and the kill raced with the commit. A reviewer of the tests found this by delaying their steps at random. The server is now
+cut off from the store until it has been killed. The workload and the demands are the same.
+
 `every_read_is_exact_with_a_cache_far_smaller_than_the_pages` once had 494 hits, where it demands over 500. Every answer was exact. Its
 disk ran on real threads, whose order decided what was cached, so one seed gave anything from 666 to 1,330 hits. The disk now
 runs on the test's own thread. With the same seeds, workload and bound, every run has the same 1,799, 1,814 and 1,338 hits.

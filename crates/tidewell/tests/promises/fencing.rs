@@ -194,7 +194,11 @@ async fn a_client_that_wrote_in_an_earlier_generation_never_gets_a_replaced_owne
     let mut shop = rig.create("shop", 0).await;
     let saved = shop.save(20).await;
     let handle = rig.new_client().tenant(shop.tenant.name());
+    // This log is larger than a layer, so the server sets out to save it unasked.
+    rig.store().set_faults_for("server-0", &outage()).await.unwrap();
     write_through(&handle, &shop.compose(200)).await;
+    rig.cluster.kill(Node::Server(0)).await;
+    rig.store().clear_faults_for("server-0").await.unwrap();
     rig.restart(Node::Server(0)).await;
     shop.tip = saved;
     assert_eq!(ingested(&shop.state().await), saved);
