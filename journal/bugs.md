@@ -630,6 +630,7 @@ Both were found by reading, before the queue was merged. Neither changes an answ
 ## In a test
 
 - [The replica's test raced with a heartbeat](bug-the-replicas-test-raced-with-a-heartbeat.md)
+- [Three tests left an order open](bug-three-tests-left-an-order-open.md)
 
 `a_large_answer_over_http_is_charged_until_it_is_taken` failed now and then. It left pipelined answers untaken, and waited for the server
 to hold one. But at 9 of 96 points where the socket was seen to fill, the server held no answer, and so rightly charged none. The
