@@ -76,10 +76,16 @@ pub fn floor(tenant: &TenantName, Floor { generation, sequence, .. }: Floor) -> 
 
 /// The floor in the key of a marker. `None` for any other key.
 pub fn parse_floor(key: &str) -> Option<Floor> {
+    parse_marker(key).map(|(_, floor)| floor)
+}
+
+/// The name and the floor in the key of a marker. `None` for any other key.
+pub fn parse_marker(key: &str) -> Option<(TenantName, Floor)> {
     let (tenant, rest) = key.strip_prefix(FLOORS)?.split_once('/')?;
     let (generation, sequence) = rest.split_once('-')?;
     let marked = Floor::from((generation.parse().ok()?, sequence.parse().ok()?));
-    (floor(&tenant.parse().ok()?, marked) == key).then_some(marked)
+    let tenant = tenant.parse().ok()?;
+    (floor(&tenant, marked) == key).then_some((tenant, marked))
 }
 
 /// The key of a name's origin. It lies among the floor markers, so that their listing shows it.

@@ -110,13 +110,13 @@ pub async fn scrub(
     options: &ScrubOptions,
     mut progress: impl FnMut(usize, usize),
 ) -> Result<ScrubReport, ReadError> {
+    let mut report = ScrubReport::default();
     let (tenants, prefix) = match &options.tenant {
         Some(tenant) => (BTreeSet::from([tenant.clone()]), keys::objects_of(tenant)),
-        None => (tenants(store).await?, keys::OBJECTS.to_owned()),
+        None => (tenants(store, &mut report).await?, keys::OBJECTS.to_owned()),
     };
     let uploads = store.list_uploads(None, &prefix, Tries::Many).await;
-    let unfinished_uploads = uploads.map_err(|why| ReadError::unavailable(&prefix, why))?;
-    let mut report = ScrubReport { unfinished_uploads, ..ScrubReport::default() };
+    report.unfinished_uploads = uploads.map_err(|why| ReadError::unavailable(&prefix, why))?;
     let (total, deep) = (tenants.len(), options.deep);
     let mut audits = futures::stream::iter(tenants)
         .map(|tenant| async move { Audit { store, tenant: &tenant, deep }.run().await })
@@ -132,8 +132,11 @@ pub async fn scrub(
     Ok(report)
 }
 
-/// Every name that has an index or an object.
-async fn tenants(store: &Store) -> Result<BTreeSet<TenantName>, ReadError> {
+/// Every name that has an index, an object or a floor marker.
+async fn tenants(
+    store: &Store,
+    report: &mut ScrubReport,
+) -> Result<BTreeSet<TenantName>, ReadError> {
     let indexes = store.list(None, keys::INDEXES, Tries::Many).await;
     let indexes = indexes.map_err(|why| ReadError::unavailable(keys::INDEXES, why))?;
     let tenant_of = |key: &str| {
@@ -144,6 +147,15 @@ async fn tenants(store: &Store) -> Result<BTreeSet<TenantName>, ReadError> {
     let tenants = store.list_groups(None, keys::OBJECTS, Tries::Many, tenant_of).await;
     let mut tenants = tenants.map_err(|why| ReadError::unavailable(keys::OBJECTS, why))?;
     tenants.extend(indexes.iter().filter_map(|object| keys::parse_index(&object.key)));
+    let marked_of = |key: &str| {
+        let (tenant, _) = keys::parse_marker(key)?;
+        let common = keys::floors_of(&tenant);
+        Some((tenant, common))
+    };
+    match store.list_groups(None, keys::FLOORS, Tries::Many, marked_of).await {
+        Ok(marked) => tenants.extend(marked),
+        Err(why) => report.unchecked.push(finding(keys::FLOORS, why)),
+    }
     Ok(tenants)
 }
 

@@ -62,6 +62,18 @@ async fn it_finds_missing_short_and_rotten_layers_lost_indexes_and_orphans_and_o
 }
 
 #[tokio::test(start_paused = true)]
+async fn it_finds_the_lost_index_of_a_tenant_without_layers() {
+    let bucket = TestBucket::new(1);
+    Owner::attach(bucket.store(), 1).await;
+    // An origin is written before the first index, so it alone shows no loss.
+    bucket.plant("floors/u/0-origin-1", "\n");
+    assert!(audit(&bucket, false).await.is_sound());
+
+    bucket.lose("indexes/t");
+    assert_eq!(keys(&audit(&bucket, false).await.damaged), ["indexes/t"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_timeout_is_never_taken_for_a_missing_object() {
     for key in ["indexes/t", "objects/t/", "objects/t/1/1-1"] {
         let bucket = TestBucket::new(1);
@@ -173,5 +185,5 @@ async fn it_does_not_call_such_a_tombstone_sound_if_the_markers_cannot_be_listed
     Owner::attach(bucket.store(), 2).await.flush(1).await;
     bucket.plant("indexes/t", tombstone);
     let _refusal = bucket.refuse(|request| request.key.starts_with("floors/"));
-    assert_eq!(keys(&audit(&bucket, false).await.unchecked), ["floors/t/"]);
+    assert_eq!(keys(&audit(&bucket, false).await.unchecked), ["floors/", "floors/t/"]);
 }
