@@ -153,6 +153,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A later origin that came after the attach was not judged](bug-a-late-origin-was-not-judged.md)
 - [A third restore went unnoticed, and an acceptance had to be repeated](bug-a-third-restore-went-unnoticed.md)
 - [`scrub` called a bucket sound whose index had gone back](bug-scrub-missed-a-rollback.md)
+- [`scrub` missed the lost index of a tenant without layers](bug-scrub-missed-an-empty-tenants-lost-index.md)
 - [A tombstone that a restore had put back had a living tenant purged](bug-old-tombstone-purged-a-living-tenant.md)
 - [A purge on a slow store deleted nothing](bug-a-slow-purge-deleted-nothing.md)
 - [A tombstone that a restore had put back was believed if the records agreed](bug-old-tombstone-denied-a-living-tenant.md)
@@ -165,6 +166,8 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 
 - [A new owner whose clocks were behind dated earlier commits anew](bug-new-owner-dated-earlier-commits-anew.md)
 - [A power cut under `tidewell up` lost durable commits](bug-power-cut-under-up.md)
+- [`tidewell up` took its cluster down once nobody read its reports](bug-up-died-with-its-reader.md)
+- [Unfinished keys stopped every later `tidewell up --secure`](bug-unfinished-keys-stopped-up.md)
 - [One wrong clock erased history for good](bug-wrong-clock-erased-history.md)
 - [A wrong `Date` spoiled `lsn-at` for all earlier history](bug-wrong-date-spoiled-lsn-at.md)
 - [`lsn-at` gave a position that was not durable by then](bug-lsn-at-too-new.md)

@@ -22,6 +22,11 @@ impl Keys {
     /// Keeps the keys of an earlier run, so that its tokens stay good, and renews what expires.
     pub(crate) fn prepare(directory: &Path) -> Result<Keys, KeyError> {
         let (keyring, admin_token) = (Keyring::at(directory), directory.join("admin.token"));
+        // The authority's certificate is made last, and no token is issued before it.
+        let is_whole = fs::metadata(keyring.authority()).is_ok_and(|file| file.len() > 0);
+        if !is_whole && !admin_token.exists() {
+            set_aside_unfinished(&keyring);
+        }
         if !keyring.signing_key().exists() {
             keyring.generate()?;
         }
@@ -41,5 +46,15 @@ impl Keys {
             ("--tls-key", self.keyring.certificate_key(CERTIFICATE)),
             ("--tls-ca", self.keyring.authority()),
         ]
+    }
+}
+
+/// Makes way for new keys. They are not deleted, in case somebody has put them there.
+fn set_aside_unfinished(keyring: &Keyring) {
+    let authority = [keyring.certificate_key("ca"), keyring.authority()];
+    for path in authority.into_iter().chain([keyring.public_key(), keyring.signing_key()]) {
+        let mut aside = path.clone().into_os_string();
+        aside.push(".unfinished");
+        _ = fs::rename(path, aside);
     }
 }

@@ -1,6 +1,7 @@
 //! `tidewell up`: a cluster on this machine, kept running until a signal comes.
 
 use std::fs;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -16,6 +17,13 @@ use crate::signals::shutdown_token;
 
 /// Keeps a child that cannot start from spinning.
 const RESTART_PAUSE: Duration = Duration::from_secs(1);
+
+/// As `eprintln!`, which would panic and take the cluster down once standard error has been closed.
+macro_rules! report {
+    ($($line:tt)*) => {
+        _ = writeln!(io::stderr(), $($line)*)
+    };
+}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,23 +69,23 @@ pub async fn run(args: Args) -> Result<()> {
     } else if secure {
         options.emulator.args.push(format!("--only-user={}", geteuid().as_raw()));
     }
-    eprintln!("starting a cluster; its data and logs are in {}", dir.display());
+    report!("starting a cluster; its data and logs are in {}", dir.display());
     let Some(cluster) = shutdown.run_until_cancelled(Cluster::launch(options)).await else {
         return Ok(());
     };
     let cluster = cluster?;
     for node in cluster.nodes() {
         let pid = note_pid(&cluster, node);
-        eprintln!("{:<10}  {:<22}  pid {pid}", node.to_string(), cluster.url_of(node));
+        report!("{:<10}  {:<22}  pid {pid}", node.to_string(), cluster.url_of(node));
     }
     write_variables(&cluster, &dir.join("env"))?;
     warn_of_stranded_tenants(&cluster, servers).await?;
-    eprintln!("the console is at {}, and Ctrl-C stops it all", cluster.url());
+    report!("the console is at {}, and Ctrl-C stops it all", cluster.url());
     announce_ready(&cluster.url());
 
     let keeping = join_all(cluster.nodes().map(|node| keep_running(&cluster, node)));
     shutdown.run_until_cancelled(keeping).await;
-    eprintln!("stopping");
+    report!("stopping");
     cluster.shut_down().await;
     cluster.nodes().for_each(|node| _ = fs::remove_file(pid_file(&cluster, node)));
     Ok(())
@@ -105,7 +113,7 @@ fn write_variables(cluster: &Cluster, file: &Path) -> Result<()> {
         text += &format!("export {name}={}\n", shlex::try_quote(&value)?);
     }
     fs::write(file, text).with_context(|| format!("cannot write {}", file.display()))?;
-    eprintln!("to point a shell at this cluster and its store: . {}", file.display());
+    report!("to point a shell at this cluster and its store: . {}", file.display());
     Ok(())
 }
 
@@ -123,11 +131,11 @@ fn pid_file(cluster: &Cluster, node: Node) -> PathBuf {
 async fn keep_running(cluster: &Cluster, node: Node) {
     loop {
         let (how, log) = (cluster.ended(node).await, cluster.log_of(node));
-        eprintln!("{node} ended with {how}; starting it again (see {})", log.display());
+        report!("{node} ended with {how}; starting it again (see {})", log.display());
         sleep(RESTART_PAUSE).await;
         match cluster.start(node).await {
-            Ok(()) => eprintln!("{node} is back, pid {}", note_pid(cluster, node)),
-            Err(why) => eprintln!("{why}"),
+            Ok(()) => report!("{node} is back, pid {}", note_pid(cluster, node)),
+            Err(why) => report!("{why}"),
         }
     }
 }
@@ -138,7 +146,7 @@ async fn warn_of_stranded_tenants(cluster: &Cluster, running: u32) -> Result<()>
     let known = Client::new(&cluster.url(), options)?.servers().await?;
     for absent in known.iter().filter(|info| info.server.0 >= running && info.tenants > 0) {
         let (server, tenants) = (absent.server, absent.tenants);
-        eprintln!(
+        report!(
             "server {server} is not started but owns {tenants} of the tenants; \
              they will fail over to the others in a few seconds"
         );

@@ -94,6 +94,34 @@ async fn a_child_that_dies_is_reported_and_started_again() {
 }
 
 #[tokio::test]
+async fn it_restarts_a_child_and_stops_in_order_although_nobody_reads_its_reports() {
+    let dir = TempDir::new().unwrap();
+    let Up { mut process, log, children, .. } = Up::with_two_servers(&dir).await;
+    drop(log);
+    signal(children[3], Signal::KILL);
+    let is_back = async || {
+        assert_eq!(process.try_wait().unwrap(), None);
+        let noted = fs::read_to_string(dir.path().join("server-1.pid")).unwrap();
+        noted.ends_with('\n') && noted.trim() != children[3].to_string()
+    };
+    eventually("it is started again", is_back).await;
+    signal(process.id().unwrap(), Signal::TERM);
+    assert!(process.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn it_starts_although_an_earlier_start_ended_while_it_made_the_keys() {
+    let dir = TempDir::new().unwrap();
+    fs::create_dir(dir.path().join("keys")).unwrap();
+    fs::write(dir.path().join("keys/token.key"), "the first").unwrap();
+    let line = format!("up --port 0 --secure --servers 1 --dir {}", dir.path().display());
+    let mut up = Shell::default().spawn(&line);
+    next_line(&mut lines(up.stdout.take()), "ready ").await;
+    let kept = fs::read_to_string(dir.path().join("keys/token.key.unfinished")).unwrap();
+    assert_eq!(kept, "the first");
+}
+
+#[tokio::test]
 async fn its_file_of_variables_is_all_that_a_shell_needs_even_with_keys() {
     let dir = TempDir::new().unwrap();
     let mut up =
