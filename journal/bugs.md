@@ -135,6 +135,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Two clusters on one prefix adopted each other's tenants](bug-two-clusters-on-one-prefix.md)
 - [An index that had been rolled back was adopted](bug-rolled-back-index-adopted.md)
 - [A deletion that had waited removed layers that a restore had put back](bug-a-queued-deletion-removed-restored-layers.md)
+- [A running owner's sweep deleted layers that a restore had put back](bug-a-sweep-deleted-restored-layers.md)
 - [A rollback went unnoticed when no floor had survived](bug-rollback-unnoticed-without-floors.md)
 - [A seal that was garbled in transit was believed](bug-garbled-seal-believed.md)
 - [A note that came back late refused a new tenant](bug-late-note-refused-a-new-tenant.md)

@@ -96,10 +96,14 @@ pub struct Dropped {
     pub(crate) unpinned: Vec<String>,
     /// `None` until it leaves its [`Committed`].
     pub(crate) grounds: Option<Grounds>,
+    /// When the latest root that does not name them was sent. The store had that root at some time
+    /// since. A commit can be reported much later, with a restore in between.
+    pub(crate) judged: Option<Instant>,
 }
 
 impl Dropped {
-    const NOTHING: Dropped = Dropped { layers: Vec::new(), unpinned: Vec::new(), grounds: None };
+    const NOTHING: Dropped =
+        Dropped { layers: Vec::new(), unpinned: Vec::new(), grounds: None, judged: None };
 
     /// The layers among them.
     pub fn layers(&self) -> &[Arc<Layer>] {
@@ -266,6 +270,7 @@ impl Committer {
         // A layer of another namespace is only borrowed, and is not ours to delete.
         let ours = |layer: &Arc<Layer>| layer.object.namespace == *self.index.namespace();
         self.unreported.layers.extend(plan.dropped_layers.into_iter().filter(ours));
+        self.unreported.judged = Some(started);
         self.unreported.unpinned.extend(plan.dropped_chunks);
         self.unreported.unpinned.extend(markers::due_for_deletion(self.index.head()));
         Ok(())

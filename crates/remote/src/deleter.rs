@@ -58,7 +58,8 @@ struct Pinned {
 /// What the objects of one [`Dropped`] have in common. Its last clone goes when the last of them has.
 struct Order {
     grounds: Grounds,
-    queued: Instant,
+    /// See [`Dropped::judged`].
+    judged: Instant,
     _done: DropGuard,
 }
 
@@ -96,10 +97,11 @@ impl Deleter {
     ) -> Deletion {
         let deletion = Deletion(CancellationToken::new());
         let _done = deletion.0.clone().drop_guard();
-        let Some(grounds) = dropped.grounds.clone().filter(|_| !dropped.is_empty()) else {
+        let verdict = dropped.grounds.clone().zip(dropped.judged);
+        let Some((grounds, judged)) = verdict.filter(|_| !dropped.is_empty()) else {
             return deletion;
         };
-        let order = Arc::new(Order { grounds, queued: Instant::now(), _done });
+        let order = Arc::new(Order { grounds, judged, _done });
         {
             let mut unfinished = self.0.unfinished.lock();
             if unfinished.len() == unfinished.capacity() {
@@ -180,7 +182,7 @@ impl Deleter {
                 let batch = released.len().min(DELETE_BATCH_KEYS);
                 released.drain(..batch).unzip()
             };
-            if let Some(oldest) = orders.iter().map(|order| order.queued).min() {
+            if let Some(oldest) = orders.iter().map(|order| order.judged).min() {
                 let review = |left| self.still_garbage(left, &keys, &orders);
                 // What is spared, and what the store refuses to delete, is left to the sweep.
                 self.0.store.delete_garbage(None, &keys, oldest, review).await;

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tidewell_memory::Charge;
-use tidewell_types::{Error, Generation, Malformed, TenantName};
+use tidewell_types::{Error, Floor, Generation, Malformed, TenantName};
 
 use crate::index::{
     Chunk, ChunkRef, Decoded, Index, IndexBudget, LayerMap, NoRoom, Root, decode_chunk, decode_root,
@@ -119,7 +119,17 @@ impl Ownership {
 
 /// Whether the attachment that wrote `index` still owns the tenant, by a GET of the root and a
 /// listing of the floor markers. Those show a successor even if an old root has been put back.
+///
+/// An earlier root of the same attachment counts as current, so this is no ground for a deletion.
 pub async fn check_owner(store: &Store, index: &Index) -> Result<Ownership, ReadError> {
+    Ok(check_owner_and_floor(store, index).await?.0)
+}
+
+/// As [`check_owner`], and also says where the stored index is, if it can be read.
+pub(crate) async fn check_owner_and_floor(
+    store: &Store,
+    index: &Index,
+) -> Result<(Ownership, Option<Floor>), ReadError> {
     let tenant = &index.namespace().tenant;
     let (found, markers) = tokio::join!(
         biased;
@@ -127,7 +137,9 @@ pub async fn check_owner(store: &Store, index: &Index) -> Result<Ownership, Read
         Markers::try_list(store, tenant, Tries::Few),
     );
     let markers = markers.map_err(|why| ReadError::unavailable(&keys::floors_of(tenant), why));
-    Ok(match found?.required(|| keys::index(tenant)) {
+    let found = found?.required(|| keys::index(tenant));
+    let floor = found.as_ref().ok().map(|(_, stored)| stored.floor());
+    let ownership = match found {
         Ok((_, stored)) => match Ownership::judge(index, &stored) {
             Ownership::Current => match markers?.generation() {
                 stored if stored > index.generation() => {
@@ -142,7 +154,8 @@ pub async fn check_owner(store: &Store, index: &Index) -> Result<Ownership, Read
             Ownership::Fenced { stored: index.generation(), deleted: false }
         }
         Err(corruption) => Ownership::Corrupt(corruption),
-    })
+    };
+    Ok((ownership, floor))
 }
 
 /// Reads a tenant's whole index without attaching it. Its owner may be committing meanwhile.

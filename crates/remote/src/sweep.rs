@@ -3,7 +3,8 @@
 //! The sweep judges by the owner's ledger, never by an object's age. Every later index descends
 //! from the ledger's confirmed one or from its open proposal, and adds only objects of higher
 //! generations. So what the ledger calls garbage is garbage even if this owner has been fenced.
-//! Only a restore breaks that descent, so a deletion that has waited looks at the index again.
+//! Only a restore breaks that descent, so a sweep stops if the stored index is behind the ledger's,
+//! and a deletion that has waited looks at the index again.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use foldhash::quality::FixedState;
 use foldhash::{HashSet, HashSetExt};
 use serde::Serialize;
 use tidewell_layer::{ObjectName, Stratum};
-use tidewell_types::Generation;
+use tidewell_types::{Floor, Generation};
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
@@ -21,7 +22,7 @@ use crate::keys;
 use crate::ledger::{Ledger, Needs};
 use crate::markers::Markers;
 use crate::store::{Failure, Listed, Pins, ReadError, Store, Tries};
-use crate::stored::{Corruption, Ownership, check_owner};
+use crate::stored::{Corruption, Ownership, check_owner_and_floor};
 
 /// A tenant can have hundreds of thousands of objects. Judging this many takes under a millisecond.
 const NAMES_PER_TURN: usize = 1024;
@@ -58,6 +59,19 @@ pub enum SweepError {
         /// Whether this incarnation of the tenant has been deleted.
         deleted: bool,
     },
+    /// An earlier root of this attachment has been put back, and may name what the ledger calls garbage.
+    #[error(
+        "{key} has gone back to {stored}, from {floor}; put its newest version back, or give up \
+         what came after with `tidewell tenant accept-rollback`"
+    )]
+    RolledBack {
+        /// The index.
+        key: String,
+        /// Where it is.
+        stored: Floor,
+        /// Where it has been.
+        floor: Floor,
+    },
     /// The index is missing or unreadable.
     #[error(transparent)]
     Corrupt(Corruption),
@@ -88,12 +102,17 @@ impl Sweeper {
 
         let (needs, judged) = (self.ledger.needs(), Instant::now());
         let grounds = &Grounds::of(needs.index.head());
-        match check_owner(store, &needs.index).await? {
+        let (ownership, stored) = check_owner_and_floor(store, &needs.index).await?;
+        match ownership {
             Ownership::Current => {}
             Ownership::Fenced { stored, deleted } => {
                 return Err(SweepError::Fenced { stored, deleted });
             }
             Ownership::Corrupt(corruption) => return Err(SweepError::Corrupt(corruption)),
+        }
+        let floor = needs.index.head().floor();
+        if let Some(stored) = stored.filter(|&stored| stored < floor) {
+            return Err(SweepError::RolledBack { key: keys::index(tenant), stored, floor });
         }
         let orphans = orphans(&needs, store.pins(), objects).await;
         uploads.retain(|u| keys::parse_object(&u.key).is_some_and(|n| !needs.may_be_added(&n)));

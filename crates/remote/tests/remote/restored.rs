@@ -1,4 +1,4 @@
-//! A deletion that has waited spares what a restore has put back meanwhile.
+//! A sweep, and a deletion that has waited, spare what a restore has put back.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -65,6 +65,51 @@ async fn a_sweep_that_waited_spares_restored_layers() {
     let (bucket, mut owner, backup) = backed_up().await;
     drop(owner.merge(0, 20).await);
     restore_during(&bucket, backup, owner.committer.sweeper().sweep()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_that_begins_after_a_restore_deletes_nothing() {
+    let (bucket, mut owner, backup) = backed_up().await;
+    drop(owner.merge(0, 20).await);
+    let (sweeper, index) = (owner.committer.sweeper(), keys::index(&tenant()));
+    assert_eq!(sweeper.sweep().await.unwrap().objects, 2);
+    let newest = bucket.object(&index).unwrap();
+    restore(&bucket, backup).await;
+    let restored = bucket.keys();
+    let outcome = sweeper.sweep().await;
+    assert_eq!(bucket.keys(), restored);
+    assert!(outcome.unwrap_err().to_string().contains("has gone back"));
+
+    bucket.plant(&index, newest);
+    assert_eq!(sweeper.sweep().await.unwrap().objects, 2);
+    assert_tidy(&bucket);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sweep_that_was_listing_during_a_restore_spares_restored_layers() {
+    let (bucket, mut owner, backup) = backed_up().await;
+    drop(owner.merge(0, 20).await);
+    let (held, sweeper) = (bucket.hold(|it| it.kind == Kind::List), owner.committer.sweeper());
+    let mut sweeping = pin!(sweeper.sweep());
+    until_caught(&held, &mut sweeping).await;
+    restore(&bucket, backup).await;
+    held.release();
+    assert!(!hangs(sweeping).await);
+    assert_eq!(bucket.dangling(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_that_waited_for_its_marker_spares_restored_layers() {
+    let (bucket, mut owner, backup) = backed_up().await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    let marker = bucket.hold(|it| it.kind == Kind::Put && it.key.starts_with("floors/"));
+    let (dropped, ()) = tokio::join!(biased; owner.merge(0, 20), async {
+        marker.caught(1).await;
+        restore(&bucket, backup).await;
+        marker.release();
+    });
+    deleter.enqueue(dropped, |_| {}).done().await;
+    assert_eq!(bucket.dangling(), [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]

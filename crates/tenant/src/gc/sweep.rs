@@ -32,6 +32,6 @@ pub async fn sweep(attachment: &Attachment) -> Result<Swept, Error> {
     attachment.sweeper.sweep().await.map_err(|error| match error {
         SweepError::Fenced { stored, .. } => attachment.fenced(stored),
         SweepError::Unavailable(_) => Error::unavailable(error),
-        SweepError::Corrupt(_) => Error::corrupt(error),
+        SweepError::Corrupt(_) | SweepError::RolledBack { .. } => Error::corrupt(error),
     })
 }
