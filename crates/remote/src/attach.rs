@@ -2,7 +2,8 @@
 //!
 //! Nothing but the root is read between the GET and the PUT, so the race with an owner that is
 //! still committing lasts one round trip however large the tenant is. The chunks are read
-//! afterwards, when the old owner can no longer drop any of them.
+//! afterwards, when the old owner can no longer drop any of them. Only an attach that accepts a rollback
+//! also reads them first, since its PUT gives up history and an old root may name chunks that are gone.
 //!
 //! The floor markers are listed beside the first GET, so that an index which has gone back is left as
 //! it is. They are listed again after the PUT, whose condition also holds for a root that was
@@ -175,7 +176,7 @@ impl Attach<'_> {
         memory: &mut Charge,
     ) -> Result<Won, AttachError> {
         let (mut refused, IndexKey { store, tenant }) = (None, self.key);
-        let (mut sealed, mut proposals) = (None, Vec::new());
+        let (mut sealed, mut proposals, mut loaded_chunks) = (None, Vec::new(), Vec::new());
         let (mut markers, mut first) = tokio::join!(biased; Markers::list(store, tenant), async {
             Some(self.read().await)
         });
@@ -240,6 +241,20 @@ impl Attach<'_> {
             }
             if memory.bytes() == 0 {
                 *memory = budget.reserve(root.memory_bytes())?;
+            }
+            // An acceptance that is bound to fail must leave the index and its floors as they are.
+            if era_start.is_some() && root.chunks != loaded_chunks {
+                match Box::pin(self.key.load(root.clone(), Tries::ForEver)).await.map(drop) {
+                    Ok(()) => loaded_chunks.clone_from(&root.chunks),
+                    Err(IndexError::Corrupt(corruption)) => {
+                        // Whoever has replaced the root may have dropped the chunk.
+                        if self.key.read().await.condition() == condition {
+                            return Err(corruption.into());
+                        }
+                    }
+                    Err(_) => store.pause(u32::MAX).await,
+                }
+                continue;
             }
             // The request may have ended before this index was put there. The PUT replaces no other.
             let may_give_up = !must_reach && (era_start.is_some() || is_creation);

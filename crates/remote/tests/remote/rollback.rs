@@ -178,6 +178,32 @@ async fn eras_rise_through_a_deletion_although_the_generation_jumps_to_a_time_tw
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_acceptance_that_fails_for_a_missing_chunk_has_accepted_nothing() {
+    const CHUNK: &str = "objects/t/1/1-300.chunk";
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    owner.flush(300).await;
+    let (earlier, chunk) = (bucket.object(INDEX).unwrap(), bucket.object(CHUNK).unwrap());
+    owner.flush(1).await;
+    let (newest, store) = (bucket.object(INDEX).unwrap(), owner.store);
+    bucket.plant(INDEX, earlier);
+    bucket.lose(CHUNK);
+    store.floors().expect(&tenant(), Generation(2), None);
+    let refusal = Owner::try_attach(store.clone(), 2).await.err();
+    assert!(matches!(&refusal, Some(AttachError::Corrupt(it)) if it.key == CHUNK), "{refusal:?}");
+
+    bucket.plant(CHUNK, chunk);
+    assert_rolled_back(Owner::try_attach(store.clone(), 3).await);
+    let earlier = bucket.object(INDEX).unwrap();
+    bucket.plant(INDEX, newest);
+    assert_eq!(Owner::attach(store.clone(), 4).await.durable(), 3010);
+
+    bucket.plant(INDEX, earlier);
+    store.floors().expect(&tenant(), Generation(5), None);
+    assert_eq!(Owner::attach(store, 5).await.durable(), 3000);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_attach_accepts_a_rollback_only_if_the_request_outlasts_its_read_of_the_index() {
     let bucket = TestBucket::new(1);
     let mut owner = Owner::attach(bucket.store(), 1).await;
