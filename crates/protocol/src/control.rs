@@ -373,6 +373,9 @@ pub struct Census {
     pub living: Vec<TenantName>,
     /// Those that are tombstones.
     pub deleted: Vec<TenantName>,
+    /// Those of `deleted` that still have objects, each with its tombstone's generation. An earlier server names none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unpurged: Vec<(TenantName, Generation)>,
 }
 
 /// Tells a tenant's owner to publish now which of its data is hot. Nothing depends on its success.

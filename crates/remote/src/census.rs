@@ -18,12 +18,22 @@ const NAMES_IN_FLIGHT: usize = 32;
 /// name that it leaves unjudged costs only one lookup, for which no other name waits.
 const TOMBSTONES_LIMIT: Duration = Duration::from_secs(2);
 
-/// Every name that has an index or an object, and whether its index is a tombstone. It reads only
-/// the tombstones of names that have objects.
+/// What a census makes of a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NameState {
+    /// It has a tenant, or may have one.
+    Living,
+    /// Its index is a tombstone, and it has no objects.
+    Purged,
+    /// Its index is a tombstone of this generation, and it still has objects.
+    Unpurged(Generation),
+}
+
+/// Every name that has an index or an object. It reads only the tombstones of names that have objects.
 ///
 /// A name whose creation is announced counts as living, so that it is looked up before it is denied.
 /// So does one whose tombstone is found to have gone back, or could not be judged in time.
-pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
+pub async fn census(store: &Store) -> Result<Vec<(TenantName, NameState)>, Failure> {
     // This comes first, since an announcement is removed once its index is there.
     let announced = store.list(None, keys::CREATIONS, Tries::Many).await;
     let announced =
@@ -38,13 +48,15 @@ pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
         let tenant = keys::parse_index(&object.key)?;
         // A root's nonce alone is longer than the longest generation.
         let largest_tombstone = encode_tombstone(&tenant, Generation(u64::MAX)).len() as u64;
-        Some((tenant, object.bytes <= largest_tombstone))
+        let is_tombstone = object.bytes <= largest_tombstone;
+        Some((tenant, if is_tombstone { NameState::Purged } else { NameState::Living }))
     }));
-    names.extend(announced.iter().filter_map(|it| Some((keys::parse_creation(&it.key)?.0, false))));
+    let announced = announced.iter().filter_map(|it| keys::parse_creation(&it.key));
+    names.extend(announced.map(|(tenant, _)| (tenant, NameState::Living)));
     let mut unpurged = Vec::new();
     for tenant in folders.iter().filter_map(|folder| folder.parse::<TenantName>().ok()) {
-        if names.get(&tenant) == Some(&true) {
-            names.insert(tenant.clone(), false);
+        if names.get(&tenant) == Some(&NameState::Purged) {
+            names.insert(tenant.clone(), NameState::Living);
             unpurged.push(tenant);
             continue;
         }
@@ -52,12 +64,15 @@ pub async fn census(store: &Store) -> Result<Vec<(TenantName, bool)>, Failure> {
         if !names.contains_key(&tenant)
             && newest_object(IndexKey { store, tenant: &tenant }).await.is_some()
         {
-            names.insert(tenant, false);
+            names.insert(tenant, NameState::Living);
         }
     }
     let checks = futures::stream::iter(unpurged).map(|tenant| async move {
-        let identity = identify_with_objects(store, &tenant, &FloorSet::default()).await;
-        (tenant, identity.is_ok_and(|it| it.incarnation.is_none()))
+        let state = match identify_with_objects(store, &tenant, &FloorSet::default()).await {
+            Ok(Identity { incarnation: None, generation }) => NameState::Unpurged(generation),
+            _ => NameState::Living,
+        };
+        (tenant, state)
     });
     let limit = tokio::time::sleep(TOMBSTONES_LIMIT);
     names.extend(

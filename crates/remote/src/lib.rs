@@ -36,7 +36,7 @@ mod traces;
 mod upload;
 
 pub use attach::{AttachError, Expect, attach, attach_within};
-pub use census::{Identity, census, identify, identify_with_objects};
+pub use census::{Identity, NameState, census, identify, identify_with_objects};
 pub use challenge::{forget_challenge, has_challenge, write_challenge};
 pub use clock::{Dating, TimeInDoubt};
 pub use commit::{CommitError, Committed, Committer, Dropped, Edit};

@@ -104,11 +104,19 @@ impl Placement {
     }
 
     /// The names in the bucket that the records do not account for.
+    ///
+    /// A record that is behind the name's tombstone knows nothing of that deletion's purge. Objects under
+    /// a tombstone that is on record are left alone, since a restore may be putting them back.
     pub(crate) fn unaccounted<'a>(&self, census: &'a Census) -> Vec<&'a TenantName> {
         let life = |name| self.record(name).map(|record| record.life);
         let living =
             census.living.iter().filter(|name| matches!(life(name), None | Some(Life::Deleted)));
-        living.chain(census.deleted.iter().filter(|name| life(name).is_none())).collect()
+        let deleted = census.deleted.iter().filter(|name| life(name).is_none());
+        let unpurged = census.unpurged.iter().filter_map(|(name, tombstone)| {
+            let record = self.record(name)?;
+            (record.life == Life::Deleted && record.seen < *tombstone).then_some(name)
+        });
+        living.chain(deleted).chain(unpurged).collect()
     }
 
     /// Has those names looked up through `lister`, and trusts the records from now on.

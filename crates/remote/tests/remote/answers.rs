@@ -5,8 +5,9 @@ use std::time::Duration;
 use tidewell_emulator::{Faults, aws_variables};
 use tidewell_remote::testing::{self, TestBucket};
 use tidewell_remote::{
-    Bucket, Checksums, Condition, Failure, IndexError, Payload, ProbeError, S3Bucket, ScrubOptions,
-    ScrubReport, Store, StoreOptions, Trial, census, delete_tenant, purge, read_index, scrub,
+    Bucket, Checksums, Condition, Failure, IndexError, NameState, Payload, ProbeError, S3Bucket,
+    ScrubOptions, ScrubReport, Store, StoreOptions, Trial, census, delete_tenant, purge,
+    read_index, scrub,
 };
 use tidewell_types::{Generation, Incarnation, ServerId};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -254,7 +255,7 @@ async fn short_and_empty_pages_neither_end_a_listing_nor_stop_it() {
     purge(&owner.store, &tombstone.unwrap()).await;
     assert!(s3.control.list("objects/").await.unwrap().is_empty());
     for _ in 0..20 {
-        assert_eq!(census(&owner.store).await.unwrap(), [(tenant(), true)]);
+        assert_eq!(census(&owner.store).await.unwrap(), [(tenant(), NameState::Purged)]);
     }
 }
 
@@ -284,7 +285,7 @@ async fn a_stray_key_that_is_no_path_fails_no_listing() {
     for key in ["indexes//t", "indexes/../t", "indexes/t/", "indexes/<&>", "objects/t//1"] {
         s3.control.put(key, "not Tidewell's").await.unwrap();
     }
-    assert_eq!(census(&owner.store).await.unwrap(), [(tenant(), false)]);
+    assert_eq!(census(&owner.store).await.unwrap(), [(tenant(), NameState::Living)]);
     assert_eq!(owner.committer.sweeper().sweep().await.unwrap().objects, 0);
 }
 
@@ -298,7 +299,8 @@ async fn a_census_finds_the_names_that_have_objects_and_no_index() {
     for key in ["prod/objects/notes/todo.txt", "prod/objects/t15.txt", "prod/objects//t"] {
         s3.control.put(key, "stray").await.unwrap();
     }
-    let living = Vec::from_iter(names.iter().map(|name| (name.parse().unwrap(), false)));
+    let living =
+        Vec::from_iter(names.iter().map(|name| (name.parse().unwrap(), NameState::Living)));
     assert_eq!(census(&s3.store("s3://tidewell/prod")).await.unwrap(), living);
 }
 

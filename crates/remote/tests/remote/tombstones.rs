@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewell_remote::testing::{Faults, Kind, TestBucket};
 use tidewell_remote::{
-    AttachError, DeleteError, ScrubOptions, ScrubReport, accept_tombstone, census, delete_tenant,
-    delete_unreadable, fence_creations, identify_with_objects, purge_dead, scrub,
+    AttachError, DeleteError, NameState, ScrubOptions, ScrubReport, accept_tombstone, census,
+    delete_tenant, delete_unreadable, fence_creations, identify_with_objects, purge_dead, scrub,
 };
 use tidewell_types::{Floor, FloorSet, Generation, Incarnation};
 use tokio::time::timeout;
@@ -16,6 +16,8 @@ use tokio::time::timeout;
 use crate::owner::{Owner, hangs, tenant, until_caught};
 
 const INDEX: &str = "indexes/t";
+/// What a census makes of the name after [`delete_first`].
+const UNPURGED: NameState = NameState::Unpurged(Generation(2));
 
 /// A tenant with one layer is deleted in generation 2. Returns its last root and its tombstone.
 async fn delete_first(bucket: &Arc<TestBucket>) -> (Bytes, Bytes) {
@@ -113,8 +115,8 @@ async fn a_purge_that_the_store_has_held_up_spares_a_tenant_that_was_undeleted_m
 async fn an_old_tombstone_denies_no_undeleted_tenant() {
     with_each_proof(async |bucket, floors, proof| {
         assert!(!is_free(bucket, floors).await, "{proof:?}");
-        let is_deleted = proof == Proof::Floor;
-        assert_eq!(census(&bucket.store()).await.unwrap(), [(tenant(), is_deleted)], "{proof:?}");
+        let state = if proof == Proof::Floor { UNPURGED } else { NameState::Living };
+        assert_eq!(census(&bucket.store()).await.unwrap(), [(tenant(), state)], "{proof:?}");
     })
     .await;
 }
@@ -206,9 +208,9 @@ async fn a_census_does_not_wait_for_a_tombstone_that_the_store_withholds() {
             false => bucket.hold(|request| request.key == INDEX),
         };
         let names = timeout(Duration::from_secs(3), census(&bucket.store())).await;
-        assert_eq!(names.expect("the census waits").unwrap(), [(tenant(), false)]);
+        assert_eq!(names.expect("the census waits").unwrap(), [(tenant(), NameState::Living)]);
     }
-    assert_eq!(census(&bucket.store()).await.unwrap(), [(tenant(), true)]);
+    assert_eq!(census(&bucket.store()).await.unwrap(), [(tenant(), UNPURGED)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -14,9 +14,9 @@ use tidewell_protocol::control::{
 };
 use tidewell_protocol::serving::{Refusal, SMALL_BODY_BYTES, parse_body};
 use tidewell_remote::{
-    DeleteError, Identity, Tombstone, accept_tombstone, announce_creation, delete_tenant,
-    delete_unattached, delete_unreadable, fence_announced_creations, forget_creation,
-    has_challenge, identify, identify_with_objects, purge_dead,
+    DeleteError, Identity, NameState, Tombstone, accept_tombstone, announce_creation,
+    delete_tenant, delete_unattached, delete_unreadable, fence_announced_creations,
+    forget_creation, has_challenge, identify, identify_with_objects, purge_dead,
 };
 use tidewell_tenant::{AttachFailure, Loss};
 use tidewell_types::{Error, ErrorCode, Generation, TenantName};
@@ -215,8 +215,15 @@ pub async fn census(State(server): Shared) -> Result<Json<Census>, Refusal> {
     server.wait_until_registered(START_LIMIT).await?;
     let names = tidewell_remote::census(&server.store).await.map_err(Error::unavailable)?;
     let mut census = Census::default();
-    for (name, is_deleted) in names {
-        if is_deleted { census.deleted.push(name) } else { census.living.push(name) }
+    for (name, state) in names {
+        match state {
+            NameState::Living => census.living.push(name),
+            NameState::Purged => census.deleted.push(name),
+            NameState::Unpurged(tombstone) => {
+                census.deleted.push(name.clone());
+                census.unpurged.push((name, tombstone));
+            }
+        }
     }
     Ok(Json(census))
 }

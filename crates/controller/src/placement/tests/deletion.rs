@@ -119,7 +119,7 @@ fn with_a_forgotten_creation(backup: Option<u32>) -> (World, Bucket, Call) {
     world.restore(records);
     world.register(0, 100).unwrap();
     let deleted = backup.map(|_| name("a")).into_iter().collect();
-    world.placement.accept_census(&Census { living: Vec::new(), deleted }, ServerId(0));
+    world.placement.accept_census(&Census { deleted, ..<_>::default() }, ServerId(0));
     world.converge(&mut bucket);
     (world, bucket, late)
 }
@@ -173,4 +173,48 @@ fn a_ticket_that_was_given_for_a_free_name_does_not_serve_for_its_next_tenant() 
         world.delete(&tenant).unwrap();
         world.converge(&mut bucket);
     }
+}
+
+/// Starts a leader on `records`, and gives it the census of a tombstone that has objects.
+fn restart_before_a_purge(world: &mut World, bucket: &mut Bucket, records: Records) {
+    world.restore(records);
+    world.register(0, 100).unwrap();
+    let (deleted, unpurged) = (vec![name("a")], vec![(name("a"), bucket.generation)]);
+    world.placement.accept_census(&Census { living: Vec::new(), deleted, unpurged }, ServerId(0));
+    world.converge(bucket);
+}
+
+/// A leader that has deleted incarnation 1 of `a`, and has made both purges.
+fn with_a_purged_tenant() -> (World, Bucket, TenantName) {
+    let (mut world, mut bucket, tenant) = with_a_tenant();
+    world.delete(&tenant).unwrap();
+    world.converge(&mut bucket);
+    world.placement.end_rests(world.now);
+    world.placement.end_rests(world.now + HOUR);
+    world.converge(&mut bucket);
+    assert_eq!(world.placement.record(&tenant).unwrap().purges, 0);
+    (world, bucket, tenant)
+}
+
+#[test]
+fn a_deletion_is_purged_although_the_records_go_back_to_an_earlier_one_of_the_name() {
+    let (mut world, mut bucket, tenant) = with_a_purged_tenant();
+    let backup = world.placement.take_changed();
+    world.create(&tenant, None);
+    world.converge(&mut bucket);
+    world.delete(&tenant).unwrap();
+    bucket.run(&world.next_call(&tenant).unwrap());
+    assert_eq!((bucket.tenant, bucket.objects.len()), (None, 1));
+
+    restart_before_a_purge(&mut world, &mut bucket, backup);
+    assert_eq!(bucket.objects, BTreeSet::new());
+}
+
+#[test]
+fn a_new_leader_spares_layers_that_are_being_restored_under_a_tombstone_on_record() {
+    let (mut world, mut bucket, _) = with_a_purged_tenant();
+    let records = world.placement.take_changed();
+    bucket.objects.insert(Incarnation(1));
+    restart_before_a_purge(&mut world, &mut bucket, records);
+    assert_eq!(bucket.objects, BTreeSet::from([Incarnation(1)]));
 }

@@ -89,7 +89,7 @@ fn a_floor_that_is_reported_before_its_name_is_found_holds_for_the_first_attach(
     world.boots.push(0);
     world.register(0, 100).unwrap();
     world.placement.note_floors(&report(&[name("a")], floor), world.now);
-    let census = Census { living: vec![name("a")], deleted: Vec::new() };
+    let census = Census { living: vec![name("a")], ..<_>::default() };
     world.placement.accept_census(&census, ServerId(0));
     assert_eq!(world.placement.floors_to_order(&name("a")).0, Some(floor));
 }
@@ -131,7 +131,7 @@ fn a_tenant_is_attached_above_a_noted_floor_that_would_hide_its_own() {
 fn so_is_one_whose_owner_registers_only_after_the_note_has_been_reported() {
     for (held_in, expected) in [(1, 4), (3, 4), (4, 4), (5, 5)] {
         let (mut world, names) = (World::new(2), [name("a")]);
-        let census = Census { living: names.to_vec(), deleted: Vec::new() };
+        let census = Census { living: names.to_vec(), ..<_>::default() };
         world.placement.accept_census(&census, ServerId(0));
         let noted = Floor { generation: Generation(3), sequence: 5, origin: Some(9) };
         world.placement.note_floors(&report(&names, noted), world.now);
@@ -149,7 +149,7 @@ const LATE_NOTE: Floor = Floor { generation: Generation(7), sequence: 3, origin:
 #[test]
 fn no_noted_floor_hides_another_in_any_order_of_reports_census_and_restart() {
     let (all, names) = ([WITNESSED, OWN_NOTE, LATE_NOTE], [name("a")]);
-    let census = Census { living: names.to_vec(), deleted: Vec::new() };
+    let census = Census { living: names.to_vec(), ..<_>::default() };
     let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
     for (order, times) in orders.into_iter().flat_map(|it| (0..9).map(move |times| (it, times))) {
         let (found_after, restart_after) = (times / 3, times % 3);
