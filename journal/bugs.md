@@ -279,6 +279,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A read-only disk lost the use of one good file for each write](bug-read-only-disk-lost-its-files.md)
 - [A deleted tenant's files stayed on the disk](bug-deleted-tenants-files-stayed.md)
 - [Old records left a deleted tenant's layers in the bucket](bug-old-records-forgot-a-purge.md)
+- [A forced deletion ignored a deleted tenant that a restore had brought back](bug-force-ignored-a-restored-tenant.md)
 - [A log that hung stopped a server's heartbeats](bug-a-hung-log-stopped-heartbeats.md)
 - [Cuts that were begun again and again kept a disk busy](bug-repeated-cuts-kept-the-disk-busy.md)
 - [A chain that grew long during a burst of reads was never cut](bug-a-burst-left-chains-uncut.md)

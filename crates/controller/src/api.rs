@@ -224,7 +224,7 @@ async fn delete(
     let force = meant.force == Some(true);
     let present = match meant.incarnation {
         Some(incarnation) => incarnation,
-        None => api.lifecycle.incarnation_to_delete(&name).await?,
+        None => api.lifecycle.incarnation_to_delete(&name, force).await?,
     };
     let ticket = match force {
         true => api.lifecycle.ledger.with(|it| it.ticket_to_force(&name, present)).await??,

@@ -76,6 +76,8 @@ pub(crate) struct Placement {
     doubted: HashSet<TenantName>,
     /// How far this leader has got in keeping earlier creations from the names that it was to delete.
     fences: HashMap<TenantName, Fence>,
+    /// The names without a tenant that a forced deletion has had looked up, until one is refused.
+    rechecked: HashSet<TenantName>,
     /// The generation in which this leader last set out to create each name.
     creations: HashMap<TenantName, Generation>,
     /// The boot and the attempt of the first registration with this leader, which no other has had.
@@ -110,6 +112,7 @@ impl Placement {
             interrupted: HashSet::new(),
             doubted: HashSet::new(),
             fences: HashMap::new(),
+            rechecked: HashSet::new(),
             creations: HashMap::new(),
             term: None,
             crash_loops_left: HashMap::new(),
@@ -389,6 +392,7 @@ impl Placement {
         }
         if record.life.is_wanted() {
             self.doubted.remove(name);
+            self.rechecked.remove(name);
         }
         if !matches!(record.life, Life::Attaching(_) | Life::Deleting(_)) {
             self.unfenced.remove(name);

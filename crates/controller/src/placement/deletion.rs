@@ -7,7 +7,7 @@
 //! The records may lack a creation that an earlier leader ordered. So even a deletion that finds no
 //! tenant is answered only once the name has a tombstone that was written in this leader's term.
 
-use tidewell_types::{Error, Generation, Incarnation, TenantName};
+use tidewell_types::{Error, ErrorCode, Generation, Incarnation, TenantName};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Placement, after, no_such_tenant, release};
@@ -80,6 +80,19 @@ impl Placement {
         Ok(())
     }
 
+    /// The same for a forced deletion, which is refused only after a lookup: a restore may have put an
+    /// index back over this leader's tombstone. One lookup serves for one refusal. It outlives the
+    /// request that began it, or a client whose deadline is shorter than a lookup would never be answered.
+    fn deny_once_rechecked(&mut self, name: &TenantName) -> Result<(), Error> {
+        if self.knows(name)
+            && self.rechecked.insert(name.clone())
+            && self.fences.get(name) == Some(&Fence::Written)
+        {
+            self.look_up_again(name);
+        }
+        self.deny_once_fenced(name).inspect_err(|_| _ = self.rechecked.remove(name))
+    }
+
     /// Wants a tombstone above `stored`, which the index has had in this term.
     pub(super) fn write_fence(&mut self, name: &TenantName, old: TenantRecord, stored: Generation) {
         let (generation, seen) = (after(old.generation.max(stored)), old.seen.max(stored));
@@ -113,6 +126,17 @@ impl Placement {
         })
     }
 
+    /// The same for a forced deletion. That goes on with 0 if the name seems free, since it looks for itself.
+    pub(crate) fn incarnation_to_force(
+        &mut self,
+        name: &TenantName,
+    ) -> Result<Option<Incarnation>, Error> {
+        match self.incarnation_to_delete(name) {
+            Err(why) if why.code == ErrorCode::NoSuchTenant => Ok(Some(Incarnation(0))),
+            present => present,
+        }
+    }
+
     /// Takes the next step of a deletion. True once the tenant is gone, and false while the request
     /// must wait for the record to change.
     pub(crate) fn delete(
@@ -123,6 +147,7 @@ impl Placement {
         let record = self.record(name).filter(|record| record.life != Life::Deleted).cloned();
         let Some(record) = record else {
             return match request.ordered_in {
+                None if request.force => self.deny_once_rechecked(name).map(|()| false),
                 None => self.deny_once_fenced(name).map(|()| false),
                 Some(_) => Ok(self.knows(name)),
             };

@@ -1,4 +1,5 @@
 use super::*;
+use crate::records::Forced;
 
 /// A world in which `a` is attached to server 0 in generation 1.
 fn with_a_tenant() -> (World, Bucket, TenantName) {
@@ -217,4 +218,40 @@ fn a_new_leader_spares_layers_that_are_being_restored_under_a_tombstone_on_recor
     bucket.objects.insert(Incarnation(1));
     restart_before_a_purge(&mut world, &mut bucket, records);
     assert_eq!(bucket.objects, BTreeSet::from([Incarnation(1)]));
+}
+
+#[test]
+fn force_deletes_a_tenant_that_a_restore_has_brought_back_in_the_term_of_its_deletion() {
+    let (mut world, mut bucket, tenant) = with_a_purged_tenant();
+    (bucket.generation, bucket.tenant) = (Generation(1), Some(Incarnation(1)));
+    bucket.objects.insert(Incarnation(1));
+    assert_eq!(world.delete(&tenant).unwrap_err().code, ErrorCode::NoSuchTenant);
+    assert_eq!(world.next_call(&tenant), None);
+
+    let meant = world.placement.incarnation_to_force(&tenant).unwrap();
+    let mut request = Deletion::new(meant, true);
+    assert_eq!(world.placement.delete(&tenant, &mut request), Ok(false));
+    let lookup = world.next_call(&tenant).unwrap();
+    world.placement.answered(&lookup, bucket.run(&lookup), world.now);
+    let attach = world.next_call(&tenant).unwrap();
+    world.placement.failed(&attach, Error::corrupt("the index has gone back"));
+    assert_eq!(world.placement.delete(&tenant, &mut request), Ok(false));
+    let order = world.next_call(&tenant).unwrap();
+    assert_eq!(order.action, Action::ForceDelete(Forced::Unreadable(None)));
+    (bucket.generation, bucket.tenant) = (order.generation, None);
+    world.converge(&mut bucket);
+    assert_eq!(world.placement.delete(&tenant, &mut request), Ok(true));
+    assert_eq!(bucket.objects, BTreeSet::new());
+}
+
+#[test]
+fn force_denies_a_deleted_name_after_one_lookup_even_if_its_sender_gave_up_meanwhile() {
+    let (mut world, mut bucket, tenant) = with_a_purged_tenant();
+    let (request, tombstone) = (|| Deletion::new(Some(Incarnation(0)), true), bucket.generation);
+    for _ in 0..2 {
+        assert_eq!(world.placement.delete(&tenant, &mut request()), Ok(false));
+        world.converge(&mut bucket);
+        let denial = world.placement.delete(&tenant, &mut request()).unwrap_err();
+        assert_eq!((denial.code, bucket.generation), (ErrorCode::NoSuchTenant, tombstone));
+    }
 }
