@@ -87,6 +87,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A tenant was not rolled back under a super-journal](bug-tenant-was-not-rolled-back-under-a-super-journal.md)
 - [The SQLite extension panicked in exit handlers, and closing saved nothing](bug-sqlite-panicked-at-exit.md)
 - [A SQLite connection did not take up a token that was renewed in time](bug-sqlite-ignored-a-renewed-token.md)
+- [A SQLite connection whose token ran out during a save read an old snapshot](bug-sqlite-expired-token-gave-an-old-snapshot.md)
 - [A denied read left half a statement, which COMMIT saved](bug-denied-read-left-half-a-statement.md)
 - [One ATTACH sent the process's token to any host](bug-attach-sent-the-token-to-any-host.md)
 - [An attached tenant's journal could be turned off](bug-attached-tenant-lost-its-journal.md)

@@ -90,9 +90,13 @@ impl Database {
             self.put_down_pen().await?;
             marks = self.link.tenant.marks().await?;
         }
+        // The token may be replaced while the save is under way.
+        let was_reader = self.link.has_read_token();
+        let is_reader = || was_reader || self.link.has_read_token();
         let newest = match self.save_commits(marks).await {
             // One who may only read sees a commit when its writer or the server has saved it.
-            Err(error) if error.code == ErrorCode::Unauthorized => marks,
+            // Any other token is refused because it has run out, which is no reason for an old snapshot.
+            Err(error) if error.code == ErrorCode::Unauthorized && is_reader() => marks,
             newest => newest?,
         };
         let (is_continued, witness) = self.follow(newest).await;

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tidewell_access::{Credentials, read_token, trusting};
+use tidewell_access::{Claims, Credentials, Scope, read_token, trusting};
 use tidewell_client::{Client, ClientOptions, Tenant};
 use tidewell_protocol::http::CreateTenant;
 use tidewell_types::{Error, ErrorCode};
@@ -59,6 +59,13 @@ impl Link {
     /// The file may be in the middle of being replaced, and the old token may still do.
     pub fn renew_token(&self) {
         _ = load(self.token.as_ref(), &self.credentials);
+    }
+
+    /// Whether the present token says that it is only for reading.
+    pub fn has_read_token(&self) -> bool {
+        let token = self.credentials.token(Some(self.tenant.name()));
+        let claims = token.and_then(|token| Claims::unverified(&token).ok());
+        claims.is_some_and(|claims| matches!(claims.scope, Scope::Read(_)))
     }
 
     /// Renews the token and checks the route, unless that was done lately.

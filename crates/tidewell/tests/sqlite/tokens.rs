@@ -48,6 +48,30 @@ async fn a_read_token_sees_what_is_saved_and_neither_writes_nor_locks() {
 }
 
 #[tokio::test]
+async fn a_write_token_that_has_run_out_is_not_shown_the_old_snapshot_of_a_read_token() {
+    let (rig, shop) = start().await;
+    let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
+    writer.ok("CREATE TABLE t AS SELECT 1 AS n;").await;
+    // A server keeps the rights that a connection has shown. So this one will get the marks and be
+    // refused the flush, as one does whose token runs out between the two.
+    let mut reader = rig.open(&issue(&rig, "token", Scope::Read(shop.clone()), AN_HOUR)).await;
+    assert_eq!(reader.ok("SELECT n FROM t;").await, "1");
+    writer.ok("PRAGMA synchronous=NORMAL; UPDATE t SET n = 2;").await;
+
+    let expired = Claims { scope: Scope::Write(shop.clone()), expiry_unix_seconds: 1 };
+    let expired = rig.cluster.keys().unwrap().keyring.issue(&expired).unwrap();
+    fs::write(rig.dir.path().join("token"), expired.expose()).unwrap();
+    let is_refused =
+        async || reader.run("SELECT n FROM t;").await.is_err_and(|why| why.contains(REFUSED));
+    eventually("the old snapshot was withheld", is_refused).await;
+
+    issue(&rig, "token", Scope::Write(shop), AN_HOUR);
+    let reads =
+        async || reader.run("SELECT n FROM t;").await.inspect(|n| assert_eq!(n, "2")).is_ok();
+    eventually("the renewed token was taken up", reads).await;
+}
+
+#[tokio::test]
 async fn a_writer_that_is_overtaken_at_every_try_gives_up_after_its_busy_timeout() {
     let (rig, shop) = start().await;
     let mut writer = rig.open(&issue(&rig, "write", Scope::Write(shop.clone()), AN_HOUR)).await;
