@@ -4,7 +4,7 @@
 
 use std::fmt::Display;
 use std::fs;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -15,7 +15,7 @@ use tidewell_protocol::http::JsonEntry;
 use tidewell_types::{Change, Entry, Error, ErrorCode, Lsn, Mark, PageNo, TenantName};
 
 use super::connect::Connect;
-use crate::output::{doing, say};
+use crate::output::{ReaderLeft, doing, say};
 
 #[derive(clap::Args)]
 #[command(group = ArgGroup::new("what").required(true))]
@@ -53,7 +53,14 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let tenant = args.connect.client().await?.tenant(&args.tenant);
     let end = append(&args, &tenant).await?;
-    report(&args, &tenant, end).await
+    // Whoever is told of a failure may append the entries again, so nothing fails from here on.
+    if let Err(why) = report(&args, &tenant, end).await
+        && !why.is::<ReaderLeft>()
+    {
+        // Standard error may be on the same full disk, where `eprintln!` would panic.
+        _ = writeln!(io::stderr(), "tidewell: the entries are durable, but cannot print: {why}");
+    }
+    Ok(())
 }
 
 /// Returns the end of the entries once they are durable.
@@ -128,7 +135,6 @@ async fn report(args: &Args, tenant: &Tenant, end: Mark) -> Result<()> {
     if !args.connect.format.json {
         return say(text);
     }
-    // Whoever is told of a failure may append the entries again, so nothing fails from here on.
     match tenant.state().await {
         Ok(state) => args.connect.format.print(&state, text),
         Err(_) => {

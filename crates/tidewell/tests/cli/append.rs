@@ -20,7 +20,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::shell::{FOR_EVER, Shell, Site, eventually};
+use crate::shell::{FOR_EVER, Shell, Site, TIDEWELL, eventually};
 
 #[tokio::test]
 async fn an_append_does_not_take_a_rivals_equal_entry_for_its_own() {
@@ -92,6 +92,19 @@ async fn an_append_that_is_durable_succeeds_though_its_server_answers_nothing_mo
     let shell = misled(&site, |route| Route { url: "http://127.0.0.1:1".into(), ..route }).await;
     assert!(shell.text("append a --page 7 --patch one").await.contains("up to position 1"));
     assert_eq!(shell.json("append a --page 7 --patch two").await["durable_lsn"], 2);
+}
+
+#[tokio::test]
+async fn an_append_that_is_durable_succeeds_though_its_output_is_on_a_full_disk() {
+    let Site { shell, .. } = &Site::new(1).await;
+    shell.text("tenant create a").await;
+    let full = || File::options().write(true).open("/dev/full").unwrap();
+    for line in ["append a --page 7 --add 1", "append a --page 7 --add 1 --json"] {
+        let mut command = Command::new(TIDEWELL);
+        command.args(line.split(' ')).args(["--timeout", "2m"]).envs(shell.0.clone());
+        assert!(command.stdout(full()).stderr(full()).status().await.unwrap().success(), "{line}");
+    }
+    assert_eq!(shell.json("tenant show a").await["durable_lsn"], 2);
 }
 
 /// Passes connections on to `server` until `work` ends, and then cuts them.
