@@ -32,6 +32,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Another tenant's answer to a garbled append or flush was believed](bug-another-tenants-answer-was-believed.md) (partly open)
 - [Another tenant ingested an append whose name was garbled](bug-another-tenant-ingested-a-garbled-append.md)
 - [The Python example dropped an entry that the server had](bug-python-dropped-an-entry-that-had-arrived.md)
+- [The Python example never finished an append that took over 12 s to send](bug-python-never-finished-a-slow-append.md)
 - [A garbled request made a living tenant seem deleted](bug-a-garbled-request-passed-for-a-deletion.md)
 - [SQLite lost a confirmed commit if a refusal came while it closed](bug-sqlite-close-gave-up-at-a-refusal.md)
 - [A delayed deletion that named no incarnation deleted the next tenant](bug-a-late-deletion-deleted-the-next-tenant.md)

@@ -35,6 +35,9 @@ ACCEPT_CHECKSUMS, ANNOUNCE_APPEND, CHECKSUM = 0x0A, 0x0B, 0x84
 ANNOUNCEMENT_ID = 2**63 + 1
 ABOVE_DURABLE = 0b10
 WAIT_MS = 2000
+SILENCE_SECONDS = WAIT_MS / 1000 + 10
+SLOWEST_BYTES_PER_SECOND = 32_000  # Rule 8.
+SEND_BYTES = 64 << 10  # The timeout is for a whole `sendall`, so a frame is sent in pieces.
 RETRYABLE = ("not_yet_ingested", "unavailable", "overloaded", "moved")
 FINAL = ("below_horizon", "no_such_tenant", "conflict", "invalid", "unauthorized", "corrupt")
 CODES = dict(enumerate(RETRYABLE + FINAL, start=1))
@@ -97,6 +100,7 @@ class Tenant:
         self.url, self.name, self.patience = f"{controller}/v1/tenants/{name}", name, patience
         self.route = self.socket = None
         self.authorities, self.last_id = authorities, 0
+        self.unanswered_bytes = 0  # The size of the last request, if it timed out.
         self.answered_in = 0  # The highest generation in which a server has answered.
         if create:
             self.retry(lambda: self._http("PUT", self.url))
@@ -157,7 +161,7 @@ class Tenant:
     def _connect(self):
         host, port = self.route["address"].rsplit(":", 1)
         # With one request at a time, a timeout does the work of rule 8's pings.
-        stream = socket.create_connection((host.strip("[]"), int(port)), WAIT_MS / 1000 + 10)
+        stream = socket.create_connection((host.strip("[]"), int(port)), SILENCE_SECONDS)
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if self.route["url"].startswith("https://"):
             stream = self.tls.wrap_socket(stream, server_hostname=host.strip("[]"))
@@ -176,6 +180,10 @@ class Tenant:
                 self._receive(length - 9)
             else:
                 raise ConnectionError("the answer was garbled in transit")
+        # Buffers on a slow path may have held that request for longer than the timeout.
+        grace = min(self.unanswered_bytes / SLOWEST_BYTES_PER_SECOND, self.patience)
+        stream.settimeout(SILENCE_SECONDS + grace)
+        self.unanswered_bytes = 0
 
     def _exchange(self, kind, body):
         try:
@@ -188,7 +196,8 @@ class Tenant:
                 counted = body[: 1 + body[0] + 16]
                 header = struct.pack("<IBQ", 9 + len(counted), ANNOUNCE_APPEND, ANNOUNCEMENT_ID)
                 frames = header + counted + frames
-            self.socket.sendall(frames)
+            for start in range(0, len(frames), SEND_BYTES):
+                self.socket.sendall(frames[start : start + SEND_BYTES])
             if is_announced and self._receive_response()[1] != ANNOUNCEMENT_ID:
                 raise ConnectionError("the answer is not the announcement's")
             if kind != TOKEN and self.queries_sum is not None:
@@ -198,8 +207,10 @@ class Tenant:
             if answered not in (self.last_id, 0):  # With id 0, the server says why it is closing.
                 raise ConnectionError("the answer is another request's")
             return kind, body
-        except BaseException:  # Ctrl-C too: what is left of this answer must not pass for the next.
-            self.close()
+        except BaseException as error:
+            self.close()  # After Ctrl-C too: what is left of this answer must not pass for the next.
+            if isinstance(error, socket.timeout):
+                self.unanswered_bytes = len(body)
             raise
 
     def _receive_response(self):

@@ -503,6 +503,43 @@ assert reader.read(3, 0)[0][0] == 3
 }
 
 #[tokio::test]
+async fn an_append_that_takes_longer_to_send_than_the_timeout_gets_through() {
+    let script = r#"
+class Slow:
+    """A socket on a link of 32 KB a second. It works out how long a call would take."""
+
+    def __init__(self, inner):
+        self.inner, self.close = inner, inner.close
+
+    def sendall(self, data):
+        assert len(data) / 32_000 < self.inner.gettimeout(), "a sound link timed out"
+        self.inner.sendall(data)
+
+writer.tenant.socket = Slow(writer.tenant.socket)
+lsn = writer.append(*(image(page, bytes([page]) * 8192) for page in range(100)))
+assert reader.read(lsn, 99) == [bytes([99]) * 8192]
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
+async fn an_append_that_timed_out_in_the_buffers_of_a_slow_path_is_given_longer() {
+    let script = r#"
+writer.tenant.fault = socket.timeout()
+timeouts = []
+def note_timeout(kind, body):
+    answer = Tenant._exchange(writer.tenant, kind, body)
+    timeouts.append(writer.tenant.socket.gettimeout())
+    return answer
+
+writer.tenant._exchange = note_timeout
+assert writer.append(*(image(page, bytes(8192)) for page in range(100))) == 1
+assert timeouts[0] > 100 * 8192 / 32_000, timeouts
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn it_reaches_the_controller_without_the_machines_proxy() {
     let script = r#"
 import os, urllib.request
