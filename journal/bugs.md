@@ -25,6 +25,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [`tidewell append` confirmed entries that it had not written, and failed for some that it had](bug-append-took-a-rivals-entry-for-its-own.md)
 - [`tidewell append` failed although an equal entry was saved](bug-equal-appends-failed.md)
 - [`tidewell append` failed for durable entries if it could not print](bug-append-failed-because-it-could-not-print.md)
+- [`tidewell append` reported a conflict, and a delayed copy of its entry was then applied](bug-append-failed-before-its-rival-was-durable.md)
 - [An append that was garbled in transit was saved](bug-a-garbled-append-was-saved.md)
 - [An append that was garbled twice made the writer drop its log](bug-garbled-appends-made-the-writer-drop-its-log.md)
 - [An answer that was garbled in transit was believed](bug-a-garbled-answer-was-believed.md) (partly open)

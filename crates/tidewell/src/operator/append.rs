@@ -97,7 +97,7 @@ async fn append(args: &Args, tenant: &Tenant) -> Result<Mark> {
         Ok(_) => {}
         Err(rival) if rival.code == ErrorCode::Conflict => {
             let first = entries.first().map_or(Ok(end), |entry| mark_after(start, entry))?;
-            settle(tenant, first, end, rival).await?;
+            settle(tenant, start, first, end, rival).await?;
         }
         // The writer would have gone on, and the server saves what it has taken unasked.
         Err(error) if matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Corrupt) => {
@@ -145,7 +145,7 @@ async fn report(args: &Args, tenant: &Tenant, end: Mark) -> Result<()> {
 }
 
 /// Succeeds if the rival that has stopped the writer built on the log through `end`.
-async fn settle(tenant: &Tenant, first: Mark, end: Mark, rival: Error) -> Result<()> {
+async fn settle(tenant: &Tenant, start: Mark, first: Mark, end: Mark, rival: Error) -> Result<()> {
     match tenant.save(end).await {
         Ok(_) => return Ok(()),
         Err(error) if error.code != ErrorCode::Conflict => return Err(in_doubt(error)),
@@ -153,8 +153,11 @@ async fn settle(tenant: &Tenant, first: Mark, end: Mark, rival: Error) -> Result
     }
     // A server remembers only its recent marks, so a log that is longer may yet hold these entries.
     // They may take several appends, so one that has or passes the `first` of them may hold some.
+    let is_rivals = |log: Mark| start.lsn < log.lsn && log.lsn <= first.lsn && log != first;
     match tenant.marks().await {
-        Ok(marks) if marks.ingested.lsn <= first.lsn && marks.ingested != first => {
+        // A delayed copy of our append is taken whenever the log ends at `start`. It may end there
+        // again until the rival's is durable.
+        Ok(marks) if is_rivals(marks.ingested) && tenant.save(marks.ingested).await.is_ok() => {
             Err(rival.into())
         }
         _ => Err(in_doubt(rival)),

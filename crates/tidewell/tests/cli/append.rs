@@ -10,9 +10,10 @@ use axum::{Json, Router};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use serde_json::json;
+use tempfile::TempDir;
 use tidewell_client::{Client, ClientOptions};
 use tidewell_emulator::{Control, Hold, Method};
-use tidewell_local::Node;
+use tidewell_local::{Cluster, Node};
 use tidewell_protocol::http::Route;
 use tidewell_protocol::wire::GREETING;
 use tokio::io::{self, AsyncReadExt, AsyncWriteExt, copy_bidirectional, join};
@@ -20,7 +21,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 use tokio::task::{JoinSet, spawn_blocking};
 
-use crate::shell::{FOR_EVER, Shell, Site, TIDEWELL, eventually};
+use crate::shell::{FOR_EVER, Shell, Site, TIDEWELL, eventually, http, small_cluster};
 
 #[tokio::test]
 async fn an_append_does_not_take_a_rivals_equal_entry_for_its_own() {
@@ -180,6 +181,43 @@ async fn a_file_whose_start_a_rival_built_on_is_not_said_to_have_simply_failed()
     let told = String::from_utf8_lossy(&told);
     assert_eq!(site.shell.bytes("get a 7").await[0], 2);
     assert!(told.contains("may or may not be saved"), "{told}");
+}
+
+#[tokio::test]
+async fn a_delayed_copy_of_an_append_that_failed_with_a_conflict_is_never_applied() {
+    let dir = TempDir::new().unwrap();
+    let mut options = small_cluster(&dir, 1);
+    options.servers[0].args.push("--max-undurable-seconds=1000000".into());
+    let cluster = Cluster::launch(options).await.unwrap();
+    let shell = Shell::at(&cluster.url());
+    shell.text("tenant create a --timeout 2m").await;
+    let entry =
+        |n| json!({"lsn": 1, "changes": [{"page": 7, "kind": "add", "offset": 0, "value": n}]});
+    let send = async |entry| {
+        let append = json!({"prev_lsn": 0, "entries": [entry]});
+        let request = http().post(cluster.url() + "/v1/tenants/a/log").json(&append);
+        request.send().await.map_or(0, |answer| answer.status().as_u16())
+    };
+    let pipe = dir.path().join("pipe");
+    assert!(Command::new("mkfifo").arg(&pipe).status().await.unwrap().success());
+    let slow = shell.spawn(&format!("append a --file {} --timeout 2m", pipe.display()));
+    let mut input = spawn_blocking(|| File::create(pipe).unwrap()).await.unwrap();
+    // The rival asks for no flush.
+    eventually("the rival appended", async || matches!(send(entry(100)).await, 200 | 409)).await;
+    input.write_all(entry(1).to_string().as_bytes()).unwrap();
+    drop(input);
+    let told = String::from_utf8(slow.wait_with_output().await.unwrap().stderr).unwrap();
+    assert!(told.contains("conflict") && !told.contains("may or may not"), "{told}");
+
+    cluster.kill(Node::Server(0)).await;
+    cluster.start(Node::Server(0)).await.unwrap();
+    cluster.wait_ready(Node::Server(0)).await.unwrap();
+    let is_answered = async || {
+        let status = send(entry(1)).await;
+        assert_ne!(status, 200, "the delayed copy was applied");
+        status == 409
+    };
+    eventually("the delayed copy was refused", is_answered).await;
 }
 
 /// A conflict also leaves the log so if the rival's entry, which followed the first, is then lost.
