@@ -165,7 +165,7 @@ fn http_seeds() -> Vec<Vec<u8>> {
             ("server POST /v1/tenants/t/settings", settings),
             log,
             ("server POST /v1/tenants/t/compact?wait_ms=1000", ""),
-            ("server POST /v1/tenants/t/horizon", r#"{"lsn":10}"#),
+            ("server POST /v1/tenants/t/horizon?incarnation=1", r#"{"lsn":10}"#),
             ("server POST /v1/tenants/t/evict", ""),
             ("server GET /v1/tenants/t/pages/1/explain?lsn=10", ""),
         ],

@@ -24,7 +24,8 @@ async fn use_tenant(cluster: &Cluster) -> Option<bool> {
     // A controller with no records gives any owner time to speak up.
     tokio::time::sleep(3 * PATIENCE).await;
     let state = cluster.ask(CONTROLLER, "PUT /v1/tenants/t", "").await?;
-    let TenantState { durable_lsn, horizon_lsn, .. } = serde_json::from_slice(&state).unwrap();
+    let TenantState { incarnation, durable_lsn, horizon_lsn, .. } =
+        serde_json::from_slice(&state).unwrap();
     let end = durable_lsn.0;
     let mut requests = vec![("GET /v1/tenants/t/layers".to_owned(), String::new())];
     for lsn in [end, horizon_lsn.0.midpoint(end)] {
@@ -32,7 +33,8 @@ async fn use_tenant(cluster: &Cluster) -> Option<bool> {
         requests.extend([0, 1].map(read));
     }
     let horizon = format!(r#"{{"lsn":{end}}}"#);
-    let work = [("log", log(end)), ("horizon", horizon)].into_iter();
+    let raise = format!("horizon?incarnation={incarnation}");
+    let work = [("log", log(end)), (raise.as_str(), horizon)].into_iter();
     let work = work.chain(["evict", "compact", "sweep"].map(|it| (it, String::new())));
     requests.extend(work.map(|(path, body)| (format!("POST /v1/tenants/t/{path}"), body)));
 

@@ -1,5 +1,6 @@
 //! What users ask of a tenant over HTTP.
 
+use std::fmt::Display;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -196,9 +197,21 @@ pub async fn sweep(asked: Asked) -> Answer {
     asked.run(async |tenant, _| tenant.sweep().await.map(|_| None)).await
 }
 
-pub async fn raise_horizon(asked: Asked, body: Body) -> Answer {
+/// A request that names no incarnation may have been meant for an earlier tenant of the name. It is
+/// redirected to one that names the present tenant, so it takes effect only if its sender is still waiting.
+pub async fn raise_horizon(
+    asked: Asked,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refusal> {
     let RaiseHorizon { lsn } = parse_body(body, SMALL_BODY_BYTES).await?;
-    asked.run(async |tenant, wait| commit(wait, tenant.raise_horizon(lsn, wait)).await).await
+    if asked.target.incarnation.is_none() {
+        let present = asked.find().await?.namespace().incarnation;
+        return Ok(redirect_with(&asked.server, &headers, &uri, "incarnation", present));
+    }
+    let raise = async |tenant: Tenant, wait| commit(wait, tenant.raise_horizon(lsn, wait)).await;
+    Ok(asked.run(raise).await?.into_response())
 }
 
 /// A request with an old ticket may have been delayed past a later one. It is redirected to the present
@@ -227,13 +240,24 @@ pub async fn configure(
     };
     let state = asked.run(|tenant, wait| commit(wait, configure(tenant))).await?;
     let Some(present) = present.get() else { return Ok(state.into_response()) };
+    Ok(redirect_with(&server, &headers, &uri, "ticket", present))
+}
 
-    let mut location = format!("{}{}?", own_url(&server, &headers), uri.path());
+/// Redirects a request to this server again, with `value` for the parameter `key`.
+fn redirect_with(
+    server: &Server,
+    headers: &HeaderMap,
+    uri: &Uri,
+    key: &str,
+    value: impl Display,
+) -> Response {
+    let mut location = format!("{}{}?", own_url(server, headers), uri.path());
     let pairs = uri.query().unwrap_or("").split('&');
-    location.extend(pairs.filter(|it| !it.starts_with("ticket=")).flat_map(|it| [it, "&"]));
-    location += &format!("ticket={present}");
+    let kept = pairs.filter(|it| !it.is_empty() && it.split('=').next() != Some(key));
+    location.extend(kept.flat_map(|it| [it, "&"]));
+    location += &format!("{key}={value}");
     let moved = Refusal::from(Error::moved(format!("follow the redirect (curl -L) to {location}")));
-    Ok(([(LOCATION, location)], moved).into_response())
+    ([(LOCATION, location)], moved).into_response()
 }
 
 /// Where the sender of a request reaches this server. Empty if that is not known.

@@ -305,3 +305,32 @@ async fn a_deletion_that_names_no_incarnation_and_comes_late_spares_the_next_ten
         assert_eq!(gone.delete(bound).send().await.unwrap().status(), 409);
     }
 }
+
+#[tokio::test]
+async fn a_horizon_that_names_no_incarnation_and_comes_late_spares_the_next_tenant() {
+    const RAISE: &str = r#"{"lsn": 10}"#;
+    let curl = Curl::with_shop(1).await;
+    // Whoever sent a delayed request has gone, so nobody acts on its answer.
+    let gone = reqwest::Client::builder().no_proxy().redirect(Policy::none()).build().unwrap();
+    let horizon = async || curl.ok("GET /v1/tenants/shop", "").await["horizon_lsn"].clone();
+    let replace = async || {
+        curl.ok("DELETE /v1/tenants/shop", "").await;
+        curl.ok("PUT /v1/tenants/shop", "").await;
+        curl.ok("POST /v1/tenants/shop/log", FIRST).await;
+    };
+    for node in [Node::Controller, Node::Server(0)] {
+        replace().await;
+        let url = curl.rig.cluster.url_of(node) + "/v1/tenants/shop/horizon";
+        let late = gone.post(url).body(RAISE).send().await.unwrap();
+        assert_eq!(horizon().await, 0, "a late request to {node:?} erased history");
+
+        // The request that a redirect leads to may be delayed too.
+        let bound = late.headers()["location"].to_str().unwrap();
+        replace().await;
+        gone.post(bound).body(RAISE).send().await.unwrap();
+        assert_eq!(horizon().await, 0, "a late request to {bound} erased history");
+
+        assert_eq!(curl.send(node, "POST /v1/tenants/shop/horizon", RAISE).await.0, 200);
+        assert_eq!(horizon().await, 10);
+    }
+}
