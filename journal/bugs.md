@@ -126,6 +126,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A stray key made `scrub` report loss, or stopped every creation](bug-stray-keys.md)
 - [A large tenant with a damaged index could never be deleted](bug-large-tenant-never-deleted.md)
 - [One key that could not be deleted stopped all deletions](bug-one-locked-key-stopped-deletions.md)
+- [One unanswered index stopped a server's deletions for every tenant](bug-one-index-stopped-all-deletions.md)
 - [On a very slow link, uploads timed out for ever](bug-uploads-timed-out-on-a-slow-link.md)
 - [Behind a slow proxy, an upload was cut off after 30 s and never ended](bug-a-slow-proxy-cut-uploads-off.md)
 - [Two tenants with stuck uploads stopped every tenant's durability](bug-stuck-uploads-stopped-other-tenants.md)

@@ -6,6 +6,7 @@
 //!
 //! A deletion that has waited is sent only if its commit still holds, since a restore may have put the
 //! objects back. Otherwise they are left to the sweep of whoever owns the tenant now.
+//! A tenant whose review takes long has its keys set aside in a second queue, to hold up no other tenant.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use tidewell_layer::Layer;
 use tokio::sync::Notify;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::commit::Dropped;
@@ -33,6 +34,8 @@ const MOST_QUEUED_KEYS: usize = 1_000_000;
 const LAYERS_PER_TURN: usize = 64;
 /// One batch may have the keys of hundreds of tenants, and a review of each takes two small reads.
 const REVIEWS_IN_FLIGHT: usize = 16;
+/// How long a batch waits for one tenant's review before it goes on without that tenant's keys.
+const REVIEW_PATIENCE: Duration = Duration::from_secs(5);
 
 /// One for a whole server. Clones share the queue.
 #[derive(Clone)]
@@ -43,9 +46,26 @@ struct Shared {
     /// Bounded by the layers that the tenants had in memory anyway.
     arrived: Mutex<Vec<Pinned>>,
     has_arrived: Notify,
-    released: Mutex<VecDeque<(String, Arc<Order>)>>,
-    has_released: Notify,
+    released: KeyQueue,
+    /// The released keys whose review took too long. Here it may take any time, so they outlast an outage.
+    set_aside: KeyQueue,
     unfinished: Mutex<VecDeque<Deletion>>,
+}
+
+/// Keys that nobody holds any more.
+#[derive(Default)]
+struct KeyQueue {
+    keys: Mutex<VecDeque<(String, Arc<Order>)>>,
+    has_keys: Notify,
+}
+
+impl KeyQueue {
+    fn push(&self, key: String, order: &Arc<Order>) {
+        let mut keys = self.keys.lock();
+        if keys.len() < MOST_QUEUED_KEYS {
+            keys.push_back((key, order.clone()));
+        }
+    }
 }
 
 /// The layers of one [`Dropped`] that somebody may still hold.
@@ -82,8 +102,8 @@ impl Deleter {
             store,
             arrived: Mutex::default(),
             has_arrived: Notify::new(),
-            released: Mutex::default(),
-            has_released: Notify::new(),
+            released: KeyQueue::default(),
+            set_aside: KeyQueue::default(),
             unfinished: Mutex::default(),
         }))
     }
@@ -109,8 +129,8 @@ impl Deleter {
             }
             unfinished.push_back(deletion.clone());
         }
-        dropped.unpinned.into_iter().for_each(|key| self.release(key, &order));
-        self.0.has_released.notify_one();
+        dropped.unpinned.into_iter().for_each(|key| self.0.released.push(key, &order));
+        self.0.released.has_keys.notify_one();
         let on_released = Box::new(on_released);
         self.0.arrived.lock().push(Pinned { layers: dropped.layers, on_released, order });
         self.0.has_arrived.notify_one();
@@ -127,10 +147,15 @@ impl Deleter {
 
     /// Does the work until `stop` is cancelled, which also ends any request in flight.
     pub async fn run(&self, stop: CancellationToken) {
-        let work = futures::future::join(self.watch_pins(), self.delete_released());
+        let work = futures::future::join3(
+            self.watch_pins(),
+            self.delete_queued(&self.0.released, Some(REVIEW_PATIENCE)),
+            self.delete_queued(&self.0.set_aside, None),
+        );
         stop.run_until_cancelled(work).await;
         self.0.arrived.lock().clear();
-        self.0.released.lock().clear();
+        self.0.released.keys.lock().clear();
+        self.0.set_aside.keys.lock().clear();
     }
 
     async fn watch_pins(&self) {
@@ -147,7 +172,7 @@ impl Deleter {
                 self.release_unpinned(dropped).await;
             }
             // Telling of each layer by itself would make small batches.
-            self.0.has_released.notify_one();
+            self.0.released.has_keys.notify_one();
             pinned.retain(|dropped| !dropped.layers.is_empty());
         }
     }
@@ -158,7 +183,7 @@ impl Deleter {
             match Arc::try_unwrap(layer) {
                 Ok(layer) => {
                     on_released(&layer);
-                    self.release(layer.object.to_string(), order);
+                    self.0.released.push(layer.object.to_string(), order);
                 }
                 Err(layer) => layers.push(layer),
             }
@@ -168,51 +193,61 @@ impl Deleter {
         }
     }
 
-    fn release(&self, key: String, order: &Arc<Order>) {
-        let mut released = self.0.released.lock();
-        if released.len() < MOST_QUEUED_KEYS {
-            released.push_back((key, order.clone()));
-        }
-    }
-
-    async fn delete_released(&self) {
+    async fn delete_queued(&self, queue: &KeyQueue, patience: Option<Duration>) {
         loop {
             let (keys, orders): (Vec<_>, Vec<_>) = {
-                let mut released = self.0.released.lock();
-                let batch = released.len().min(DELETE_BATCH_KEYS);
-                released.drain(..batch).unzip()
+                let mut queued = queue.keys.lock();
+                let batch = queued.len().min(DELETE_BATCH_KEYS);
+                queued.drain(..batch).unzip()
             };
             if let Some(oldest) = orders.iter().map(|order| order.judged).min() {
-                let review = |left| self.still_garbage(left, &keys, &orders);
+                let review = |left| self.still_garbage(left, &keys, &orders, patience);
                 // What is spared, and what the store refuses to delete, is left to the sweep.
                 self.0.store.delete_garbage(None, &keys, oldest, review).await;
             } else {
-                self.0.has_released.notified().await;
+                queue.has_keys.notified().await;
             }
         }
     }
 
     /// Those of `left` whose commits still hold. `orders` has one entry for each of `keys`.
+    /// Keys whose review outlasts `patience` are not among them, and are set aside for another.
     async fn still_garbage(
         &self,
         left: Vec<String>,
         keys: &[String],
         orders: &[Arc<Order>],
+        patience: Option<Duration>,
     ) -> Vec<String> {
         let left: HashSet<String> = left.into_iter().collect();
         // An attachment's latest commit holds only if its earlier ones do, so one review does for all.
-        let mut groups = Vec::<(Grounds, Vec<String>)>::new();
-        for (key, order) in keys.iter().zip(orders).filter(|(key, _)| left.contains(*key)) {
+        let mut groups = Vec::<(Grounds, Vec<usize>)>::new();
+        for (at, order) in orders.iter().enumerate().filter(|&(at, _)| left.contains(&keys[at])) {
             match groups.iter_mut().rfind(|(grounds, _)| grounds.same_owner(&order.grounds)) {
-                Some((grounds, keys)) => {
+                Some((grounds, members)) => {
                     grounds.raise_to(&order.grounds);
-                    keys.push(key.clone());
+                    members.push(at);
                 }
-                None => groups.push((order.grounds.clone(), vec![key.clone()])),
+                None => groups.push((order.grounds.clone(), vec![at])),
             }
         }
-        let review = |(grounds, keys): (Grounds, Vec<String>)| async move {
-            if grounds.still_hold(&self.0.store).await { keys } else { Vec::new() }
+        let review = |(grounds, members): (Grounds, Vec<usize>)| async move {
+            let review = grounds.still_hold(&self.0.store);
+            let holds = match patience {
+                Some(patience) => timeout(patience, review).await.ok(),
+                None => Some(review.await),
+            };
+            match holds {
+                Some(true) => return members.iter().map(|&at| keys[at].clone()).collect(),
+                Some(false) => {}
+                None => {
+                    members
+                        .iter()
+                        .for_each(|&at| self.0.set_aside.push(keys[at].clone(), &orders[at]));
+                    self.0.set_aside.has_keys.notify_one();
+                }
+            }
+            Vec::new()
         };
         futures::stream::iter(groups).map(review).buffered(REVIEWS_IN_FLIGHT).concat().await
     }

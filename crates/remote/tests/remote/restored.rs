@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewell_remote::testing::{Faults, Kind, TestBucket};
-use tidewell_remote::{delete_tenant, keys, purge};
-use tidewell_types::{Generation, Incarnation};
+use tidewell_remote::{Expect, attach, delete_tenant, keys, purge};
+use tidewell_types::{Generation, Incarnation, TenantSettings};
 
-use crate::owner::{Owner, assert_tidy, hangs, start_deleter, tenant, until_caught};
+use crate::owner::{Owner, assert_tidy, hangs, keys_of, start_deleter, tenant, until_caught};
 
 /// An owner with two layers, and a backup of its bucket.
 async fn backed_up() -> (Arc<TestBucket>, Owner, Vec<(String, Bytes)>) {
@@ -177,4 +177,48 @@ async fn a_store_that_is_slower_than_a_verdict_lasts_is_still_sent_deletions() {
     drop(pinned);
     assert!(!hangs(deleter.drained()).await);
     assert_tidy(&bucket);
+}
+
+/// The tenant's deletion has waited, and its index gets no answer until `then` has run. Another tenant's
+/// deletion must go ahead meanwhile, whether it shares the batch or comes later.
+async fn review_hangs_until(then: impl AsyncFnOnce(&TestBucket, Vec<(String, Bytes)>)) {
+    let (bucket, mut owner, backup) = backed_up().await;
+    let expect = Expect::Create { settings: TenantSettings::default(), seen: Generation(0) };
+    let store = owner.store.clone();
+    let committer = attach(&store, &"other".parse().unwrap(), Generation(1), expect).await.unwrap();
+    let mut other = Owner { store, committer };
+    other.flush(2).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    let pinned = (owner.strata(), other.strata());
+    let dropped = owner.merge(0, 20).await;
+    let unreviewed = keys_of(&dropped);
+    deleter.enqueue(dropped, |_| {});
+    let same_batch = deleter.enqueue(other.merge(0, 20).await, |_| {});
+    assert!(hangs(same_batch.done()).await);
+
+    let index = keys::index(&tenant());
+    let held = bucket.hold(move |it| it.kind == Kind::Get && it.key == index);
+    drop(pinned);
+    assert!(!hangs(same_batch.done()).await, "it waits for another tenant's index");
+    other.flush(1).await;
+    let later = deleter.enqueue(other.merge(0, 30).await, |_| {});
+    assert!(!hangs(later.done()).await, "it waits for another tenant's index");
+    assert_eq!(bucket.orphans(), unreviewed);
+
+    then(&bucket, backup).await;
+    held.release();
+    assert!(!hangs(deleter.drained()).await);
+    assert_eq!(bucket.dangling(), [""; 0]);
+    let orphans = bucket.orphans();
+    assert!(!unreviewed.iter().any(|key| orphans.contains(key)), "garbage was left to the sweep");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unanswered_index_holds_up_no_other_tenants_deletions() {
+    review_hangs_until(async |_, _| {}).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_was_set_aside_spares_restored_layers() {
+    review_hangs_until(async |bucket, backup| restore(bucket, backup).await).await;
 }
