@@ -167,6 +167,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A tombstone that a restore had put back was believed if the records agreed](bug-old-tombstone-denied-a-living-tenant.md)
 - [A tenant was created over the layers of one whose index was lost](bug-created-over-a-lost-index.md)
 - [A tenant whose index and records were lost was said not to exist](bug-lost-index-denied-its-tenant.md)
+- [Four small bugs around restores: a refused creation, a name that comes back late, a slow acceptance and an earlier label](bug-four-small-ones-around-restores.md) (open)
 - [A later format was called corrupt](bug-later-format-called-corrupt.md)
 - [A new cause of throttling broke earlier clients](bug-a-new-cause-broke-earlier-clients.md)
 

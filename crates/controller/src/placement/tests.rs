@@ -5,6 +5,7 @@ mod failover;
 mod floors;
 mod late_calls;
 mod rebuild;
+mod restores;
 mod room;
 mod survey;
 mod tombstones;

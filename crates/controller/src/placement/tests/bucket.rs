@@ -287,3 +287,15 @@ fn a_challenge_that_fails_or_never_ends_does_not_prevent_a_failover() {
         assert_eq!(world.counts(), [0, 1]);
     }
 }
+
+/// A server reports the same of a restored label as of another cluster's bucket with the same name.
+#[test]
+#[should_panic(expected = "it was refused")]
+fn a_server_is_admitted_although_a_restore_brought_back_an_earlier_label() {
+    let mut world = World::new(0);
+    assert_eq!(world.offer("s3://b", Some("new"), Evidence::Admitted), None);
+    // The way round is to delete the label.
+    let objection = world.offer("s3://b", None, Evidence::InUse);
+    assert_eq!(objection, Some(Objection::Unlabelled { id: Some("new".into()) }));
+    assert!(!world.is_refused("s3://b", Some("earlier"), Evidence::InUse), "it was refused");
+}
