@@ -24,4 +24,7 @@ Otherwise it reads the root again, and goes on as before if that names the same 
 
 An accepted rollback reads the root once more and the chunks twice, if the index has any.
 
+## What remains
+
 A command that times out, or whose chunk is removed between the two reads, can still have taken effect, since the PUT cannot be undone. The index was whole when it was accepted, and the operator's request was running.
+`an_acceptance_whose_chunk_is_removed_between_its_reads_has_accepted_nothing` (`remote`) shows the second case, and is expected to fail.

@@ -15,7 +15,7 @@ A forced deletion of such a name has it looked up first, as `accept-rollback` do
 A forced request that names no incarnation is redirected to one with a ticket first, so a request whose sender has given up starts no such lookup. A deletion without force is unchanged.
 
 A first version made one lookup for each request. A lookup that finds a tombstone takes over 2 s, and the simulation showed that a client with a shorter deadline was then never answered.
-So the leader remembers a lookup until it has refused one forced deletion on the strength of it. If the sender gave up for good, and the restore came later, the next forced deletion is refused and the one after it works.
+So the leader remembers a lookup until it has refused one forced deletion on the strength of it.
 
 ## The tests
 
@@ -24,3 +24,8 @@ So the leader remembers a lookup until it has refused one forced deletion on the
 ## What it cost
 
 A forced deletion of a name that is already deleted now waits for the store and about 2 s more, and other requests for that name wait with it. Like every lookup that finds a tombstone, it has the name purged again.
+
+## What remains
+
+If the sender of a forced deletion gave up for good during the lookup, and the restore came later, the next forced deletion is refused on the strength of that old lookup. The one after it works.
+`force_finds_a_tenant_that_was_restored_after_an_abandoned_lookup` shows that, and is expected to fail.

@@ -25,4 +25,8 @@ Leaving those keys to the sweep would have been simpler. But every outage of ove
 ## What the fix cost
 
 A batch with a key of such a tenant is late by 5 s, and its other tenants are reviewed once more. A server can have two of these batches in flight, and queue twice as many keys.
+
+## What remains
+
 The second queue is shared. So keys that an outage or a very slow store has put there can still wait for another tenant's index, unless their own tenant's sweep removes them first.
+`a_deletion_that_was_set_aside_waits_for_no_other_tenants_index` (`remote`) shows that, and is expected to fail.

@@ -179,15 +179,21 @@ async fn a_store_that_is_slower_than_a_verdict_lasts_is_still_sent_deletions() {
     assert_tidy(&bucket);
 }
 
-/// The tenant's deletion has waited, and its index gets no answer until `then` has run. Another tenant's
-/// deletion must go ahead meanwhile, whether it shares the batch or comes later.
-async fn review_hangs_until(then: impl AsyncFnOnce(&TestBucket, Vec<(String, Bytes)>)) {
-    let (bucket, mut owner, backup) = backed_up().await;
+/// The owner of another tenant on the same server, with two layers.
+async fn neighbour_of(owner: &Owner) -> Owner {
     let expect = Expect::Create { settings: TenantSettings::default(), seen: Generation(0) };
     let store = owner.store.clone();
     let committer = attach(&store, &"other".parse().unwrap(), Generation(1), expect).await.unwrap();
     let mut other = Owner { store, committer };
     other.flush(2).await;
+    other
+}
+
+/// The tenant's deletion has waited, and its index gets no answer until `then` has run. Another tenant's
+/// deletion must go ahead meanwhile, whether it shares the batch or comes later.
+async fn review_hangs_until(then: impl AsyncFnOnce(&TestBucket, Vec<(String, Bytes)>)) {
+    let (bucket, mut owner, backup) = backed_up().await;
+    let mut other = neighbour_of(&owner).await;
     let (deleter, _running) = start_deleter(&owner.store);
     let pinned = (owner.strata(), other.strata());
     let dropped = owner.merge(0, 20).await;
@@ -221,4 +227,30 @@ async fn an_unanswered_index_holds_up_no_other_tenants_deletions() {
 #[tokio::test(start_paused = true)]
 async fn a_deletion_that_was_set_aside_spares_restored_layers() {
     review_hangs_until(async |bucket, backup| restore(bucket, backup).await).await;
+}
+
+/// An outage has the keys of both tenants set aside. When it ends, one index still gets no answer.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "its garbage waits for another tenant's index")]
+async fn a_deletion_that_was_set_aside_waits_for_no_other_tenants_index() {
+    let (bucket, mut owner, _) = backed_up().await;
+    let mut other = neighbour_of(&owner).await;
+    let (deleter, _running) = start_deleter(&owner.store);
+    let pinned = (owner.strata(), other.strata());
+    deleter.enqueue(owner.merge(0, 20).await, |_| {});
+    let deletion = deleter.enqueue(other.merge(0, 20).await, |_| {});
+    assert!(hangs(deletion.done()).await);
+
+    let index = keys::index(&tenant());
+    let held = bucket.hold(move |it| it.kind == Kind::Get && it.key == index);
+    bucket.set_down(true);
+    drop(pinned);
+    assert!(hangs(deletion.done()).await);
+    bucket.set_down(false);
+    let waited = hangs(deletion.done()).await;
+
+    held.release();
+    assert!(!hangs(deleter.drained()).await);
+    assert_tidy(&bucket);
+    assert!(!waited, "its garbage waits for another tenant's index");
 }

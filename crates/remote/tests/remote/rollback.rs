@@ -1,5 +1,6 @@
 //! An attach takes no index that has gone back, and creates no tenant over another's objects.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use tidewell_remote::testing::{Faults, Kind, Logged, TestBucket};
@@ -8,7 +9,7 @@ use tidewell_remote::{
 };
 use tidewell_types::{Floor, FloorSet, Generation, Incarnation};
 
-use crate::owner::{Owner, start_deleter, tenant};
+use crate::owner::{Owner, start_deleter, tenant, until_caught};
 
 const INDEX: &str = "indexes/t";
 
@@ -201,6 +202,32 @@ async fn an_acceptance_that_fails_for_a_missing_chunk_has_accepted_nothing() {
     bucket.plant(INDEX, earlier);
     store.floors().expect(&tenant(), Generation(5), None);
     assert_eq!(Owner::attach(store, 5).await.durable(), 3000);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the failed acceptance took effect")]
+async fn an_acceptance_whose_chunk_is_removed_between_its_reads_has_accepted_nothing() {
+    const CHUNK: &str = "objects/t/1/1-300.chunk";
+    let bucket = TestBucket::new(1);
+    let mut owner = Owner::attach(bucket.store(), 1).await;
+    owner.flush(300).await;
+    let (earlier, chunk) = (bucket.object(INDEX).unwrap(), bucket.object(CHUNK).unwrap());
+    owner.flush(1).await;
+    bucket.plant(INDEX, earlier);
+    let store = owner.store;
+    store.floors().expect(&tenant(), Generation(2), None);
+    let put = bucket.hold(|it| it.kind == Kind::Put && it.key == INDEX);
+    let mut accepting = pin!(Owner::try_attach(store.clone(), 2));
+    until_caught(&put, &mut accepting).await;
+    bucket.lose(CHUNK);
+    put.release();
+    let refusal = accepting.await.err();
+    assert!(matches!(&refusal, Some(AttachError::Corrupt(it)) if it.key == CHUNK), "{refusal:?}");
+
+    bucket.plant(CHUNK, chunk);
+    let attached = Owner::try_attach(store, 3).await;
+    assert!(attached.is_err(), "the failed acceptance took effect");
+    assert_rolled_back(attached);
 }
 
 #[tokio::test(start_paused = true)]

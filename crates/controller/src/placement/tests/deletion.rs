@@ -255,3 +255,24 @@ fn force_denies_a_deleted_name_after_one_lookup_even_if_its_sender_gave_up_meanw
         assert_eq!((denial.code, bucket.generation), (ErrorCode::NoSuchTenant, tombstone));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was refused on the strength of an old lookup")]
+async fn force_finds_a_tenant_that_was_restored_after_an_abandoned_lookup() {
+    let (mut world, mut bucket, tenant) = with_a_purged_tenant();
+    let request = || Deletion::new(Some(Incarnation(0)), true);
+    assert_eq!(world.placement.delete(&tenant, &mut request()), Ok(false));
+    world.converge(&mut bucket);
+    (bucket.generation, bucket.tenant) = (Generation(1), Some(Incarnation(1)));
+    bucket.objects.insert(Incarnation(1));
+    let first = world.placement.delete(&tenant, &mut request()).map_err(|why| why.code);
+
+    // The way round is to send it again.
+    assert_eq!(world.placement.delete(&tenant, &mut request()), Ok(false));
+    assert!(matches!(world.next_call(&tenant).unwrap().action, Action::Inspect { .. }));
+    assert_ne!(
+        first,
+        Err(ErrorCode::NoSuchTenant),
+        "it was refused on the strength of an old lookup"
+    );
+}
