@@ -66,8 +66,7 @@ impl fmt::Debug for Gauges {
 impl Collector for Gauges {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let usage = self.0.usage();
-        let waiting_bytes =
-            WaitKind::REFUSABLE.into_iter().map(|kind| self.1.used().bytes(kind)).sum();
+        let waiting_bytes = self.1.used().bytes_of_requests();
         for (name, help, value) in [
             ("attached_tenants", "Tenants being served.", usage.attached_tenants),
             ("undurable_bytes", "Log acknowledged and not yet durable.", usage.undurable_bytes),

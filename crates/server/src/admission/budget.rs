@@ -9,7 +9,9 @@
 //!
 //! Reads that wait for log can fill their budget for as long as the store is down, and reads of earlier
 //! positions must go on meanwhile. So the queues for the processor and the disk may always hold a
-//! quarter of that budget, by the same rule, provided that the whole stays within the same bound.
+//! quarter of that budget, by the same rule. What the budget itself refuses them is *spare room*, which
+//! comes out of the quarter beyond it. The rule for the budget does not count spare room, so floods
+//! that use both leave as much of the budget free as any others. Only the bound on the whole counts it.
 //!
 //! A backlog can fill the budgets faster than the cache can give way. So while the process waits for
 //! memory to be reclaimed, a read is admitted only if its holder has nothing waiting. The log is not
@@ -31,6 +33,9 @@ pub enum WaitKind {
     /// An append, a flush or a watch. The entries of a large append are not counted here, since one
     /// can be larger than this whole budget. They keep the lease under which they arrived.
     Log,
+    /// A read that is ready, and queues in spare room because [`WaitKind::QueuedRead`] had none for it.
+    /// This kind has no budget of its own: see [`WaitBudgets::has_spare_room_in_queues`].
+    SpareRead,
     /// Whatever else a connection keeps for its socket: answers that were made at once, and requests
     /// that have yet to be looked at. A holder without room here is not refused, but its connections
     /// become [frugal](crate::wire::connection).
@@ -45,7 +50,7 @@ impl WaitKind {
     /// Its label in metrics.
     pub fn label(self) -> &'static str {
         match self {
-            WaitKind::QueuedRead => "queued_read",
+            WaitKind::QueuedRead | WaitKind::SpareRead => "queued_read",
             WaitKind::ActiveRead => "active_read",
             WaitKind::Log => "log",
             WaitKind::Socket => "socket",
@@ -66,9 +71,16 @@ impl Holdings {
         self.kinds[kind as usize].bytes()
     }
 
-    /// The part of [`WaitKind::QueuedRead`] that waits for the processor or the disk.
+    /// The reads that wait for the processor or the disk, in the budget or in spare room.
     pub fn bytes_in_queues(&self) -> u64 {
         self.bytes(WaitKind::QueuedRead).saturating_sub(self.unready.bytes())
+            + self.bytes(WaitKind::SpareRead)
+    }
+
+    /// The bytes of all requests that wait.
+    pub fn bytes_of_requests(&self) -> u64 {
+        WaitKind::REFUSABLE.map(|kind| self.bytes(kind)).iter().sum::<u64>()
+            + self.bytes(WaitKind::SpareRead)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -107,11 +119,24 @@ impl WaitBudgets {
     /// Whether a holder with these [bytes in queues](Holdings::bytes_in_queues) may queue a read that
     /// is ready, although reads that wait for log have left it no room by [`WaitBudgets::has_room`].
     pub fn has_spare_room_in_queues(&self, held_bytes: u64) -> bool {
-        let free_bytes =
-            (PROCESS_MEMORY.allow(self.limit_bytes) / 4).checked_sub(self.used.bytes_in_queues());
+        let limit_bytes = PROCESS_MEMORY.allow(self.limit_bytes);
+        let free_bytes = (limit_bytes / 4).checked_sub(self.used.bytes_in_queues());
         free_bytes.is_some_and(|free_bytes| held_bytes <= free_bytes)
             && (held_bytes == 0 || !PROCESS_MEMORY.awaits_reclaim())
-            && self.has_room(WaitKind::QueuedRead, || 0)
+            // Holders with nothing need that quarter too, so a flood leaves as much of it as it holds.
+            && held_bytes < self.bytes_below_bound(limit_bytes, WaitKind::QueuedRead)
+    }
+
+    /// What is left below the bound that not even a holder with nothing may pass.
+    fn bytes_below_bound(&self, limit_bytes: u64, kind: WaitKind) -> u64 {
+        let spare_bytes = match kind {
+            WaitKind::QueuedRead => self.used.bytes(WaitKind::SpareRead),
+            _ => 0,
+        };
+        // Spare room that was taken before a cut must not reach into the budget itself.
+        let beyond_bytes = (limit_bytes / 4).saturating_sub(spare_bytes);
+        (limit_bytes.max(self.limit_bytes / 4 * 3) + beyond_bytes)
+            .saturating_sub(self.used.bytes(kind))
     }
 
     /// `limit_bytes` is what a cut has left of the budget.
@@ -125,7 +150,7 @@ impl WaitBudgets {
         let used_bytes = self.used.bytes(kind);
         // Any room admits a request of any size, so the bound is passed by at most one request for
         // each thread. Demanding room for the whole request would let small ones starve a large one.
-        if used_bytes >= limit_bytes.max(self.limit_bytes / 4 * 3) + limit_bytes / 4 {
+        if self.bytes_below_bound(limit_bytes, kind) == 0 {
             return false;
         }
         if awaits_reclaim && matches!(kind, WaitKind::QueuedRead | WaitKind::ActiveRead) {
@@ -200,6 +225,55 @@ mod tests {
                 assert!(admits(0) && !admits(holders[0].bytes(kind)));
             }
         }
+    }
+
+    /// Lets the holders take turns at the spare room until all of them are refused.
+    fn flood_spare_room(budgets: &WaitBudgets, holders: &[Holdings]) -> Vec<Reservation> {
+        let mut reservations = Vec::new();
+        loop {
+            let before = reservations.len();
+            for holder in holders {
+                if budgets.has_spare_room_in_queues(holder.bytes_in_queues()) {
+                    reservations.push(budgets.reserve(WaitKind::SpareRead, holder, 1000));
+                }
+            }
+            if reservations.len() == before {
+                return reservations;
+            }
+        }
+    }
+
+    /// Floods with reads that wait for log.
+    fn flood_unready(budgets: &WaitBudgets, holders: &[Holdings]) -> Vec<Reservation> {
+        let kind = WaitKind::QueuedRead;
+        let mut reservations = flood(budgets, kind, holders);
+        reservations.extend(holders.iter().map(|it| budgets.mark_unready(it, it.bytes(kind) as _)));
+        reservations
+    }
+
+    #[test]
+    fn floods_of_spare_room_leave_some_to_holders_with_nothing_and_keep_the_bound() {
+        let new = |count| Vec::from_iter((0..count).map(|_| Holdings::default()));
+        for waiters in [100, 112] {
+            let budgets = WaitBudgets::new(100_000);
+            let _waits = flood_unready(&budgets, &new(waiters));
+            let _spare = flood_spare_room(&budgets, &new(4));
+            assert!(budgets.used().bytes(WaitKind::SpareRead) > 0);
+            assert!(budgets.has_room(WaitKind::QueuedRead, || 0));
+            let _late_waits = flood_unready(&budgets, &new(1000));
+            assert!(flood_spare_room(&budgets, &new(1000)).is_empty());
+            assert_eq!(budgets.used().bytes_of_requests(), 125_000);
+        }
+    }
+
+    #[test]
+    fn spare_room_that_was_taken_before_a_cut_does_not_shut_others_out() {
+        let (budgets, holders) =
+            (WaitBudgets::new(1_200_000), [(); 2].map(|_| Holdings::default()));
+        let _reservations =
+            (flood_unready(&budgets, &holders), flood_spare_room(&budgets, &holders));
+        assert!(budgets.used().bytes(WaitKind::SpareRead) >= 200_000);
+        assert!(budgets.has_room_while(false, 300_000, WaitKind::QueuedRead, || 0));
     }
 
     #[test]

@@ -283,36 +283,42 @@ impl Requests {
         if self.queue.is_empty() && !self.is_turn_over() {
             return self.run(id, read, false);
         }
-        self.check_room_in_queue(&read)?;
+        let kind = self.room_in_queue(&read)?;
         tracing::trace!(target: "overload", "queueing a read");
-        self.enqueue(id, read, now);
+        self.enqueue(kind, id, read, now);
         Ok(())
     }
 
-    fn enqueue(&mut self, id: u64, read: Read, now: Instant) {
+    fn enqueue(&mut self, kind: WaitKind, id: u64, read: Read, now: Instant) {
         let (tenant, (deadline, queued)) =
-            (read.target.tenant.clone(), self.charge_for_queue(id, read, now));
+            (read.target.tenant.clone(), self.charge_for_queue(kind, id, read, now));
         self.queue.push(tenant, now, deadline, queued);
     }
 
     fn enqueue_for_disk(&mut self, id: u64, mut read: Read) -> Result<(), Error> {
         let (tenant, now) = (read.target.tenant.clone(), Instant::now());
-        self.check_room_in_queue(&read)?;
+        let kind = self.room_in_queue(&read)?;
         read.queued_for_disk.get_or_insert(now);
         self.server.admission.reads_queued_for_disk.inc();
         if !self.disk_queues.contains_key(&tenant) {
             self.wait_for_disk_turn(tenant.clone());
         }
-        let (deadline, queued) = self.charge_for_queue(id, read, now);
+        let (deadline, queued) = self.charge_for_queue(kind, id, read, now);
         self.disk_queues.entry(tenant).or_default().push(now, deadline, queued);
         Ok(())
     }
 
     /// Reserves the memory of a read that is about to be queued, and gives its deadline.
-    fn charge_for_queue(&mut self, id: u64, read: Read, now: Instant) -> (Instant, QueuedRead) {
+    fn charge_for_queue(
+        &mut self,
+        kind: WaitKind,
+        id: u64,
+        read: Read,
+        now: Instant,
+    ) -> (Instant, QueuedRead) {
         // A queue's storage may be twice its length.
         let bytes = 2 * size_of::<QueuedRead>() + size_of_val::<[PageNo]>(&read.pages);
-        let reservation = self.reserve(WaitKind::QueuedRead, &read.target.tenant, bytes);
+        let reservation = self.reserve(kind, &read.target.tenant, bytes);
         (read.wait_until.max(now + SHORTEST_QUEUE_DEADLINE), (id, read, reservation))
     }
 
@@ -427,7 +433,7 @@ impl Requests {
         match resumed {
             Resumed::Answered(answer) => self.outbox.push_answer(answer, true),
             Resumed::Refused(id, error) => self.outbox.push(id, refusal(error)),
-            Resumed::Ready(id, read) => self.enqueue(id, read, now),
+            Resumed::Ready(id, read) => self.enqueue(WaitKind::QueuedRead, id, read, now),
             Resumed::DiskTurn(tenant) => self.disk_turns.push_back(tenant),
         }
         true
@@ -475,14 +481,16 @@ impl Requests {
         self.server.admission.waiting.has_room(kind, held_bytes)
     }
 
-    /// Reads that wait for log must not keep out one that is ready to begin.
-    fn check_room_in_queue(&self, read: &Read) -> Result<(), Error> {
+    /// The kind as which `read` may queue. Reads that wait for log must not keep out one that is ready.
+    fn room_in_queue(&self, read: &Read) -> Result<WaitKind, Error> {
         let (kind, tenant) = (WaitKind::QueuedRead, &read.target.tenant);
-        let held_bytes = || self.caller.held_bytes(tenant, Holdings::bytes_in_queues);
-        let has_room = self.has_room(kind, tenant)
-            || (self.server.admission.waiting.has_spare_room_in_queues(held_bytes())
-                && matches!(read.tenant_if_ready(&self.server), Ok(Some(_))));
-        if has_room { Ok(()) } else { Err(self.no_room(kind)) }
+        if self.has_room(kind, tenant) {
+            return Ok(kind);
+        }
+        let held_bytes = self.caller.held_bytes(tenant, Holdings::bytes_in_queues);
+        let has_spare_room = self.server.admission.waiting.has_spare_room_in_queues(held_bytes)
+            && matches!(read.tenant_if_ready(&self.server), Ok(Some(_)));
+        if has_spare_room { Ok(WaitKind::SpareRead) } else { Err(self.no_room(kind)) }
     }
 
     fn check_room(&self, kind: WaitKind, tenant: &TenantName) -> Result<(), Error> {
@@ -492,7 +500,9 @@ impl Requests {
     fn no_room(&self, kind: WaitKind) -> Error {
         self.server.admission.refused[kind as usize].inc();
         Error::overloaded(match kind {
-            WaitKind::QueuedRead => "too many of this tenant's reads are queued",
+            WaitKind::QueuedRead | WaitKind::SpareRead => {
+                "too many of this tenant's reads are queued"
+            }
             WaitKind::ActiveRead | WaitKind::Socket => {
                 "too many of this tenant's reads wait for the disk or the store"
             }

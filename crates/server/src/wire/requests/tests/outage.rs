@@ -50,12 +50,24 @@ impl Scene {
     }
 
     fn queued_bytes(&self) -> u64 {
-        self.requests.server.admission.waiting.used().bytes(WaitKind::QueuedRead)
+        self.requests.server.admission.waiting.used().bytes_of_requests()
     }
 
     /// Offers `read` until it is refused.
     fn flood(&mut self, read: (Lsn, PageNo)) {
         assert!((0..10_000).any(|_| !self.offer(read)), "the reads did not wait");
+    }
+
+    /// Lets `callers` take turns to make an offer, until all of them are refused.
+    fn flood_in_turns(&mut self, callers: &mut [Requests], offer: fn(&mut Scene) -> bool) {
+        let mut has_admitted = true;
+        while std::mem::take(&mut has_admitted) {
+            for caller in callers.iter_mut() {
+                std::mem::swap(&mut self.requests, caller);
+                has_admitted |= offer(self);
+                std::mem::swap(&mut self.requests, caller);
+            }
+        }
     }
 
     /// Goes on with another connection, and returns the last.
@@ -113,6 +125,23 @@ async fn a_caller_that_waits_for_log_and_floods_the_queue_still_leaves_room_for_
     assert!(scene.are_answered_within(6 * SECOND).await);
     assert!((0..10_000).any(|_| !scene.offer_in_a_burst(INGESTED)));
     assert!(scene.queued_bytes() < BUDGET_BYTES / 100 * 51);
+}
+
+#[tokio::test(start_paused = true)]
+async fn callers_that_wait_for_log_and_flood_the_queue_leave_room_for_a_modest_callers_waits() {
+    for floods in [3, 5, 8, 24] {
+        let (mut scene, mut others) = (Scene::in_an_outage().await, Vec::new());
+        for _ in 0..floods {
+            others.push(scene.connect_again().await);
+        }
+        scene.flood_in_turns(&mut others, |scene| scene.offer(NOT_INGESTED));
+        scene.flood_in_turns(&mut others, |scene| scene.offer_in_a_burst(INGESTED));
+        assert!(scene.queued_bytes() < BUDGET_BYTES / 4 * 5);
+        let is_admitted = (0..4).all(|_| scene.offer(NOT_INGESTED))
+            && (0..4).all(|_| scene.offer_in_a_burst(NOT_INGESTED))
+            && (0..4).all(|_| scene.offer_in_a_burst(INGESTED));
+        assert!(is_admitted, "{floods} floods shut out a modest caller");
+    }
 }
 
 #[tokio::test(start_paused = true)]
