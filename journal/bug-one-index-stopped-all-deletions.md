@@ -30,3 +30,7 @@ A batch with a key of such a tenant is late by 5 s, and its other tenants are re
 
 The second queue is shared. So keys that an outage or a very slow store has put there can still wait for another tenant's index, unless their own tenant's sweep removes them first.
 `a_deletion_that_was_set_aside_waits_for_no_other_tenants_index` (`remote`) shows that, and is expected to fail.
+
+Nothing remembers that a tenant has been set aside. If it keeps committing, every batch of 1,000 keys can wait 5 s for it, which allows 200 keys a second, floor markers included.
+An independent tester who attacked this fix found that: beside one such tenant, seven busy ones gathered 5,000 dropped layers in 45 s.
+`an_unanswered_index_delays_other_tenants_deletions_only_once` (`remote`) shows it, and is expected to fail.

@@ -254,3 +254,27 @@ async fn a_deletion_that_was_set_aside_waits_for_no_other_tenants_index() {
     assert_tidy(&bucket);
     assert!(!waited, "its garbage waits for another tenant's index");
 }
+
+/// Each of four batches has a key of the tenant whose index gets no answer.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "every batch waited for the same index")]
+async fn an_unanswered_index_delays_other_tenants_deletions_only_once() {
+    let (bucket, mut owner, _) = backed_up().await;
+    let mut other = neighbour_of(&owner).await;
+    let index = keys::index(&tenant());
+    let _held = bucket.hold(move |it| it.kind == Kind::Get && it.key == index);
+    let (deleter, _running) = start_deleter(&owner.store);
+    let mut waiting = Vec::new();
+    for _ in 0..4 {
+        owner.flush(1).await;
+        other.flush(1000).await;
+        waiting.push(owner.merge(0, owner.durable()).await);
+        waiting.push(other.merge(0, other.durable()).await);
+    }
+    tokio::time::advance(Duration::from_secs(3)).await;
+    let deletions: Vec<_> = waiting.into_iter().map(|it| deleter.enqueue(it, |_| {})).collect();
+    let last = deletions.last().unwrap().done();
+    let in_time = tokio::time::timeout(Duration::from_secs(12), last).await.is_ok();
+    assert!(!hangs(deletions.last().unwrap().done()).await);
+    assert!(in_time, "every batch waited for the same index");
+}
