@@ -57,3 +57,7 @@ They are in `remote/tests/remote/rollback.rs`. `so_is_a_note_that_a_leader_had_a
 ### What it cost
 
 A server keeps, notes and reports one more floor for each origin of a tenant whose floor has been overtaken. The note's format is the same, and an earlier version reads the further floors as it reads any.
+
+### The attempt to break it
+
+A server that was never given the tenant still erased its note, which the leader had [saved nowhere](bug-an-acknowledged-note-was-saved-nowhere.md). The leader now saves it.

@@ -134,6 +134,7 @@ impl Placement {
                 placement.doubted.insert(name.clone());
             }
             placement.put(&name, record);
+            placement.recall_unjudged(&name);
         }
         placement.unsaved.clear();
         placement
@@ -381,7 +382,8 @@ impl Placement {
         })
     }
 
-    fn put(&mut self, name: &TenantName, record: TenantRecord) {
+    fn put(&mut self, name: &TenantName, mut record: TenantRecord) {
+        self.carry_unjudged(name, &mut record);
         if record.purges != 1 {
             self.resting.remove(name);
         } else if self.tenants.get(name).is_none_or(|old| old.purges != 1) {

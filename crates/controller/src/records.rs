@@ -7,7 +7,9 @@
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use tidewell_protocol::http::Duty;
-use tidewell_types::{FloorSet, Generation, Incarnation, ServerId, TenantName, TenantSettings};
+use tidewell_types::{
+    Floor, FloorSet, Generation, Incarnation, ServerId, TenantName, TenantSettings,
+};
 
 /// Some records, or all of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,6 +35,9 @@ pub struct TenantRecord {
     /// How far the index is known to have got. That too stays true in any backup.
     #[serde(flatten)]
     pub floors: FloorSet,
+    /// Floors that may show a rollback (rule F10) and that `floors` cannot hold, until a leader has judged them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unjudged: Vec<Floor>,
     /// The server that a user chose. Rebalancing leaves such a tenant wherever it is.
     pub pin: Option<ServerId>,
     /// Former owners that have yet to be told to let go, each with the generation that it had.
@@ -111,8 +116,8 @@ impl TenantRecord {
     /// The record of a name that nothing is known of.
     pub(crate) fn blank(server: ServerId) -> TenantRecord {
         let (life, generation, seen) = (Life::Deleted, Generation(0), Generation(0));
-        let (floors, former) = (FloorSet::default(), Vec::new());
-        TenantRecord { life, server, generation, seen, floors, pin: None, former, purges: 0 }
+        let (floors, unjudged, pin, former, purges) = Default::default();
+        TenantRecord { life, server, generation, seen, floors, unjudged, pin, former, purges }
     }
 }
 

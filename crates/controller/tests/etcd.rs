@@ -60,6 +60,7 @@ fn records(count: u32, generation: u64) -> Records {
         generation,
         seen: generation,
         floors: [(generation, 7).into()].into_iter().collect(),
+        unjudged: vec![],
         pin: None,
         former: vec![],
         purges: 0,

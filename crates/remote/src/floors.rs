@@ -6,7 +6,7 @@
 //! It therefore stays true however late it is told, and losing it only weakens the check.
 //!
 //! A floor is *overtaken* when one of a later generation replaces it without descending from it. The pair may
-//! be the only proof of a rollback (rule F10), which a leader keeps only in memory until it has judged it.
+//! be the only proof of a rollback (rule F10), which is lost with the records until a leader has judged it.
 //! So each new leader is told the overtaken floors that this server has noted or written. Those of orders are
 //! not told again: a leader makes some up to have a note judged, and would answer them with another order.
 

@@ -1,7 +1,8 @@
 //! Keeps the floor under each name's index, which every order to attach carries.
 //!
 //! A floor that is old or lost refuses too little and never too much. So it takes effect at once, and
-//! is saved at a pace that the storage can bear. A new leader is told the floors again.
+//! is saved at a pace that the storage can bear. A new leader is told the floors again, but not those of a
+//! note: its server drops them once they are acknowledged. So those are saved before the report is answered.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, Weak};
@@ -84,12 +85,15 @@ impl Placement {
         self.doubt_tombstone(name, floor);
         self.trace_floor(name, floor);
         if self.tenants.get_mut(name).is_some_and(|record| record.floors.raise(floor)) {
-            if self.floors.queued.insert(name.clone()) {
+            if floor.origin.is_some() && floor.sequence > 0 {
+                self.unsaved.insert(name.clone());
+            } else if self.floors.queued.insert(name.clone()) {
                 self.floors.queue.push_back(name.clone());
             }
             self.go_above_noted_floor(name);
         }
         self.judge_lineage(name);
+        self.save_unjudged(name);
     }
 
     /// A noted floor that is above the tenant's own is void, or else shows a rollback. An attach judges

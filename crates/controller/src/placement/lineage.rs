@@ -8,6 +8,9 @@
 //! The leader remembers the lowest sequence number of each generation, since the index may have caught up
 //! with the late floor by the time that one is reported.
 //!
+//! A floor can be judged only once the tenant is attached, and by then its server may have dropped it and the
+//! leader may have changed. So the record has the *unjudged* floors, which the next leader starts from.
+//!
 //! The floors of two origins cannot be compared at all, so each further origin has an attach judge them.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -16,7 +19,7 @@ use std::mem;
 use tidewell_types::{Floor, Generation, TenantName, origin_seconds};
 
 use super::{Placement, after, reissue};
-use crate::records::Life;
+use crate::records::{Life, TenantRecord};
 
 /// A restore is followed by few attaches before its notes are in, so the oldest and the newest are kept.
 const MOST_SPANS: usize = 8;
@@ -54,6 +57,16 @@ impl Lineages {
     pub(super) fn forget(&mut self, name: &TenantName) {
         self.by_name.remove(name);
     }
+
+    /// The name's lineage, which begins with what its record has.
+    fn of(&mut self, name: &TenantName, record: &TenantRecord) -> &mut Lineage {
+        self.by_name.entry(name.clone()).or_insert_with(|| {
+            let mut lineage = Lineage::default();
+            let saved = record.unjudged.iter().copied().chain(record.floors.iter());
+            saved.for_each(|floor| lineage.add(floor));
+            lineage
+        })
+    }
 }
 
 impl Lineage {
@@ -88,21 +101,68 @@ impl Lineage {
                 && lost.origin.zip(later.origin).is_none_or(|(one, other)| one == other)
         })
     }
+
+    /// What the next leader needs beside the record's own floors: both ends of each break, and each
+    /// sequence number that a floor without one, such as a lookup's, has replaced.
+    fn unjudged(&self, record: &TenantRecord) -> Vec<Floor> {
+        let highest = (self.spans.iter()).map(|(&(generation, origin), &(_, sequence))| Floor {
+            generation,
+            sequence,
+            origin,
+        });
+        let is_reached = |floor: &Floor| {
+            let mut saved = record.floors.iter();
+            saved.any(|it| it.generation >= floor.generation && it.sequence >= floor.sequence)
+        };
+        let first = match record.life {
+            Life::Attaching(it) | Life::Attached(it) | Life::Deleting(it) => Generation(it.0),
+            Life::Creating(_) | Life::Deleted => record.seen,
+            Life::ForceDeleting(_) | Life::Unknown => Generation(0),
+        };
+        let breaks = self.breaks().filter(|(lost, _)| lost.generation >= first);
+        let replaced = highest.filter(|it| it.generation >= first && !is_reached(it));
+        let floors = breaks.flat_map(<[Floor; 2]>::from).chain(replaced);
+        BTreeSet::from_iter(floors).into_iter().collect()
+    }
 }
 
 impl Placement {
     /// Remembers a floor that is about to be raised. The record forgets it once there is a higher one.
     pub(super) fn trace_floor(&mut self, name: &TenantName, floor: Floor) {
         let Some(record) = self.tenants.get(name) else { return };
-        let Lineages { by_name, suspects } = &mut self.floors.lineages;
-        let lineage = by_name.entry(name.clone()).or_insert_with(|| {
-            let mut lineage = Lineage::default();
-            record.floors.iter().for_each(|saved| lineage.add(saved));
-            lineage
-        });
+        let lineage = self.floors.lineages.of(name, record);
         lineage.add(floor);
         if lineage.has_new_origin || lineage.breaks().next().is_some() {
-            suspects.insert(name.clone());
+            self.floors.lineages.suspects.insert(name.clone());
+        }
+    }
+
+    /// Takes up what an earlier leader has left unjudged.
+    pub(super) fn recall_unjudged(&mut self, name: &TenantName) {
+        if let Some(&floor) = self.record(name).and_then(|record| record.unjudged.first()) {
+            self.trace_floor(name, floor);
+        }
+    }
+
+    /// Gives the unjudged floors to a record that is about to replace the name's present one.
+    pub(super) fn carry_unjudged(&mut self, name: &TenantName, record: &mut TenantRecord) {
+        if let Some(old) = self.tenants.get(name).filter(|old| old.floors != record.floors) {
+            self.floors.lineages.of(name, old);
+        }
+        if let Some(lineage) = self.floors.lineages.by_name.get(name) {
+            record.unjudged = lineage.unjudged(record);
+        }
+    }
+
+    /// Has the record saved at once if its unjudged floors have changed.
+    pub(super) fn save_unjudged(&mut self, name: &TenantName) {
+        if let Some(record) = self.tenants.get_mut(name)
+            && let Some(lineage) = self.floors.lineages.by_name.get(name)
+            && let unjudged = lineage.unjudged(record)
+            && unjudged != record.unjudged
+        {
+            record.unjudged = unjudged;
+            self.unsaved.insert(name.clone());
         }
     }
 
@@ -110,6 +170,7 @@ impl Placement {
     pub(crate) fn judge_lineages(&mut self) {
         for name in self.floors.lineages.suspects.clone() {
             self.judge_lineage(&name);
+            self.save_unjudged(&name);
         }
     }
 
@@ -136,8 +197,10 @@ impl Placement {
         self.attach_for_new_origin(name);
         let Some(record) = self.record(name) else { return };
         // Only the present attachment shows the incarnation, and which rollbacks have been accepted.
+        // A lookup's floor has no sequence number, and so no era.
         let present = record.floors.highest();
-        let is_known = self.is_confirmed(name) && present.generation == record.generation;
+        let is_reported = present.generation == record.generation && present.sequence > 0;
+        let is_known = self.is_confirmed(name) && is_reported;
         let (Life::Attached(incarnation), true) = (record.life, is_known) else { return };
         let first = Generation(incarnation.0).max(self.accepted_generation(name));
         let mut record = record.clone();

@@ -290,7 +290,7 @@ async fn ordered_past(note: Floor) -> Store {
     store
 }
 
-/// The leader keeps such a note only in memory until the attach is done, and so does its successor.
+/// A leader judges such a note only once the attach is done, and its successor may have no records.
 #[tokio::test(start_paused = true)]
 async fn so_is_a_note_that_a_leader_had_acknowledged_before_it_ended() {
     let note = (Generation(1), 9).into();

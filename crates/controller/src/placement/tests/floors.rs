@@ -296,6 +296,128 @@ fn a_second_origin_has_the_tenant_attached_once_more_whichever_comes_last() {
     }
 }
 
+impl World {
+    /// Starts another leader on what this one has saved over `saved`.
+    fn change_leader(&mut self, saved: &mut Records) {
+        let Records { tenants, servers } = self.placement.take_changed();
+        if !tenants.is_empty() {
+            saved.tenants = tenants;
+        }
+        if !servers.is_empty() {
+            saved.servers = servers;
+        }
+        self.restore(saved.clone());
+    }
+
+    /// Reports a floor that nobody will report again.
+    fn tell_once(&mut self, floor: Floor) {
+        assert!(self.placement.note_floors(&report(&[name("a")], floor), self.now));
+    }
+
+    fn unjudged(&self) -> &[Floor] {
+        &self.placement.record(&name("a")).unwrap().unjudged
+    }
+}
+
+/// Records in which generation 3 has attached an old root, and a leader that has acknowledged `note`
+/// while the tenant's owner was away.
+fn acknowledged(note: Floor) -> (World, Records) {
+    let (mut world, mut saved) = (holding(1), Records::default());
+    verdict(&mut world, &[witnessed(3, 2)]);
+    world.change_leader(&mut saved);
+    world.tell_once(note);
+    (world, saved)
+}
+
+#[test]
+fn an_acknowledged_note_is_judged_by_a_later_leader_although_nobody_repeats_it() {
+    for lost in [noted(1, 6), witnessed(1, 6)] {
+        let (mut world, mut saved) = acknowledged(lost);
+        world.change_leader(&mut saved);
+        world.tell_once(witnessed(3, 50));
+        world.change_leader(&mut saved);
+        world.claim(0, (1, 3));
+        let ordered = verdict(&mut world, &[witnessed(3, 50)]);
+        assert_eq!(ordered, Some(Floor { generation: Generation(4), ..lost }));
+    }
+}
+
+#[test]
+fn so_is_one_that_a_lookup_has_replaced_whenever_the_leader_changes() {
+    for (is_note_first, changes_after) in [(true, 0), (true, 1), (false, 1)] {
+        let (mut world, mut saved, lost) = (World::new(1), Records::default(), noted(1, 6));
+        let mut bucket =
+            Bucket { generation: Generation(2), tenant: Some(Incarnation(1)), ..<_>::default() };
+        world.take_census(&bucket);
+        for step in 0..2 {
+            match is_note_first == (step == 0) {
+                true => world.tell_once(lost),
+                false => world.converge(&mut bucket),
+            }
+            if step == changes_after {
+                world.change_leader(&mut saved);
+                world.register(0, 100).unwrap();
+            }
+        }
+        let ordered = verdict(&mut world, &[witnessed(3, 3)]);
+        assert_eq!(ordered, Some(Floor { generation: Generation(4), ..lost }));
+    }
+}
+
+#[test]
+fn the_floors_of_a_note_are_saved_at_once_however_many_they_are() {
+    let mut world = World::new(1);
+    let names = Vec::from_iter((0..1100).map(|number| name(&format!("t{number}"))));
+    names.iter().for_each(|name| _ = world.create(name, None));
+    world.register(0, 101).unwrap();
+    world.placement.take_changed();
+    let report = FloorReport { boot: 101, ..report(&names, noted(1, 6)) };
+    assert!(world.placement.note_floors(&report, world.now));
+    assert_eq!(world.placement.take_changed().tenants.len(), names.len());
+}
+
+#[test]
+fn a_saved_note_that_is_void_costs_one_attach_and_leaves_the_record() {
+    let (mut world, mut saved) = acknowledged(noted(1, 6));
+    world.change_leader(&mut saved);
+    world.claim(0, (1, 3));
+    assert!(verdict(&mut world, &[witnessed(3, 2)]).is_some());
+    let attached = (world.attach(&name("a")).generation, 3).into();
+    for _ in 0..2 {
+        assert_eq!(verdict(&mut world, &[attached]), None);
+        assert_eq!(world.unjudged(), []);
+        world.change_leader(&mut saved);
+        world.register(0, 100).unwrap();
+    }
+}
+
+#[test]
+fn a_note_in_old_records_refuses_neither_an_accepted_rollback_nor_a_later_tenant() {
+    for (incarnation, sequence) in [(1, noted(1, 6).start_of_next_era()), (5, 1)] {
+        let (mut world, mut saved) = acknowledged(noted(1, 6));
+        world.change_leader(&mut saved);
+        world.claim(0, (incarnation, 5));
+        assert_eq!(verdict(&mut world, &[witnessed(5, 0)]), None);
+        assert_eq!(verdict(&mut world, &[witnessed(5, sequence)]), None);
+        assert_eq!(world.unjudged(), []);
+    }
+}
+
+#[test]
+fn the_record_of_a_deleted_tenant_keeps_no_unjudged_floor() {
+    let (mut world, _) = acknowledged(noted(1, 6));
+    assert_eq!(world.unjudged(), [noted(1, 6), witnessed(3, 2)]);
+    world.register(0, 101).unwrap();
+    world.heartbeat(
+        0,
+        101,
+        vec![Lost { tenant: name("a"), generation: Generation(4), stored: Generation(5) }],
+    );
+    world.converge(&mut Bucket { generation: Generation(5), ..<_>::default() });
+    assert_eq!(world.placement.record(&name("a")).unwrap().life, Life::Deleted);
+    assert_eq!(world.unjudged(), []);
+}
+
 /// Given up: the leader that heard of the attach has gone, and what is left is a sound lineage.
 #[test]
 #[should_panic(expected = "the note is void")]
