@@ -37,7 +37,7 @@ A purge makes one more GET and one more listing for each page of keys. What a fo
 
 A deletion can still remove restored layers in two cases. Each has a test in `restored::` that is expected to fail. Both are given up, since no server can prevent them:
 
-- **The request is already on its way** (`a_deletion_in_flight…`), or its server is paused between the check and the sending. A request cannot be called back, so only the store could refuse it.
+- **The request is already on its way** (`a_deletion_in_flight…`), or the restore comes between the check and the sending, which are up to 2 s apart, or longer if the server is paused. A request cannot be called back, so only the store could refuse it.
   S3 has no deletion on condition of another key. A condition on the layer's own ETag would not help, since a copy of the same bytes can have the same ETag.
   A deletion that names a version would spare the copy, but needs a bucket with versioning, and would destroy for good the very versions that such a bucket is restored from.
 - **The layers are back, and the index is not yet** (`a_deletion_spares_layers_that_were…`). The stored index then still shows that they are garbage, and the sweep would rightly remove them too.

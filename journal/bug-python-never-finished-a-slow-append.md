@@ -20,4 +20,9 @@ timed out, the next connection allows another second for each 32 KB of it, as [r
 
 ## What the fix cost
 
-If a server freezes under a connection that was made just after a large append had timed out, the example notices up to `patience` later.
+If a server freezes under the request that follows a large append's timeout, the example notices up to `patience` later.
+
+## The attack on the fix
+
+An independent tester found that the connection kept its longer timeout for good, so that a later read at a frozen server failed after 72 s and was not failed over.
+The longer timeout now ends with the first answer, which `the_longer_timeout_ends…` shows.

@@ -19,3 +19,8 @@ If the last of the four is missing or empty, and no token has been issued, `up` 
 ## What it cost
 
 Nothing.
+
+## The attack on the fix
+
+An independent tester removed the authority from a set that was in use. The next start failed, but had removed the token first, so the one after it replaced the signing key.
+The token is now removed only once the authority has been used, which `a_signing_key_that_has_been_used…` shows.

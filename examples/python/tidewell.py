@@ -136,6 +136,9 @@ class Tenant:
             kind, body = self._exchange(TOKEN, self.token.encode())
             if kind != REFUSED:
                 kind, body = self._exchange(*request)
+        if self.unanswered_bytes:  # The grace was for this request alone.
+            self.unanswered_bytes = 0
+            self.socket.settimeout(SILENCE_SECONDS)
         refusal = None
         if kind == REFUSED:
             code, has_marks, body = CODES[body[0]], body[1], body[2:]
@@ -183,7 +186,6 @@ class Tenant:
         # Buffers on a slow path may have held that request for longer than the timeout.
         grace = min(self.unanswered_bytes / SLOWEST_BYTES_PER_SECOND, self.patience)
         stream.settimeout(SILENCE_SECONDS + grace)
-        self.unanswered_bytes = 0
 
     def _exchange(self, kind, body):
         try:

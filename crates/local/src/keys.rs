@@ -31,8 +31,9 @@ impl Keys {
             keyring.generate()?;
         }
         let certificate = [keyring.certificate(CERTIFICATE), keyring.certificate_key(CERTIFICATE)];
-        certificate.iter().chain([&admin_token]).for_each(|path| _ = fs::remove_file(path));
+        certificate.iter().for_each(|path| _ = fs::remove_file(path));
         keyring.certify(CERTIFICATE, &["127.0.0.1".into(), "localhost".into()], LIFETIME)?;
+        _ = fs::remove_file(&admin_token);
         keyring.issue_to(&Claims::lasting(Scope::Admin, LIFETIME), &admin_token)?;
         Ok(Keys { keyring, admin_token })
     }

@@ -540,6 +540,17 @@ assert timeouts[0] > 100 * 8192 / 32_000, timeouts
 }
 
 #[tokio::test]
+async fn the_longer_timeout_ends_with_the_append_that_needed_it() {
+    let script = r#"
+usual = writer.tenant.socket.gettimeout()
+writer.tenant.fault = socket.timeout()
+assert writer.append(*(image(page, bytes(8192)) for page in range(100))) == 1
+assert writer.tenant.socket.gettimeout() == usual
+"#;
+    assert_passes(script).await;
+}
+
+#[tokio::test]
 async fn it_reaches_the_controller_without_the_machines_proxy() {
     let script = r#"
 import os, urllib.request

@@ -122,6 +122,21 @@ async fn it_starts_although_an_earlier_start_ended_while_it_made_the_keys() {
 }
 
 #[tokio::test]
+async fn a_signing_key_that_has_been_used_is_kept_although_the_authority_is_lost() {
+    let dir = TempDir::new().unwrap();
+    fs::create_dir(dir.path().join("keys")).unwrap();
+    for name in ["keys/token.key", "keys/admin.token"] {
+        fs::write(dir.path().join(name), "in use").unwrap();
+    }
+    let line = format!("up --port 0 --secure --servers 1 --dir {}", dir.path().display());
+    for _ in 0..2 {
+        assert!(!Shell::default().run(&line, b"").await.status.success());
+        assert!(dir.path().join("keys/admin.token").exists());
+    }
+    assert_eq!(fs::read_to_string(dir.path().join("keys/token.key")).unwrap(), "in use");
+}
+
+#[tokio::test]
 async fn its_file_of_variables_is_all_that_a_shell_needs_even_with_keys() {
     let dir = TempDir::new().unwrap();
     let mut up =
