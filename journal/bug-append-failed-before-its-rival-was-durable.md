@@ -21,4 +21,4 @@ it says that the entries may or may not be saved.
 
 ## What the fix cost
 
-The loser of a race waits for the winner's flush. In an outage of the store it waits for its `--timeout`, and is then left in doubt.
+The loser of a race waits for the winner's flush. If that takes longer than its `--timeout`, or 5 s without that flag, it gives up, and is then left in doubt.

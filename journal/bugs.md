@@ -67,6 +67,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A removed server joined again without being restarted](bug-removed-server-joined-again.md)
 - [Any process at a server's URL was taken for that server](bug-another-process-answered-for-a-server.md)
 - [A server stayed well although its address for clients led to another](bug-an-address-for-clients-led-to-another-server.md)
+- [A slash at the end of a server's URL made it useless](bug-a-slash-made-a-server-useless.md)
 - [A server with a wrong address kept a frozen one from being failed over](bug-a-wrong-address-blocked-a-failover.md)
 - [A busy server is failed over when the store throttles all servers alike](bug-a-throttled-server-is-failed-over.md) (open)
 - [Servers with wrong addresses did not count as in sight, and frozen ones kept their tenants](bug-misaddressed-servers-were-no-witnesses.md)

@@ -200,7 +200,10 @@ pub async fn serve(
         boot: *boot,
         attempt: 0,
         address: config.advertise.clone().unwrap_or_else(|| binary.address().to_string()),
-        url: config.advertise_url.clone().unwrap_or_else(|| keys.url_of(http.address())),
+        url: match &config.advertise_url {
+            Some(url) => url.trim_end_matches('/').to_owned(),
+            None => keys.url_of(http.address()),
+        },
         holding: Vec::new(),
     };
     // The store is tried out while the directory is listed.

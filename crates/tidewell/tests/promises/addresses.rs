@@ -55,6 +55,14 @@ async fn a_server_that_advertises_the_url_of_another_is_unreachable_and_gets_no_
     assert_eq!(next.state().await.unwrap().server, ServerId(1));
 }
 
+/// The controller appends its paths to that URL.
+#[tokio::test]
+async fn a_slash_at_the_end_of_a_servers_url_is_dropped() {
+    let rig = Rig::start(0).await;
+    let _server = rig.add_server(0, &rig, &["--advertise-url=http://127.0.0.1:1/"]).await;
+    assert_eq!(rig.client.servers().await.unwrap()[0].url, "http://127.0.0.1:1");
+}
+
 #[tokio::test]
 async fn the_tenants_of_another_cluster_that_has_taken_a_servers_address_are_not_adopted() {
     let (other, (rig, behind)) = (Rig::start(1).await, start_behind_a_relay(1, URL).await);
