@@ -9,23 +9,13 @@ An independent tester of the operator's tools found it. A tenant was deleted and
 
 Once a leader had written a tombstone for a name, it refused every further deletion of that name without a look at the store.
 
-## The fix
+## A fix that was undone
 
-A forced deletion of such a name has it looked up first, as `accept-rollback` does. If the lookup finds a tenant, the deletion goes on as it would under a new leader. Otherwise the answer is still `no_such_tenant`.
-A forced request that names no incarnation is redirected to one with a ticket first, so a request whose sender has given up starts no such lookup. A deletion without force is unchanged.
-
-A first version made one lookup for each request. A lookup that finds a tombstone takes over 2 s, and the simulation showed that a client with a shorter deadline was then never answered.
-So the leader remembers a lookup until it has refused one forced deletion on the strength of it.
-
-## The tests
-
-`force_deletes_a_tenant_that_a_restore_has_brought_back…` and `force_denies_a_deleted_name_after_one_lookup…` in `controller/src/placement/tests/deletion.rs`.
-
-## What it cost
-
-A forced deletion of a name that is already deleted now waits for the store and about 2 s more, and other requests for that name wait with it. Like every lookup that finds a tombstone, it has the name purged again.
+992fe65 had a forced deletion of such a name look it up first, as `accept-rollback` does. A forced deletion that had been delayed then did the same, and
+[deleted a tenant that an operator was bringing back](bug-a-late-forced-deletion-deleted-a-restored-tenant.md). The leader is not told of a restore, so it cannot end a ticket at one.
+A ticket that expires only shortens the time in which that can happen. This bug loses nothing, so the fix was undone.
 
 ## What remains
 
-If the sender of a forced deletion gave up for good during the lookup, and the restore came later, the next forced deletion is refused on the strength of that old lookup. The one after it works.
-`force_finds_a_tenant_that_was_restored_after_an_abandoned_lookup` shows that, and is expected to fail.
+The bug is open. The way round is to restart the leader, and to delete again.
+`force_deletes_a_tenant_that_a_restore_has_brought_back…` in `controller/src/placement/tests/deletion.rs` shows it, and is expected to fail.

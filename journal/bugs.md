@@ -37,6 +37,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A garbled request made a living tenant seem deleted](bug-a-garbled-request-passed-for-a-deletion.md)
 - [SQLite lost a confirmed commit if a refusal came while it closed](bug-sqlite-close-gave-up-at-a-refusal.md)
 - [A delayed deletion that named no incarnation deleted the next tenant](bug-a-late-deletion-deleted-the-next-tenant.md)
+- [A delayed forced deletion deleted a tenant that had been restored](bug-a-late-forced-deletion-deleted-a-restored-tenant.md)
 - [A delayed request for a horizon erased the next tenant's history](bug-a-late-horizon-erased-the-next-tenants-history.md)
 - [A delayed request for settings undid a later retention](bug-late-settings-undid-a-later-retention.md)
 - [A request for settings without a body cut the retention](bug-settings-without-a-body-cut-the-retention.md)
@@ -289,7 +290,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [A read-only disk lost the use of one good file for each write](bug-read-only-disk-lost-its-files.md)
 - [A deleted tenant's files stayed on the disk](bug-deleted-tenants-files-stayed.md)
 - [Old records left a deleted tenant's layers in the bucket](bug-old-records-forgot-a-purge.md)
-- [A forced deletion ignored a deleted tenant that a restore had brought back](bug-force-ignored-a-restored-tenant.md)
+- [A forced deletion ignored a deleted tenant that a restore had brought back](bug-force-ignored-a-restored-tenant.md) (open)
 - [A log that hung stopped a server's heartbeats](bug-a-hung-log-stopped-heartbeats.md)
 - [Cuts that were begun again and again kept a disk busy](bug-repeated-cuts-kept-the-disk-busy.md)
 - [A chain that grew long during a burst of reads was never cut](bug-a-burst-left-chains-uncut.md)

@@ -224,13 +224,17 @@ async fn delete(
     let force = meant.force == Some(true);
     let present = match meant.incarnation {
         Some(incarnation) => incarnation,
-        None => api.lifecycle.incarnation_to_delete(&name, force).await?,
+        None => api.lifecycle.incarnation_to_delete(&name).await?,
     };
     let ticket = match force {
-        true => api.lifecycle.ledger.with(|it| it.ticket_to_force(&name, present)).await??,
+        true => {
+            let ledger = &api.lifecycle.ledger;
+            ledger.with(|it| it.ticket_to_force(&name, present, Instant::now())).await??
+        }
         false => None,
     };
-    if meant.incarnation.is_none() || ticket.is_some() && ticket != meant.ticket {
+    // An old ticket shows that the request may be late, even if none is needed any longer.
+    if meant.incarnation.is_none() || force && ticket != meant.ticket {
         let base = url_as_reached(&api, &headers);
         let force = if force { "&force=true" } else { "" };
         let ticket = ticket.map(|ticket| format!("&ticket={ticket}")).unwrap_or_default();

@@ -79,14 +79,9 @@ impl Lifecycle {
     pub(crate) async fn incarnation_to_delete(
         &self,
         name: &TenantName,
-        force: bool,
     ) -> Result<Incarnation, Error> {
         let deadline = Instant::now() + self.timing.operation;
-        let present = |placement: &mut Placement| match force {
-            true => placement.incarnation_to_force(name),
-            false => placement.incarnation_to_delete(name),
-        };
-        self.ledger.wait_for(name, deadline, present).await
+        self.ledger.wait_for(name, deadline, |it| it.incarnation_to_delete(name)).await
     }
 
     /// Answers once the tombstone is in the store. Another tenant than is `meant` is spared.

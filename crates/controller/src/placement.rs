@@ -37,7 +37,7 @@ use self::bucket::BucketRule;
 pub(crate) use self::bucket::Sighting;
 pub(crate) use self::calls::{Action, Call};
 pub(crate) use self::deletion::Deletion;
-use self::deletion::Fence;
+use self::deletion::{Fence, ForceTickets};
 use self::floors::FloorKeeping;
 pub(crate) use self::rebuild::is_later_format;
 pub(crate) use self::room::is_lack_of_room;
@@ -76,8 +76,7 @@ pub(crate) struct Placement {
     doubted: HashSet<TenantName>,
     /// How far this leader has got in keeping earlier creations from the names that it was to delete.
     fences: HashMap<TenantName, Fence>,
-    /// The names without a tenant that a forced deletion has had looked up, until one is refused.
-    rechecked: HashSet<TenantName>,
+    force_tickets: ForceTickets,
     /// The generation in which this leader last set out to create each name.
     creations: HashMap<TenantName, Generation>,
     /// The boot and the attempt of the first registration with this leader, which no other has had.
@@ -112,7 +111,7 @@ impl Placement {
             interrupted: HashSet::new(),
             doubted: HashSet::new(),
             fences: HashMap::new(),
-            rechecked: HashSet::new(),
+            force_tickets: ForceTickets::default(),
             creations: HashMap::new(),
             term: None,
             crash_loops_left: HashMap::new(),
@@ -384,6 +383,7 @@ impl Placement {
 
     fn put(&mut self, name: &TenantName, mut record: TenantRecord) {
         self.carry_unjudged(name, &mut record);
+        self.force_tickets.note_change(name, self.tenants.get(name).map(|it| it.life), record.life);
         if record.purges != 1 {
             self.resting.remove(name);
         } else if self.tenants.get(name).is_none_or(|old| old.purges != 1) {
@@ -394,7 +394,6 @@ impl Placement {
         }
         if record.life.is_wanted() {
             self.doubted.remove(name);
-            self.rechecked.remove(name);
         }
         if !matches!(record.life, Life::Attaching(_) | Life::Deleting(_)) {
             self.unfenced.remove(name);

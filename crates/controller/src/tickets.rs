@@ -10,7 +10,7 @@ use tidewell_types::TenantName;
 use tokio::time::Instant;
 
 /// Long enough to follow a redirect on a bad network, and too short for an operator to make another restore.
-const TICKET_LIFE: Duration = Duration::from_secs(10);
+pub(crate) const TICKET_LIFE: Duration = Duration::from_secs(10);
 
 /// Those of one leader's term.
 #[derive(Default)]

@@ -7,11 +7,15 @@
 //! The records may lack a creation that an earlier leader ordered. So even a deletion that finds no
 //! tenant is answered only once the name has a tombstone that was written in this leader's term.
 
-use tidewell_types::{Error, ErrorCode, Generation, Incarnation, TenantName};
+use std::collections::HashMap;
+
+use tidewell_types::{Error, Generation, Incarnation, TenantName};
+use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Placement, after, no_such_tenant, release};
 use crate::records::{Forced, Life, TenantRecord};
+use crate::tickets::TICKET_LIFE;
 
 /// One user's request to delete a tenant, for as long as it waits.
 #[derive(Clone, Copy, Debug)]
@@ -38,13 +42,47 @@ pub(super) enum Fence {
     Written,
 }
 
+/// The serial numbers in the tickets of forced deletions. A name gets a new one once its last has ended.
+#[derive(Default)]
+pub(super) struct ForceTickets {
+    issued: u64,
+    /// Each with its end.
+    valid: HashMap<TenantName, (u64, Instant)>,
+}
+
+impl ForceTickets {
+    fn serial(&mut self, name: &TenantName, now: Instant) -> u64 {
+        self.valid.retain(|_, &mut (_, end)| now < end);
+        let issue = || {
+            self.issued += 1;
+            (self.issued, now + TICKET_LIFE)
+        };
+        self.valid.entry(name.clone()).or_insert_with(issue).0
+    }
+
+    pub(super) fn revoke(&mut self, name: &TenantName) {
+        self.valid.remove(name);
+    }
+
+    /// Revokes the ticket if a tenant has been found under the name, or has been attached.
+    pub(super) fn note_change(&mut self, name: &TenantName, old: Option<Life>, new: Life) {
+        let is_found = new.is_wanted() && !old.is_some_and(|old| old.is_wanted());
+        if is_found || matches!(new, Life::Attached(_)) && old != Some(new) {
+            self.revoke(name);
+        }
+    }
+}
+
 impl Placement {
     /// What a forced deletion must carry, if the incarnation that it names cannot show which tenant
     /// it means. The ticket changes with the leader, and with each creation and tombstone of the name.
+    /// A restore is none of those, so it also changes after [`TICKET_LIFE`], when a rollback is accepted,
+    /// and when the tenant is found, attached or confirmed.
     pub(crate) fn ticket_to_force(
-        &self,
+        &mut self,
         name: &TenantName,
         meant: Incarnation,
+        now: Instant,
     ) -> Result<Option<u64>, Error> {
         if meant.0 > 0 && self.answer(name).is_some_and(|answer| !answer.unconfirmed) {
             return Ok(None);
@@ -52,7 +90,8 @@ impl Placement {
         let (boot, attempt) = self.term.ok_or_else(no_server)?;
         let seen = self.record(name).map_or(0, |record| record.seen.0);
         let created = self.creations.get(name).map_or(0, |generation| generation.0);
-        Ok(Some(xxh3_64([boot, attempt, seen, created].map(u64::to_le_bytes).as_flattened())))
+        let parts = [boot, attempt, seen, created, self.force_tickets.serial(name, now)];
+        Ok(Some(xxh3_64(parts.map(u64::to_le_bytes).as_flattened())))
     }
 
     /// A number that no other leader's term has.
@@ -78,19 +117,6 @@ impl Placement {
             self.write_fence(name, TenantRecord::blank(server), Generation(0));
         }
         Ok(())
-    }
-
-    /// The same for a forced deletion, which is refused only after a lookup: a restore may have put an
-    /// index back over this leader's tombstone. One lookup serves for one refusal. It outlives the
-    /// request that began it, or a client whose deadline is shorter than a lookup would never be answered.
-    fn deny_once_rechecked(&mut self, name: &TenantName) -> Result<(), Error> {
-        if self.knows(name)
-            && self.rechecked.insert(name.clone())
-            && self.fences.get(name) == Some(&Fence::Written)
-        {
-            self.look_up_again(name);
-        }
-        self.deny_once_fenced(name).inspect_err(|_| _ = self.rechecked.remove(name))
     }
 
     /// Wants a tombstone above `stored`, which the index has had in this term.
@@ -126,17 +152,6 @@ impl Placement {
         })
     }
 
-    /// The same for a forced deletion. That goes on with 0 if the name seems free, since it looks for itself.
-    pub(crate) fn incarnation_to_force(
-        &mut self,
-        name: &TenantName,
-    ) -> Result<Option<Incarnation>, Error> {
-        match self.incarnation_to_delete(name) {
-            Err(why) if why.code == ErrorCode::NoSuchTenant => Ok(Some(Incarnation(0))),
-            present => present,
-        }
-    }
-
     /// Takes the next step of a deletion. True once the tenant is gone, and false while the request
     /// must wait for the record to change.
     pub(crate) fn delete(
@@ -147,7 +162,6 @@ impl Placement {
         let record = self.record(name).filter(|record| record.life != Life::Deleted).cloned();
         let Some(record) = record else {
             return match request.ordered_in {
-                None if request.force => self.deny_once_rechecked(name).map(|()| false),
                 None => self.deny_once_fenced(name).map(|()| false),
                 Some(_) => Ok(self.knows(name)),
             };

@@ -152,6 +152,7 @@ impl Placement {
         let mut record = self.wanted(name)?.clone();
         let floor = record.floors.highest();
         tracing::warn!(tenant = %name, %floor, "accepting a rollback on request");
+        self.force_tickets.revoke(name);
         reissue(&mut record, floor.generation);
         let shared = self.floors.accepted.get(name).and_then(|it| it.consent.upgrade());
         let (generation, consent) = (record.generation, shared.unwrap_or_else(|| Consent.into()));

@@ -90,9 +90,11 @@ impl Placement {
         if !self.unconfirmed.is_empty() {
             let unchecked: HashSet<_> = unchecked.iter().collect();
             for name in self.owned.get(&server).into_iter().flat_map(|owned| owned.keys()) {
-                if matches!(self.tenants[name].life, Life::Attached(_)) && !unchecked.contains(name)
+                if matches!(self.tenants[name].life, Life::Attached(_))
+                    && !unchecked.contains(name)
+                    && self.unconfirmed.remove(name)
                 {
-                    self.unconfirmed.remove(name);
+                    self.force_tickets.revoke(name);
                 }
             }
         }
@@ -135,6 +137,7 @@ impl Placement {
 
     /// Has a name that is on record as deleted looked up in the store, since a restore may have changed it.
     pub(crate) fn look_up_again(&mut self, name: &TenantName) {
+        self.force_tickets.revoke(name);
         if let Some(record) = self.record(name).filter(|it| it.life == Life::Deleted).cloned() {
             self.put(name, TenantRecord { life: Life::Unknown, pin: None, ..record });
         }

@@ -1,5 +1,6 @@
 use super::*;
 use crate::records::Forced;
+use crate::tickets::TICKET_LIFE;
 
 /// A world in which `a` is attached to server 0 in generation 1.
 fn with_a_tenant() -> (World, Bucket, TenantName) {
@@ -162,15 +163,19 @@ fn a_deletion_that_names_no_incarnation_waits_for_a_creation_and_frees_it_from_i
     assert_eq!(world.placement.incarnation_to_delete(&tenant), Ok(bucket.tenant));
 }
 
+/// What a forced deletion that names no incarnation must carry now.
+fn ticket(world: &mut World, tenant: &TenantName) -> u64 {
+    world.placement.ticket_to_force(tenant, Incarnation(0), world.now).unwrap().unwrap()
+}
+
 #[test]
 fn a_ticket_that_was_given_for_a_free_name_does_not_serve_for_its_next_tenant() {
     let (mut world, mut bucket, tenant) = (World::new(1), Bucket::default(), name("a"));
-    let ticket = |world: &World| world.placement.ticket_to_force(&tenant, Incarnation(0)).unwrap();
     for _ in 0..2 {
-        let early = ticket(&world);
+        let early = ticket(&mut world, &tenant);
         assert!(world.create(&tenant, None));
         world.converge(&mut bucket);
-        assert_ne!(ticket(&world), early);
+        assert_ne!(ticket(&mut world, &tenant), early);
         world.delete(&tenant).unwrap();
         world.converge(&mut bucket);
     }
@@ -220,59 +225,96 @@ fn a_new_leader_spares_layers_that_are_being_restored_under_a_tombstone_on_recor
     assert_eq!(bucket.objects, BTreeSet::from([Incarnation(1)]));
 }
 
-#[test]
-fn force_deletes_a_tenant_that_a_restore_has_brought_back_in_the_term_of_its_deletion() {
-    let (mut world, mut bucket, tenant) = with_a_purged_tenant();
+/// Puts back the index and the layers of the name's first tenant.
+fn restore_first_tenant(bucket: &mut Bucket) {
     (bucket.generation, bucket.tenant) = (Generation(1), Some(Incarnation(1)));
     bucket.objects.insert(Incarnation(1));
-    assert_eq!(world.delete(&tenant).unwrap_err().code, ErrorCode::NoSuchTenant);
-    assert_eq!(world.next_call(&tenant), None);
+}
 
-    let meant = world.placement.incarnation_to_force(&tenant).unwrap();
-    let mut request = Deletion::new(meant, true);
-    assert_eq!(world.placement.delete(&tenant, &mut request), Ok(false));
+/// Has the next call for the tenant fail on its index.
+fn find_damage(world: &mut World, tenant: &TenantName) {
+    let attach = world.next_call(tenant).unwrap();
+    world.placement.failed(&attach, Error::corrupt("the index is damaged or has gone back"));
+}
+
+#[test]
+#[should_panic(expected = "force denied a tenant that is in the bucket")]
+fn force_deletes_a_tenant_that_a_restore_has_brought_back_in_the_term_of_its_deletion() {
+    let (mut world, mut bucket, tenant) = with_a_purged_tenant();
+    restore_first_tenant(&mut bucket);
+    let mut request = Deletion::new(Some(Incarnation(0)), true);
+    let step = world.placement.delete(&tenant, &mut request).map_err(|why| why.code);
+    assert_ne!(step, Err(ErrorCode::NoSuchTenant), "force denied a tenant that is in the bucket");
     let lookup = world.next_call(&tenant).unwrap();
     world.placement.answered(&lookup, bucket.run(&lookup), world.now);
-    let attach = world.next_call(&tenant).unwrap();
-    world.placement.failed(&attach, Error::corrupt("the index has gone back"));
+    find_damage(&mut world, &tenant);
     assert_eq!(world.placement.delete(&tenant, &mut request), Ok(false));
     let order = world.next_call(&tenant).unwrap();
     assert_eq!(order.action, Action::ForceDelete(Forced::Unreadable(None)));
-    (bucket.generation, bucket.tenant) = (order.generation, None);
-    world.converge(&mut bucket);
-    assert_eq!(world.placement.delete(&tenant, &mut request), Ok(true));
-    assert_eq!(bucket.objects, BTreeSet::new());
 }
 
 #[test]
-fn force_denies_a_deleted_name_after_one_lookup_even_if_its_sender_gave_up_meanwhile() {
+fn a_late_forced_deletion_of_a_deleted_name_spares_a_tenant_that_is_being_restored() {
     let (mut world, mut bucket, tenant) = with_a_purged_tenant();
-    let (request, tombstone) = (|| Deletion::new(Some(Incarnation(0)), true), bucket.generation);
-    for _ in 0..2 {
-        assert_eq!(world.placement.delete(&tenant, &mut request()), Ok(false));
-        world.converge(&mut bucket);
-        let denial = world.placement.delete(&tenant, &mut request()).unwrap_err();
-        assert_eq!((denial.code, bucket.generation), (ErrorCode::NoSuchTenant, tombstone));
+    let early = ticket(&mut world, &tenant);
+    restore_first_tenant(&mut bucket);
+    if ticket(&mut world, &tenant) == early {
+        let late = world.placement.delete(&tenant, &mut Deletion::new(Some(Incarnation(0)), true));
+        assert_eq!(late.map_err(|why| why.code), Err(ErrorCode::NoSuchTenant));
     }
+    assert_eq!(world.next_call(&tenant), None);
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was refused on the strength of an old lookup")]
-async fn force_finds_a_tenant_that_was_restored_after_an_abandoned_lookup() {
+#[test]
+fn a_ticket_outlives_no_step_of_bringing_a_deleted_tenant_back() {
     let (mut world, mut bucket, tenant) = with_a_purged_tenant();
-    let request = || Deletion::new(Some(Incarnation(0)), true);
-    assert_eq!(world.placement.delete(&tenant, &mut request()), Ok(false));
+    let mut given = vec![ticket(&mut world, &tenant)];
+    let mut assert_new = |world: &mut World, step: &str| {
+        let present = ticket(world, &tenant);
+        assert!(!given.contains(&present), "a ticket outlived {step}");
+        given.push(present);
+    };
+    restore_first_tenant(&mut bucket);
+    world.placement.look_up_again(&tenant);
+    assert_new(&mut world, "the start of the acceptance");
+    let lookup = world.next_call(&tenant).unwrap();
+    world.placement.answered(&lookup, bucket.run(&lookup), world.now);
+    assert_new(&mut world, "the lookup");
+    find_damage(&mut world, &tenant);
+    let _consent = world.placement.accept_rollback(&tenant).unwrap();
+    assert_new(&mut world, "the acceptance");
     world.converge(&mut bucket);
-    (bucket.generation, bucket.tenant) = (Generation(1), Some(Incarnation(1)));
-    bucket.objects.insert(Incarnation(1));
-    let first = world.placement.delete(&tenant, &mut request()).map_err(|why| why.code);
+    assert_new(&mut world, "the attach");
+}
 
-    // The way round is to send it again.
-    assert_eq!(world.placement.delete(&tenant, &mut request()), Ok(false));
-    assert!(matches!(world.next_call(&tenant).unwrap().action, Action::Inspect { .. }));
-    assert_ne!(
-        first,
-        Err(ErrorCode::NoSuchTenant),
-        "it was refused on the strength of an old lookup"
-    );
+#[test]
+fn a_ticket_lasts_while_the_index_is_damaged_but_not_once_it_has_been_mended() {
+    let (mut world, mut bucket, tenant) = with_a_tenant();
+    world.placement.migrate(&tenant, &Migrate { server: ServerId(1), force: true }).unwrap();
+    let (attach, early) = (world.next_call(&tenant).unwrap(), ticket(&mut world, &tenant));
+    world.placement.failed(&attach, Error::corrupt("the index is damaged"));
+    assert_eq!(ticket(&mut world, &tenant), early);
+    world.placement.answered(&attach, bucket.run(&attach), world.now);
+    assert_ne!(ticket(&mut world, &tenant), early);
+}
+
+#[test]
+fn a_ticket_does_not_outlive_the_confirmation_of_a_route() {
+    let (mut world, _, tenant) = with_a_tenant();
+    world.placement.unconfirmed.insert(tenant.clone());
+    let early = ticket(&mut world, &tenant);
+    world.placement.confirm_tenants_of(ServerId(0), &[]);
+    assert_ne!(ticket(&mut world, &tenant), early);
+}
+
+#[test]
+fn a_ticket_to_force_expires_and_the_next_one_is_good() {
+    let (mut world, _, tenant) = with_a_purged_tenant();
+    let early = ticket(&mut world, &tenant);
+    world.now += TICKET_LIFE / 2;
+    assert_eq!(ticket(&mut world, &tenant), early);
+    world.now += TICKET_LIFE / 2;
+    let next = ticket(&mut world, &tenant);
+    assert_ne!(next, early);
+    assert_eq!(ticket(&mut world, &tenant), next);
 }
