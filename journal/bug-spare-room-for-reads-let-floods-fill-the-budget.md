@@ -44,7 +44,7 @@ The tester's case was run again on release builds, for 20 s each, with a token f
 | With this fix | 0 of 700 | 0 of 788 | 0 of 876 | 0 of 924 |
 
 At most 22.3 MB waited, where the budget is 17.9 MB. Without tokens each connection is a caller, and each flood had five. With 40 such callers, one read was refused in 16 runs, and none in 15 runs from before
-there was spare room. That refusal was not traced. With 240, three reads of four are refused, as they were before there was spare room.
+there was spare room. That refusal was not traced. With 240, [three reads of four are refused](bug-many-floods-leave-room-for-one-read.md), as they were before there was spare room.
 
 ## What it cost
 

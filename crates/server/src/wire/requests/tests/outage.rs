@@ -162,3 +162,33 @@ async fn a_local_read_is_answered_although_very_many_callers_wait_for_log() {
     }
     assert!(scene.offer_in_a_burst(INGESTED), "a read of memory was refused");
 }
+
+/// Whether a caller that has nothing waiting may have four reads wait for its next append.
+fn admits_a_modest_callers_waits(scene: &mut Scene) -> bool {
+    (0..4).all(|_| scene.offer(NOT_INGESTED))
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "floods shut out a modest caller")]
+async fn a_modest_callers_reads_may_wait_beside_hundreds_of_floods() {
+    let (mut scene, mut others) = (Scene::in_an_outage().await, Vec::new());
+    scene.bucket.set_down(false);
+    for _ in 0..240 {
+        others.push(scene.connect_again().await);
+    }
+    scene.flood_in_turns(&mut others[..48], |scene| scene.offer(NOT_INGESTED));
+    scene.flood_in_turns(&mut others[48..], |scene| scene.offer_in_a_burst(INGESTED));
+    assert!(admits_a_modest_callers_waits(&mut scene), "floods shut out a modest caller");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "floods shut out a modest caller")]
+async fn a_modest_callers_reads_may_wait_beside_floods_that_began_one_after_another() {
+    let (mut scene, mut others) = (Scene::in_an_outage().await, Vec::new());
+    scene.bucket.set_down(false);
+    for _ in 0..14 {
+        scene.flood(NOT_INGESTED);
+        others.push(scene.connect_again().await);
+    }
+    assert!(admits_a_modest_callers_waits(&mut scene), "floods shut out a modest caller");
+}

@@ -1,0 +1,27 @@
+# Many floods leave a modest caller room for only one waiting read
+
+This bug is open. It breaks the promise that a client that floods leaves room for others. No answer is wrong, and the bound on memory holds.
+
+## How it shows
+
+An independent tester of the budgets found it, on release builds with 500 MB. A modest tenant sends four reads of the position that it is about to append, and three are refused as `overloaded`. The store is well.
+
+- **Floods that begin together.** Without tokens, 48 connections had reads waiting for log, and 192 more flooded the queue.
+- **Floods that begin one after another.** With a token for each, 14 tenants in turn sent reads that waited for log until they were refused. Then 279 of the modest tenant's 372 reads were refused.
+  A tenant with one read at a time had none of 87 refused beside 20 such floods.
+
+Both show as well on a build from before there was [spare room for queued reads](bug-reads-that-waited-for-log-shut-out-local-reads.md).
+
+## The cause
+
+A caller may hold as much of a budget as is still free (`server/admission/budget.rs`), and nothing is taken back from it later. So `n` floods leave `1 / (n + 1)` of the budget only if they take turns from the start.
+A flood that comes later takes half of what the earlier ones have left, and these keep theirs until their reads have waited long enough. Fourteen halvings of 17.9 MB leave less than one waiting read needs.
+So do 48 floods that leave a forty-ninth, followed by 192 that share it. From then on the budget admits only a caller that holds nothing.
+
+## What a fix must do
+
+It must admit a caller that holds little, and not only one that holds nothing, or take waits back from the largest holders. The first lets fewer callers fill the quarter beyond the budget. Neither has been tried.
+
+## The test
+
+`a_modest_callers_reads_may_wait_beside…`, two tests in `server/src/wire/requests/tests/outage.rs`, are expected to fail.
