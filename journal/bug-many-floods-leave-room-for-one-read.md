@@ -10,7 +10,9 @@ An independent tester of the budgets found it, on release builds with 500 MB. A 
 - **Floods that begin one after another.** With a token for each, 14 tenants in turn sent reads that waited for log until they were refused. Then 279 of the modest tenant's 372 reads were refused.
   A tenant with one read at a time had none of 87 refused beside 20 such floods.
 
-Both show as well on a build from before there was [spare room for queued reads](bug-reads-that-waited-for-log-shut-out-local-reads.md).
+It also shows beside three floods while the budgets are [cut](bug-a-cut-let-one-flood-shut-others-out.md), since those then hold more than the cut has left. That was seen in an outage of the store.
+
+All of this shows as well on a build from before there was [spare room for queued reads](bug-reads-that-waited-for-log-shut-out-local-reads.md).
 
 ## The cause
 
