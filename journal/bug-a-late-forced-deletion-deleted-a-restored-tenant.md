@@ -21,14 +21,22 @@ A ticket now includes a serial number that the leader keeps for the name. The nu
 when a lookup finds a tenant, when an attach succeeds, and when the route is confirmed. A request with an old ticket is redirected, even if it would need no ticket by now.
 A sender that is still waiting follows the redirect, and one that has given up does not.
 
-A request that arrives within those 10 s and before any of those events is taken for one whose sender is waiting. A deletion that names the incarnation of a tenant with a confirmed route
-gets no ticket, with or without force. It means that incarnation however late it comes, and a restored tenant keeps its incarnation.
+A deletion that names the incarnation of a restored tenant [needs the ticket too](bug-a-late-deletion-deleted-a-restored-tenant.md), with or without force.
 
 ## The tests
 
 In `controller/src/placement/tests/deletion.rs`: `a_late_forced_deletion_of_a_deleted_name…`, `a_ticket_outlives_no_step…`, `a_ticket_lasts_while_the_index_is_damaged…`,
-`a_ticket_does_not_outlive_the_confirmation…` and `a_ticket_to_force_expires…`.
+`a_ticket_does_not_outlive_the_confirmation…` and `a_ticket_to_force_expires…`. In `controller/tests/scripted/lifecycle.rs`: `a_deletion_with_an_old_ticket…`.
 
 ## What it cost
 
 A forced deletion whose ticket ends on the way follows one more redirect, and one that takes over 10 s to follow each redirect never succeeds. The bug that 992fe65 fixed is open again. No format has changed.
+
+## What remains
+
+A request that arrives within its ticket's 10 s, and before any of the events that end a ticket, is carried out even if its sender has given up. If an operator has put a backup in the place of
+a damaged index in those seconds, and has not yet run `accept-rollback`, a forced deletion deletes that backup's copy.
+
+This is given up. The leader is not told of a restore, nor that a sender has given up, so it receives the same bytes at the same time as from a sender that is still waiting and means the deletion.
+One more round trip would only move the delay to the last request, and a shorter life only shortens the time. Wait 10 s after an unanswered deletion before you restore the tenant.
+`a_late_deletion_within_its_tickets_life…` shows it, and is expected to fail.

@@ -38,6 +38,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [SQLite lost a confirmed commit if a refusal came while it closed](bug-sqlite-close-gave-up-at-a-refusal.md)
 - [A delayed deletion that named no incarnation deleted the next tenant](bug-a-late-deletion-deleted-the-next-tenant.md)
 - [A delayed forced deletion deleted a tenant that had been restored](bug-a-late-forced-deletion-deleted-a-restored-tenant.md)
+- [A delayed deletion deleted the same tenant again after it had been restored](bug-a-late-deletion-deleted-a-restored-tenant.md)
 - [A delayed request for a horizon erased the next tenant's history](bug-a-late-horizon-erased-the-next-tenants-history.md)
 - [A delayed request for settings undid a later retention](bug-late-settings-undid-a-later-retention.md)
 - [A request for settings without a body cut the retention](bug-settings-without-a-body-cut-the-retention.md)

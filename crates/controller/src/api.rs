@@ -214,6 +214,7 @@ async fn create(api: Shared, Named(name): Named, body: Body) -> Answer<TenantSta
 /// A request that names no incarnation may have been delayed past the tenant that its sender meant.
 /// It is redirected to the present one, so it deletes that only if the sender is still waiting.
 /// Nobody may know the incarnation of a tenant whose index is unreadable, so there a ticket does that.
+/// So it does for a restored tenant, which has kept its incarnation.
 async fn delete(
     api: Shared,
     Named(name): Named,
@@ -226,21 +227,25 @@ async fn delete(
         Some(incarnation) => incarnation,
         None => api.lifecycle.incarnation_to_delete(&name).await?,
     };
-    let ticket = match force {
-        true => {
-            let ledger = &api.lifecycle.ledger;
-            ledger.with(|it| it.ticket_to_force(&name, present, Instant::now())).await??
-        }
-        false => None,
-    };
-    // An old ticket shows that the request may be late, even if none is needed any longer.
-    if meant.incarnation.is_none() || force && ticket != meant.ticket {
+    let ask_again = |ticket: Option<u64>| {
         let base = url_as_reached(&api, &headers);
         let force = if force { "&force=true" } else { "" };
         let ticket = ticket.map(|ticket| format!("&ticket={ticket}")).unwrap_or_default();
-        return Ok(moved_to(format!("{base}{}?incarnation={present}{force}{ticket}", uri.path())));
+        moved_to(format!("{base}{}?incarnation={present}{force}{ticket}", uri.path()))
+    };
+    // An old ticket shows that the request may be late, even if none is needed any longer.
+    if meant.incarnation.is_none() || force || meant.ticket.is_some() {
+        let ledger = &api.lifecycle.ledger;
+        let ticket = ledger.with(|it| it.ticket_to_delete(&name, present, force, Instant::now()));
+        let ticket = ticket.await??;
+        if meant.incarnation.is_none() || ticket != meant.ticket {
+            return Ok(ask_again(ticket));
+        }
     }
-    api.lifecycle.delete(&name, meant.incarnation, force).await?;
+    let missing = api.lifecycle.delete(&name, meant.incarnation, force, meant.ticket).await?;
+    if missing.is_some() {
+        return Ok(ask_again(missing));
+    }
     Ok(Json(Deleted { tenant: name, deleted: true }).into_response())
 }
 

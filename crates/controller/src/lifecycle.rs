@@ -85,16 +85,22 @@ impl Lifecycle {
     }
 
     /// Answers once the tombstone is in the store. Another tenant than is `meant` is spared.
+    /// If the tenant has been restored and `ticket` is not good, it returns the ticket to ask again with.
     pub(crate) async fn delete(
         &self,
         name: &TenantName,
         meant: Option<Incarnation>,
         force: bool,
-    ) -> Result<(), Error> {
+        ticket: Option<u64>,
+    ) -> Result<Option<u64>, Error> {
         let (deadline, mut request) =
             (Instant::now() + self.timing.operation, Deletion::new(meant, force));
-        let step =
-            |placement: &mut Placement| Ok(placement.delete(name, &mut request)?.then_some(()));
+        let step = |placement: &mut Placement| {
+            Ok(match placement.missing_ticket(name, &request, ticket, Instant::now())? {
+                None => placement.delete(name, &mut request)?.then_some(None),
+                missing => Some(missing),
+            })
+        };
         self.ledger.wait_for(name, deadline, step).await
     }
 

@@ -76,7 +76,7 @@ pub struct DeleteQuery {
     pub incarnation: Option<Incarnation>,
     /// Deletes the tenant even if its index cannot be read, which is otherwise refused as `corrupt`.
     pub force: Option<bool>,
-    /// Added by a redirect, where a forced deletion has no incarnation to tell it from a delayed one.
+    /// Added by a redirect, where the incarnation cannot tell a deletion from a delayed one.
     pub ticket: Option<u64>,
 }
 

@@ -42,7 +42,7 @@ pub(super) enum Fence {
     Written,
 }
 
-/// The serial numbers in the tickets of forced deletions. A name gets a new one once its last has ended.
+/// The serial numbers in the tickets of deletions. A name gets a new one once its last has ended.
 #[derive(Default)]
 pub(super) struct ForceTickets {
     issued: u64,
@@ -74,17 +74,20 @@ impl ForceTickets {
 }
 
 impl Placement {
-    /// What a forced deletion must carry, if the incarnation that it names cannot show which tenant
-    /// it means. The ticket changes with the leader, and with each creation and tombstone of the name.
+    /// What a deletion must carry, if the incarnation that it names cannot show which tenant it means:
+    /// the tenant has been restored, or the deletion is forced and has no confirmed route to go by.
+    /// The ticket changes with the leader, and with each creation and tombstone of the name.
     /// A restore is none of those, so it also changes after [`TICKET_LIFE`], when a rollback is accepted,
     /// and when the tenant is found, attached or confirmed.
-    pub(crate) fn ticket_to_force(
+    pub(crate) fn ticket_to_delete(
         &mut self,
         name: &TenantName,
         meant: Incarnation,
+        force: bool,
         now: Instant,
     ) -> Result<Option<u64>, Error> {
-        if meant.0 > 0 && self.answer(name).is_some_and(|answer| !answer.unconfirmed) {
+        let is_routed = meant.0 > 0 && self.answer(name).is_some_and(|answer| !answer.unconfirmed);
+        if (!force || is_routed) && !self.is_restored(name, meant) {
             return Ok(None);
         }
         let (boot, attempt) = self.term.ok_or_else(no_server)?;
@@ -92,6 +95,37 @@ impl Placement {
         let created = self.creations.get(name).map_or(0, |generation| generation.0);
         let parts = [boot, attempt, seen, created, self.force_tickets.serial(name, now)];
         Ok(Some(xxh3_64(parts.map(u64::to_le_bytes).as_flattened())))
+    }
+
+    /// Whether `meant` is the present tenant, and may have been deleted once already. A tombstone above
+    /// its incarnation shows that at once. If the records have lost that, its floor's era shows it.
+    fn is_restored(&self, name: &TenantName, meant: Incarnation) -> bool {
+        let Some(record) = self.record(name) else { return false };
+        let is_present = matches!(
+            record.life,
+            Life::Attaching(it) | Life::Attached(it) | Life::Deleting(it) if it == meant
+        );
+        let first = Generation(meant.0);
+        let has_era = record.floors.iter().any(|it| it.generation >= first && it.era() > 0);
+        is_present && (record.seen > first || has_era)
+    }
+
+    /// The ticket that `request` lacks to go on, if it has ordered nothing yet and its tenant has been
+    /// restored. It is asked before each step, since the tenant may come back while the request waits.
+    pub(crate) fn missing_ticket(
+        &mut self,
+        name: &TenantName,
+        request: &Deletion,
+        shown: Option<u64>,
+        now: Instant,
+    ) -> Result<Option<u64>, Error> {
+        match request.meant {
+            Some(meant) if request.ordered_in.is_none() && self.is_restored(name, meant) => {
+                let ticket = self.ticket_to_delete(name, meant, request.force, now)?;
+                Ok(ticket.filter(|_| ticket != shown))
+            }
+            _ => Ok(None),
+        }
     }
 
     /// A number that no other leader's term has.

@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{
-    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
+    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, FLOORS_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
+    WARM_PATH,
 };
 use tokio::time::Instant;
 
@@ -284,4 +285,47 @@ async fn a_delete_that_comes_late_spares_a_later_tenant_than_it_names() {
     assert_eq!(delete(5).await, 503, "no server writes the tombstone");
     let routes = rig.ask("POST", "/v1/routes", json!(["a"])).await;
     assert_eq!(routes.body, json!([{"undecided": "a"}]));
+}
+
+#[tokio::test]
+async fn a_deletion_with_an_old_ticket_is_redirected_although_it_needs_none() {
+    let rig = Rig::new(TIMELESS).await;
+    let mut server = rig.add_server(0).await;
+    rig.create(&mut server).await;
+    for query in ["incarnation=1&force=true", "incarnation=1"] {
+        let late = rig.start("DELETE", &format!("{TENANT}?{query}&ticket=7"), Value::Null);
+        let reply = tokio::select! {
+            reply = late => reply.unwrap(),
+            order = server.requests.recv() => panic!("it went on with {}", order.unwrap().path),
+        };
+        assert_eq!(reply.location, Some(format!("http://{}{TENANT}?{query}", rig.address)));
+    }
+}
+
+#[tokio::test]
+async fn a_restored_tenant_is_deleted_only_by_a_sender_that_follows_a_redirect() {
+    for force in ["", "&force=true"] {
+        let rig = Rig::new(TIMELESS).await;
+        let mut server = rig.add_server(0).await;
+        rig.create(&mut server).await;
+        let floor = json!([1, tidewell_types::start_of_era_in(tidewell_types::Generation(1))]);
+        let report = json!({"server": 0, "boot": 1, "floors": [["a", floor]]});
+        assert_eq!(rig.ask("POST", FLOORS_PATH, report).await.status, 200);
+
+        let mut path = format!("{TENANT}?incarnation=1{force}");
+        let base = format!("http://{}", rig.address);
+        // A ticket that expires on the way only costs another round.
+        let (deleting, order) = loop {
+            let mut deleting = rig.start("DELETE", &path, Value::Null);
+            tokio::select! {
+                reply = &mut deleting => path = reply.unwrap().location.unwrap().replace(&base, ""),
+                order = server.requests.recv() => break (deleting, order.unwrap()),
+            }
+            assert!(path.contains("&ticket="), "{path}");
+        };
+        assert!(path.contains("&ticket="), "a request without a ticket was carried out");
+        assert_eq!(order.path, DELETE_PATH);
+        order.answer(deleted(2));
+        assert_eq!(deleting.await.unwrap().status, 200);
+    }
 }

@@ -1,3 +1,6 @@
+use tidewell_protocol::control::{FloorReport, Held};
+use tidewell_types::{Floor, start_of_era_in};
+
 use super::*;
 use crate::records::Forced;
 use crate::tickets::TICKET_LIFE;
@@ -165,7 +168,7 @@ fn a_deletion_that_names_no_incarnation_waits_for_a_creation_and_frees_it_from_i
 
 /// What a forced deletion that names no incarnation must carry now.
 fn ticket(world: &mut World, tenant: &TenantName) -> u64 {
-    world.placement.ticket_to_force(tenant, Incarnation(0), world.now).unwrap().unwrap()
+    world.placement.ticket_to_delete(tenant, Incarnation(0), true, world.now).unwrap().unwrap()
 }
 
 #[test]
@@ -317,4 +320,90 @@ fn a_ticket_to_force_expires_and_the_next_one_is_good() {
     let next = ticket(&mut world, &tenant);
     assert_ne!(next, early);
     assert_eq!(ticket(&mut world, &tenant), next);
+}
+
+/// The ticket that a deletion of this incarnation, without force, is sent back for.
+fn missing_ticket(world: &mut World, incarnation: u64, shown: Option<u64>) -> Option<u64> {
+    let request = Deletion::new(Some(Incarnation(incarnation)), false);
+    world.placement.missing_ticket(&name("a"), &request, shown, world.now).unwrap()
+}
+
+fn report_floor(world: &mut World, generation: u64, sequence: u64) {
+    let floors = vec![(name("a"), Floor::from((Generation(generation), sequence)))];
+    let report = FloorReport { server: ServerId(0), boot: world.boots[0], floors };
+    assert!(world.placement.note_floors(&report, world.now));
+}
+
+#[test]
+fn a_late_deletion_spares_a_tenant_that_has_been_brought_back() {
+    let (mut world, mut bucket, tenant) = with_a_purged_tenant();
+    assert_eq!(missing_ticket(&mut world, 1, None), None);
+    restore_first_tenant(&mut bucket);
+    world.placement.look_up_again(&tenant);
+    let lookup = world.next_call(&tenant).unwrap();
+    world.placement.answered(&lookup, bucket.run(&lookup), world.now);
+    let _consent = world.placement.accept_rollback(&tenant).unwrap();
+    let early = missing_ticket(&mut world, 1, None);
+    assert!(early.is_some());
+    world.converge(&mut bucket);
+    assert!(missing_ticket(&mut world, 1, early).is_some());
+    let expired = missing_ticket(&mut world, 1, None);
+    world.now += TICKET_LIFE;
+    let present = missing_ticket(&mut world, 1, expired);
+    assert!(present.is_some());
+    assert_eq!(missing_ticket(&mut world, 1, present), None);
+
+    // A request that has given its order waits for the outcome, however long that takes.
+    let mut request = Deletion::new(Some(Incarnation(1)), false);
+    assert_eq!(world.placement.delete(&tenant, &mut request), Ok(false));
+    world.now += TICKET_LIFE;
+    assert_eq!(world.placement.missing_ticket(&tenant, &request, present, world.now), Ok(None));
+    world.converge(&mut bucket);
+    assert_eq!(world.placement.delete(&tenant, &mut request), Ok(true));
+}
+
+#[test]
+fn a_later_era_calls_for_a_ticket_but_not_for_the_names_next_tenant() {
+    let (mut world, mut bucket, tenant) = with_a_tenant();
+    report_floor(&mut world, 1, 5);
+    assert_eq!(missing_ticket(&mut world, 1, None), None);
+    report_floor(&mut world, 1, start_of_era_in(Generation(1)));
+    assert!(missing_ticket(&mut world, 1, None).is_some());
+    world.delete(&tenant).unwrap();
+    world.converge(&mut bucket);
+    assert!(world.create(&tenant, None));
+    world.converge(&mut bucket);
+    assert_eq!(missing_ticket(&mut world, bucket.tenant.unwrap().0, None), None);
+}
+
+#[test]
+#[should_panic(expected = "a late deletion needed no ticket")]
+fn a_late_deletion_spares_a_restored_tenant_whose_records_have_just_been_lost() {
+    // The owner claims a tenant that was brought back in generation 4, and has yet to report its floor.
+    let (mut world, incarnation) = (World::new(1), Incarnation(1));
+    let held = Held { tenant: name("a"), incarnation, generation: Generation(4) };
+    world.placement.believe(ServerId(0), &held);
+    world.placement.confirm_tenants_of(ServerId(0), &[]);
+    assert!(missing_ticket(&mut world, 1, None).is_some(), "a late deletion needed no ticket");
+}
+
+#[test]
+#[should_panic(expected = "a backup was deleted by a request from before it was put back")]
+fn a_late_deletion_within_its_tickets_life_spares_a_backup_that_was_put_back() {
+    let (mut world, mut bucket, tenant) = with_a_tenant();
+    world.placement.migrate(&tenant, &Migrate { server: ServerId(1), force: true }).unwrap();
+    let (attach, early) = (world.next_call(&tenant).unwrap(), ticket(&mut world, &tenant));
+    world.placement.failed(&attach, Error::corrupt("the index is damaged"));
+
+    // The sender gives up, and the operator puts an earlier index back.
+    restore_first_tenant(&mut bucket);
+    world.placement.failed(&attach, Error::corrupt("the index has gone back"));
+    world.now += TICKET_LIFE / 2;
+    if ticket(&mut world, &tenant) == early {
+        world.placement.delete(&tenant, &mut Deletion::new(Some(Incarnation(0)), true)).unwrap();
+    }
+    assert!(
+        !matches!(world.placement.record(&tenant).unwrap().life, Life::ForceDeleting(_)),
+        "a backup was deleted by a request from before it was put back"
+    );
 }
