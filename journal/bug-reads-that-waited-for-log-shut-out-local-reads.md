@@ -16,7 +16,7 @@ A server that printed each such refusal showed 17.9 MB in the budget, which was 
 
 ## The fix
 
-The server counts which part of that budget waits for log or for an attach. A read whose position is ingested may queue until the queues hold a quarter of the budget, shared by the usual rule,
+The server counts which part of that budget waits for log or for an attach. A read whose position is ingested may queue until the queues hold up to a quarter of the budget, shared by the usual rule,
 however much those reads hold (`server/admission/budget.rs`). The bound on the whole is unchanged, and so is every decision while no read waits for log or for an attach.
 
 At first those reads also counted against the budget itself, which [let floods fill it](bug-spare-room-for-reads-let-floods-fill-the-budget.md).

@@ -8,8 +8,8 @@
 //! back from a flood, so such a holder is also admitted beyond what two floods took before the cut.
 //!
 //! Reads that wait for log can fill their budget for as long as the store is down, and reads of earlier
-//! positions must go on meanwhile. So the queues for the processor and the disk may always hold a
-//! quarter of that budget, by the same rule. What the budget itself refuses them is *spare room*, which
+//! positions must go on meanwhile. So the queues for the processor and the disk may hold up to a
+//! quarter of that budget besides, by the same rule. What the budget itself refuses them is *spare room*, which
 //! comes out of the quarter beyond it. The rule for the budget does not count spare room, so floods
 //! that use both leave as much of the budget free as any others. Only the bound on the whole counts it.
 //!
@@ -124,7 +124,8 @@ impl WaitBudgets {
         free_bytes.is_some_and(|free_bytes| held_bytes <= free_bytes)
             && (held_bytes == 0 || !PROCESS_MEMORY.awaits_reclaim())
             // Holders with nothing need that quarter too, so a flood leaves as much of it as it holds.
-            && held_bytes < self.bytes_below_bound(limit_bytes, WaitKind::QueuedRead)
+            // Floods that come one by one would still use it up, so a part is kept from them all.
+            && held_bytes + limit_bytes / 16 < self.bytes_below_bound(limit_bytes, WaitKind::QueuedRead)
     }
 
     /// What is left below the bound that not even a holder with nothing may pass.
@@ -133,10 +134,10 @@ impl WaitBudgets {
             WaitKind::QueuedRead => self.used.bytes(WaitKind::SpareRead),
             _ => 0,
         };
-        // Spare room that was taken before a cut must not reach into the budget itself.
-        let beyond_bytes = (limit_bytes / 4).saturating_sub(spare_bytes);
-        (limit_bytes.max(self.limit_bytes / 4 * 3) + beyond_bytes)
-            .saturating_sub(self.used.bytes(kind))
+        // A cut takes no spare room back, so that counts only against the bound without a cut.
+        let uncut_bytes = (self.limit_bytes + self.limit_bytes / 4).saturating_sub(spare_bytes);
+        let cut_bytes = limit_bytes.max(self.limit_bytes / 4 * 3) + limit_bytes / 4;
+        cut_bytes.min(uncut_bytes).saturating_sub(self.used.bytes(kind))
     }
 
     /// `limit_bytes` is what a cut has left of the budget.
@@ -267,13 +268,26 @@ mod tests {
     }
 
     #[test]
+    fn floods_of_spare_room_that_come_one_by_one_leave_some_to_holders_with_nothing() {
+        let budgets = WaitBudgets::new(1_200_000);
+        let holders = Vec::from_iter((0..20).map(|_| Holdings::default()));
+        let _waits = Vec::from_iter(holders.chunks(1).map(|one| flood_unready(&budgets, one)));
+        let _spare = Vec::from_iter(holders.chunks(1).map(|one| flood_spare_room(&budgets, one)));
+        assert!(budgets.used().bytes(WaitKind::SpareRead) > 200_000);
+        let newcomers = Vec::from_iter((0..70).map(|_| Holdings::default()));
+        assert_eq!(flood(&budgets, WaitKind::QueuedRead, &newcomers).len(), 70);
+    }
+
+    #[test]
     fn spare_room_that_was_taken_before_a_cut_does_not_shut_others_out() {
-        let (budgets, holders) =
-            (WaitBudgets::new(1_200_000), [(); 2].map(|_| Holdings::default()));
-        let _reservations =
-            (flood_unready(&budgets, &holders), flood_spare_room(&budgets, &holders));
-        assert!(budgets.used().bytes(WaitKind::SpareRead) >= 200_000);
-        assert!(budgets.has_room_while(false, 300_000, WaitKind::QueuedRead, || 0));
+        for floods in [2, 4] {
+            let budgets = WaitBudgets::new(1_200_000);
+            let holders = Vec::from_iter((0..floods).map(|_| Holdings::default()));
+            let _reservations =
+                (flood_unready(&budgets, &holders), flood_spare_room(&budgets, &holders));
+            assert!(budgets.used().bytes(WaitKind::SpareRead) >= 200_000);
+            assert!(budgets.has_room_while(false, 300_000, WaitKind::QueuedRead, || 0));
+        }
     }
 
     #[test]
