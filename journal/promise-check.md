@@ -519,3 +519,37 @@ The check allows reads that are refused as `overloaded`. It counted 1,566 unchan
 
 At `b526380`, `scripts/check-promises 1800` had no violation on either cluster (seed 2749608286), and `scripts/check-sqlite 600` passed (seed 154714149, 9,080 transfers).
 After `ba86bc0`, one part of that commit was [undone](bug-a-late-note-was-dropped-before-the-census.md#a-note-that-a-leader-had-acknowledged), which put that file back as it was at `013aa9f`.
+
+## Both forms, with threads that stop
+
+Somebody who had written no fix ran these once, on the release build of `42adfe8` and fresh seeds, at load averages of up to 175 on 32 cores. **In the runs with random faults no page was wrong and no durable log was lost.**
+
+| Check | Clusters | Without a violation | Seconds of faults | Faults | Pages checked | Appends acknowledged | Routes | Answers of `lsn-at` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Unchanged | 4 | 4 | 794 | 541 | 8,190,594 | 139,888 | 91,272 | 5,455 |
+| Extended | 16 | 13 | 2,918 | 1,324 | 14,900,067 | 330,228 | 92,449 | 6,967 |
+
+The unchanged check did not pass as a whole. 18 of its 19 directed cases held, and that of a lost only copy could not set itself up, as before: a server of 500 MB does not take its 164 MB of log in an outage. With 1,500 MB it passes.
+Its seeds were 284882291, 803064084, 1631111507 and 37843455. Its faults include 26 restarts after exits that the check allows: etcd's, or a server's that starts with a clock far off.
+
+The extension now also has these faults, most of them from the last entries of the list of bugs. They were not tried on builds from before the fixes.
+
+- 4 spells in which only layers hung, 5 of a store that took 1.5 s and cut listings short, and 3 in which it throttled all servers alike.
+- 8 restarts of the leader while attaches were held, and 3 while reads of one tombstone hung.
+- 3 restarts with an endpoint that might be spelt anew, beside a slow store; 3 crash loops; 3 spells of `accept-rollback` while listings hung.
+- 7,416 stops of one running thread of a server or a controller, for 3 ms to 2.6 s, in 369 spells. Each spell counts as one fault, and excuses delays.
+
+Its five directed cases for recent fixes held. Its other directed cases, those of known issues too, and the clusters `names-etcd`, `addresses`, `devices` and `settings` were not run.
+
+| Violation, all in the extension | Count | Cause |
+|---|--:|---|
+| Reads that allowed 1 s were refused with no fault that excuses it (seed 642841377). | 4 reads | The check's own `accept-rollback` attached the tenant again, and 1.6 s later its server was failed over for a disk that had been frozen for over 30 s. Both are documented. The three reads that were looked at waited for that attach or for the former lease. |
+| The same (seed 1558624776). | 2 reads | They came 0.2 s after such a failover, whose attach took 2 s. We infer that a request met the store's standing faults. |
+| `lsn-at` was too old (seed 657785786). | 1 | A known issue: the index was copied back about 14 s after its last commit. |
+
+The check allows reads that are refused as `overloaded`. It counted 332 unchanged, and 459 extended, the latter all on servers of 64 and 120 MB.
+
+A directed search found one bug, which [cost only space](bug-one-index-stopped-all-deletions.md).
+
+The suite's own history check once failed on the cluster with etcd, at a load average of about 190 on 32 cores. It broke no promise, but in 11 minutes had checked no route during a drain, which its coverage demands.
+The leader had changed over 20 times, and only one drain had been answered. The test is unchanged.
