@@ -156,6 +156,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [An `accept-rollback` that was refused stayed in force](bug-a-refused-acceptance-stayed-in-force.md)
 - [A late note was dropped before the leader had compared it](bug-a-late-note-was-dropped-before-the-census.md)
 - [An acknowledged note was saved nowhere](bug-an-acknowledged-note-was-saved-nowhere.md)
+- [A late note without an origin was not judged](bug-a-note-without-an-origin-was-not-judged.md)
 - [An `accept-rollback` that had failed was carried out later](bug-a-failed-acceptance-was-carried-out-later.md)
 - [An `accept-rollback` that failed for a missing chunk had taken effect](bug-an-acceptance-that-lacked-a-chunk-took-effect.md)
 - [Two accepted rollbacks began the same era](bug-two-rollbacks-began-the-same-era.md)

@@ -134,6 +134,7 @@ impl Placement {
             }
             placement.put(&name, record);
             placement.recall_unjudged(&name);
+            placement.recall_foreign_floor(&name);
         }
         placement.unsaved.clear();
         placement

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tidewell_protocol::control::FloorReport;
-use tidewell_types::{Error, Floor, FloorSet, Generation, TenantName};
+use tidewell_types::{Error, Floor, FloorSet, Generation, ServerId, TenantName};
 use tokio::time::Instant;
 
 use super::lineage::Lineages;
@@ -33,6 +33,11 @@ pub(super) struct FloorKeeping {
     /// The floors of names that have no record. Attaches follow the census at once. A name that the census
     /// lacks too has been taken out of the bucket, by a restore for example, and may be created again.
     early: BTreeMap<TenantName, FloorSet>,
+    /// Who reported the early floor that has no origin.
+    early_reporters: BTreeMap<TenantName, ServerId>,
+    /// The generation of each floor without an origin that the tenant's owner may not have reached, and who
+    /// reported it, until it has been judged. A record does not say who reported its floor.
+    foreign: BTreeMap<TenantName, (Generation, Option<ServerId>)>,
     pub(super) lineages: Lineages,
 }
 
@@ -55,9 +60,12 @@ impl Placement {
         let mut is_whole = true;
         for (name, floor) in &report.floors {
             if self.tenants.contains_key(name) {
-                self.raise_floor(name, *floor);
+                self.raise_floor(name, *floor, Some(report.server));
             } else {
-                self.floors.early.entry(name.clone()).or_default().raise(*floor);
+                let is_news = self.floors.early.entry(name.clone()).or_default().raise(*floor);
+                if is_news && floor.origin.is_none() {
+                    self.floors.early_reporters.insert(name.clone(), report.server);
+                }
                 self.floors.lineages.add_early(name, *floor);
                 is_whole = self.has_census;
             }
@@ -69,7 +77,8 @@ impl Placement {
     pub(super) fn note_early_floors(&mut self) {
         let found = self.floors.early.extract_if(.., |name, _| self.tenants.contains_key(name));
         for (name, floors) in Vec::from_iter(found) {
-            floors.iter().for_each(|floor| self.raise_floor(&name, floor));
+            let reporter = self.floors.early_reporters.remove(&name);
+            floors.iter().for_each(|floor| self.raise_floor(&name, floor, reporter));
         }
     }
 
@@ -78,19 +87,25 @@ impl Placement {
         if !self.tenants.contains_key(name) {
             self.floors.lineages.forget(name);
         }
+        self.floors.early_reporters.remove(name);
         self.floors.early.remove(name).unwrap_or_default().highest().generation
     }
 
-    fn raise_floor(&mut self, name: &TenantName, floor: Floor) {
+    fn raise_floor(&mut self, name: &TenantName, floor: Floor, reporter: Option<ServerId>) {
         self.doubt_tombstone(name, floor);
         self.trace_floor(name, floor);
         if self.tenants.get_mut(name).is_some_and(|record| record.floors.raise(floor)) {
-            if floor.origin.is_some() && floor.sequence > 0 {
+            let is_foreign = floor.origin.is_none() && !self.is_own_floor(name, floor, reporter);
+            if is_foreign {
+                self.floors.foreign.insert(name.clone(), (floor.generation, reporter));
+            }
+            if is_foreign || floor.origin.is_some() && floor.sequence > 0 {
                 self.unsaved.insert(name.clone());
             } else if self.floors.queued.insert(name.clone()) {
                 self.floors.queue.push_back(name.clone());
             }
             self.go_above_noted_floor(name);
+            self.judge_foreign_floor(name);
         }
         self.judge_lineage(name);
         self.save_unjudged(name);
@@ -107,6 +122,57 @@ impl Placement {
         {
             let mut record = record.clone();
             reissue(&mut record, floor.generation);
+            self.put(name, record);
+        }
+    }
+
+    /// Whether the record has the reporter as an owner that can have written the floor.
+    fn is_own_floor(&self, name: &TenantName, floor: Floor, reporter: Option<ServerId>) -> bool {
+        self.record(name).zip(reporter).is_some_and(|(record, reporter)| {
+            let is_past = floor.generation < record.generation;
+            record.server == reporter && floor.generation <= record.generation
+                || is_past && record.former.contains(&(reporter, floor.generation))
+        })
+    }
+
+    /// Takes up a floor that the record has above its own generation, or that waited for an owner's claim.
+    pub(super) fn recall_foreign_floor(&mut self, name: &TenantName) {
+        if let Some(record) = self.record(name)
+            && let Floor { generation, origin: None, .. } = record.floors.highest()
+            && generation > record.generation
+        {
+            self.floors.foreign.entry(name.clone()).or_insert((generation, None));
+        }
+        self.judge_foreign_floor(name);
+    }
+
+    pub(super) fn judge_foreign_floors(&mut self) {
+        for name in Vec::from_iter(self.floors.foreign.keys().cloned()) {
+            self.judge_foreign_floor(&name);
+        }
+    }
+
+    /// A note has the floor of an order without an origin. If that is of a later generation than the
+    /// tenant's, or of the same but not from its owner, an attach judges it and goes above it.
+    ///
+    /// A later generation may also be that of a running owner which old records do not know yet. So that
+    /// waits until the owner on record is confirmed. An attach that is still to be made carries the floor.
+    fn judge_foreign_floor(&mut self, name: &TenantName) {
+        let Some(&(generation, reporter)) = self.floors.foreign.get(name) else { return };
+        let Some(mut record) = self.record(name).cloned() else { return };
+        let is_above = generation > record.generation;
+        let is_rival =
+            generation == record.generation && reporter.is_some_and(|it| it != record.server);
+        let needs_attach = match record.life {
+            _ if !is_above && !is_rival => false,
+            Life::Deleted if self.has_census => false,
+            Life::Creating(_) | Life::Attaching(_) | Life::Attached(_) if is_rival => true,
+            Life::Attached(_) if self.is_confirmed(name) => true,
+            _ => return,
+        };
+        self.floors.foreign.remove(name);
+        if needs_attach {
+            reissue(&mut record, generation);
             self.put(name, record);
         }
     }

@@ -168,6 +168,7 @@ impl Placement {
 
     /// Judges those that had to wait for an attach or a confirmation.
     pub(crate) fn judge_lineages(&mut self) {
+        self.judge_foreign_floors();
         for name in self.floors.lineages.suspects.clone() {
             self.judge_lineage(&name);
             self.save_unjudged(&name);

@@ -72,6 +72,7 @@ impl Placement {
         }
         self.put(tenant, record);
         self.go_above_noted_floor(tenant);
+        self.recall_foreign_floor(tenant);
     }
 
     /// Whether no server can have a higher generation of the tenant than its record, and no earlier

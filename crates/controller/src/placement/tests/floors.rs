@@ -30,10 +30,11 @@ fn an_accepted_rollback_waives_the_floor_for_one_attach_above_it() {
     let (mut world, names) = (World::new(1), [name("a")]);
     world.create(&names[0], None);
     world.attach(&names[0]);
-    let (old, new) = ((Generation(9), 5).into(), (Generation(10), 2).into());
+    let (old, new) = ((Generation(9), 5).into(), (Generation(11), 2).into());
     assert!(world.placement.note_floors(&report(&names, old), world.now));
+    assert_eq!(world.next_call(&names[0]).unwrap().generation, Generation(10));
     world.placement.accept_rollback(&names[0]).unwrap();
-    assert_eq!(world.attach(&names[0]).generation, Generation(10));
+    assert_eq!(world.attach(&names[0]).generation, Generation(11));
     for (reported, ordered) in [(old, None), (new, Some(new)), (old, Some(new))] {
         assert!(world.placement.note_floors(&report(&names, reported), world.now));
         assert_eq!(world.placement.floors_to_order(&names[0]).0, ordered);
@@ -416,6 +417,71 @@ fn the_record_of_a_deleted_tenant_keeps_no_unjudged_floor() {
     world.converge(&mut Bucket { generation: Generation(5), ..<_>::default() });
     assert_eq!(world.placement.record(&name("a")).unwrap().life, Life::Deleted);
     assert_eq!(world.unjudged(), []);
+}
+
+/// Server 1 reports a floor, as it does one that it has noted from an order.
+fn tell_from_another(world: &mut World, names: &[TenantName], floor: Floor) {
+    let report = FloorReport { server: ServerId(1), ..report(names, floor) };
+    world.placement.note_floors(&report, world.now);
+}
+
+#[test]
+fn a_note_without_an_origin_has_the_tenant_attached_above_it_once() {
+    for lost in [witnessed(3, 9), witnessed(4, 12)] {
+        for is_early in [false, true] {
+            let mut world = World::new(2);
+            if is_early {
+                tell_from_another(&mut world, &[name("a")], lost);
+            }
+            world.claim(0, (1, 3));
+            world.placement.note_early_floors();
+            if !is_early {
+                assert_eq!(verdict(&mut world, &[witnessed(3, 2)]), None);
+                tell_from_another(&mut world, &[name("a")], lost);
+            }
+            let heartbeat = Heartbeat { is_sure: true, ..world.plain_heartbeat(0) };
+            world.placement.heartbeat(&heartbeat, world.now);
+            world.placement.judge_lineages();
+            assert_eq!(world.placement.floors_to_order(&name("a")).0, Some(lost));
+            let generation = world.next_call(&name("a")).expect("nobody judges it").generation;
+            assert_eq!(generation, after(lost.generation));
+
+            world.attach(&name("a"));
+            tell_from_another(&mut world, &[name("a")], lost);
+            assert_eq!(verdict(&mut world, &[(generation, 13).into()]), None);
+        }
+    }
+}
+
+#[test]
+fn a_later_leader_has_the_tenant_attached_above_such_a_note() {
+    let (mut world, mut saved) = acknowledged(witnessed(4, 12));
+    world.change_leader(&mut saved);
+    world.claim(0, (1, 3));
+    assert_eq!(verdict(&mut world, &[]), Some(witnessed(4, 12)));
+}
+
+#[test]
+fn an_owner_that_old_records_do_not_know_keeps_its_tenant_although_it_reports_first() {
+    let mut world = World::new(2);
+    world.claim(0, (1, 3));
+    world.change_leader(&mut Records::default());
+    tell_from_another(&mut world, &[name("a")], witnessed(5, 12));
+    world.placement.judge_lineages();
+    world.claim(1, (1, 5));
+    world.placement.judge_lineages();
+    let route = world.placement.route(&name("a")).unwrap();
+    assert_eq!((route.server, route.generation), (ServerId(1), Generation(5)));
+}
+
+#[test]
+fn notes_without_an_origin_are_saved_at_once_however_many_they_are() {
+    let mut world = World::new(2);
+    let names = Vec::from_iter((0..1100).map(|number| name(&format!("t{number}"))));
+    names.iter().for_each(|name| _ = world.create(name, None));
+    world.placement.take_changed();
+    tell_from_another(&mut world, &names, witnessed(4, 6));
+    assert_eq!(world.placement.take_changed().tenants.len(), names.len());
 }
 
 /// Given up: the leader that heard of the attach has gone, and what is left is a sound lineage.
