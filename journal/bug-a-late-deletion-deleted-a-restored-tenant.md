@@ -12,26 +12,28 @@ Only the incarnation told a delayed deletion from a new one, and a restored tena
 
 ## The fix
 
-A deletion of a restored tenant needs the ticket that some forced deletions already needed. A request without a good one deletes nothing and is redirected, which only a waiting sender follows.
-The leader takes a tenant for restored if its record has seen a tombstone above the tenant's incarnation, or if one of the tenant's floors is in a later era than the first.
-The tombstone is on record before the restore begins. The era is reported by the owner, so it also shows to a leader that has lost its records.
-The leader checks before every step up to the order, since the tenant may come back while a request waits.
+Every deletion that would delete something needs the ticket that some forced deletions already needed. A request without a good one deletes nothing and is redirected, which only a waiting sender follows.
+The leader checks the ticket in the step that gives or shares the request's first order. So a request that waits for a move or an attach is redirected after that wait, and a slow store cannot outlast the ticket:
+between the redirect and the order lies only the sender's round trip. A request that ends in `conflict` or `no_such_tenant` is answered as before.
+
+A first fix demanded the ticket only for a tenant that the leader knew to be restored, by a tombstone above its incarnation or by a floor in a later era.
+With lost or old records neither may be there, and a delayed deletion still deleted the tenant. The leader now needs no such evidence.
 
 ## The tests
 
-`a_late_deletion_spares_a_tenant_that_has_been_brought_back` and `a_later_era_calls_for_a_ticket…` in `controller/src/placement/tests/deletion.rs`, and
-`a_restored_tenant_is_deleted_only_by…` and `a_deletion_with_an_old_ticket…` in `controller/tests/scripted/lifecycle.rs`.
+`a_late_deletion_spares_a_tenant_that_has_been_brought_back`, `a_late_deletion_spares_a_restored_tenant_whose_records…` and `a_deletion_that_waits_longer_than_a_ticket_lasts…` in
+`controller/src/placement/tests/deletion.rs`, and `a_tenant_is_deleted_only_by…` and `a_deletion_with_an_old_ticket…` in `controller/tests/scripted/lifecycle.rs`.
+
+The added round trip changes the course of every seed of the simulation that deletes a tenant. Of seeds 0 to 660, seed 567 then failed, in its last stage and with no wrong answer.
+Its deletions had succeeded long before. A wiped server had drawn one connection to the store, 1 MB of disk and 4 MB of memory, and had to read 1,994 pages of a tenant that was never deleted.
+Each such read took from 2 s to more than the auditor's 10 s, and three in a row never succeeded in the 120 s allowed. That has not been mended, and the limits are unchanged.
 
 ## What it cost
 
-Deleting a tenant that has been brought back, or has had any rollback accepted, takes one more redirect. The command line, the library, their earlier versions and `curl -L` follow it.
-Other deletions are as they were. No format has changed.
+The protocol has changed: a deletion that names its incarnation is answered with a redirect, so it takes one more round trip to the leader, and another if its ticket ends on the way.
+The command line, the library, their earlier versions and `curl -L` follow it. A caller that follows no redirect can no longer delete a tenant, nor can one that takes over 10 s to follow each.
+The scripted tests and the fuzzer were such callers, and now follow it. No format has changed.
 
 ## What remains
 
-If the controller's records have been lost, or set back to before the deletion, only the era shows the restore. A delayed deletion that is carried out before a server has reported
-the tenant's floor to the new leader still deletes the tenant. So does one for a tenant whose restore began no era, because no floor had survived or an earlier server accepted it.
-A ticket for every deletion would close that, but would change every deletion for callers that follow no redirect.
-`a_late_deletion_spares_a_restored_tenant_whose_records…` shows it, and is expected to fail.
-
-A request that [arrives within its ticket's 10 s](bug-a-late-forced-deletion-deleted-a-restored-tenant.md#what-remains) is carried out too.
+A request that [arrives within its ticket's 10 s](bug-a-late-forced-deletion-deleted-a-restored-tenant.md#what-remains) is carried out even if its sender has given up.

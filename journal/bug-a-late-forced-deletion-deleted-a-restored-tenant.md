@@ -18,10 +18,10 @@ The first case also needed 992fe65, which had a forced deletion look up a name t
 992fe65 is undone, so a leader that has deleted a name refuses every deletion of it until something else has found the tenant.
 
 A ticket now includes a serial number that the leader keeps for the name. The number is replaced after 10 s, when `accept-rollback` starts and again when it takes effect,
-when a lookup finds a tenant, when an attach succeeds, and when the route is confirmed. A request with an old ticket is redirected, even if it would need no ticket by now.
+when a lookup finds a tenant, when an attach succeeds, and when the route is confirmed. A request with an old ticket is redirected before it deletes anything.
 A sender that is still waiting follows the redirect, and one that has given up does not.
 
-A deletion that names the incarnation of a restored tenant [needs the ticket too](bug-a-late-deletion-deleted-a-restored-tenant.md), with or without force.
+Every other deletion now [needs the ticket too](bug-a-late-deletion-deleted-a-restored-tenant.md), with or without force.
 
 ## The tests
 

@@ -213,8 +213,8 @@ async fn create(api: Shared, Named(name): Named, body: Body) -> Answer<TenantSta
 
 /// A request that names no incarnation may have been delayed past the tenant that its sender meant.
 /// It is redirected to the present one, so it deletes that only if the sender is still waiting.
-/// Nobody may know the incarnation of a tenant whose index is unreadable, so there a ticket does that.
-/// So it does for a restored tenant, which has kept its incarnation.
+/// A restored tenant keeps its incarnation, and nobody may know that of a tenant whose index is
+/// unreadable. So a request that would delete something also needs a ticket, which a redirect adds.
 async fn delete(
     api: Shared,
     Named(name): Named,
@@ -223,30 +223,20 @@ async fn delete(
 ) -> Result<Response, Refusal> {
     let Query(meant) = Query::<DeleteQuery>::try_from_uri(&uri).map_err(Error::invalid)?;
     let force = meant.force == Some(true);
-    let present = match meant.incarnation {
-        Some(incarnation) => incarnation,
-        None => api.lifecycle.incarnation_to_delete(&name).await?,
-    };
-    let ask_again = |ticket: Option<u64>| {
-        let base = url_as_reached(&api, &headers);
-        let force = if force { "&force=true" } else { "" };
-        let ticket = ticket.map(|ticket| format!("&ticket={ticket}")).unwrap_or_default();
-        moved_to(format!("{base}{}?incarnation={present}{force}{ticket}", uri.path()))
-    };
-    // An old ticket shows that the request may be late, even if none is needed any longer.
-    if meant.incarnation.is_none() || force || meant.ticket.is_some() {
-        let ledger = &api.lifecycle.ledger;
-        let ticket = ledger.with(|it| it.ticket_to_delete(&name, present, force, Instant::now()));
-        let ticket = ticket.await??;
-        if meant.incarnation.is_none() || ticket != meant.ticket {
-            return Ok(ask_again(ticket));
+    let (incarnation, ticket) = match meant.incarnation {
+        Some(named) => match api.lifecycle.delete(&name, named, force, meant.ticket).await? {
+            Some(ticket) => (named, ticket),
+            None => return Ok(Json(Deleted { tenant: name, deleted: true }).into_response()),
+        },
+        None => {
+            let present = api.lifecycle.incarnation_to_delete(&name).await?;
+            let ticket = api.lifecycle.ledger.with(|it| it.ticket_to_delete(&name, Instant::now()));
+            (present, ticket.await??)
         }
-    }
-    let missing = api.lifecycle.delete(&name, meant.incarnation, force, meant.ticket).await?;
-    if missing.is_some() {
-        return Ok(ask_again(missing));
-    }
-    Ok(Json(Deleted { tenant: name, deleted: true }).into_response())
+    };
+    let (base, path) = (url_as_reached(&api, &headers), uri.path());
+    let force = if force { "&force=true" } else { "" };
+    Ok(moved_to(format!("{base}{path}?incarnation={incarnation}{force}&ticket={ticket}")))
 }
 
 /// The sender has reached this host, and sends its token to no other.

@@ -85,16 +85,16 @@ impl Lifecycle {
     }
 
     /// Answers once the tombstone is in the store. Another tenant than is `meant` is spared.
-    /// If the tenant has been restored and `ticket` is not good, it returns the ticket to ask again with.
+    /// If it would delete something and `ticket` is not good, it returns the ticket to ask again with.
     pub(crate) async fn delete(
         &self,
         name: &TenantName,
-        meant: Option<Incarnation>,
+        meant: Incarnation,
         force: bool,
         ticket: Option<u64>,
     ) -> Result<Option<u64>, Error> {
         let (deadline, mut request) =
-            (Instant::now() + self.timing.operation, Deletion::new(meant, force));
+            (Instant::now() + self.timing.operation, Deletion::new(Some(meant), force));
         let step = |placement: &mut Placement| {
             Ok(match placement.missing_ticket(name, &request, ticket, Instant::now())? {
                 None => placement.delete(name, &mut request)?.then_some(None),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use clap::{Args, Command, FromArgMatches};
-use http::header::AUTHORIZATION;
+use http::header::{AUTHORIZATION, LOCATION};
 use tidewell_access::serving::{AccessConfig, ServerKeys};
 use tidewell_access::{Scope, Token};
 use tidewell_controller::{Lease, Policy, Records, Standing, Storage, StorageError, Timing};
@@ -124,10 +124,18 @@ impl Cluster {
         body: &[u8],
     ) -> Option<Bytes> {
         let (method, path) = line.split_once(' ')?;
-        let request = http::Request::builder().method(method).uri(path);
-        let request = request.header(AUTHORIZATION, format!("Bearer {}", token.expose()));
-        let request = request.body(body.to_vec().into()).ok()?;
-        let response = timeout(PATIENCE, self.network.call(address, request)).await.ok()?.ok()?;
+        let send = async |path: &str| {
+            let request = http::Request::builder().method(method).uri(path);
+            let request = request.header(AUTHORIZATION, format!("Bearer {}", token.expose()));
+            let request = request.body(body.to_vec().into()).ok()?;
+            timeout(PATIENCE, self.network.call(address, request)).await.ok()?.ok()
+        };
+        let mut response = send(path).await?;
+        // A deletion is carried out only with the ticket that a redirect adds.
+        if let ("DELETE", Some(next)) = (method, response.headers().get(LOCATION)) {
+            let next: http::Uri = next.to_str().ok()?.parse().ok()?;
+            response = send(next.path_and_query()?.as_str()).await?;
+        }
         response.status().is_success().then(|| response.into_body())
     }
 

@@ -76,7 +76,7 @@ pub struct DeleteQuery {
     pub incarnation: Option<Incarnation>,
     /// Deletes the tenant even if its index cannot be read, which is otherwise refused as `corrupt`.
     pub force: Option<bool>,
-    /// Added by a redirect, where the incarnation cannot tell a deletion from a delayed one.
+    /// Added by a redirect, so that a delayed request deletes nothing. It is good for at most 10 s.
     pub ticket: Option<u64>,
 }
 

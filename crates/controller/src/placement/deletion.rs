@@ -74,44 +74,25 @@ impl ForceTickets {
 }
 
 impl Placement {
-    /// What a deletion must carry, if the incarnation that it names cannot show which tenant it means:
-    /// the tenant has been restored, or the deletion is forced and has no confirmed route to go by.
+    /// What a deletion must carry. Its incarnation cannot show that it is not a delayed one, since a
+    /// restored tenant keeps its incarnation and the records may have lost every trace of the restore.
     /// The ticket changes with the leader, and with each creation and tombstone of the name.
     /// A restore is none of those, so it also changes after [`TICKET_LIFE`], when a rollback is accepted,
     /// and when the tenant is found, attached or confirmed.
     pub(crate) fn ticket_to_delete(
         &mut self,
         name: &TenantName,
-        meant: Incarnation,
-        force: bool,
         now: Instant,
-    ) -> Result<Option<u64>, Error> {
-        let is_routed = meant.0 > 0 && self.answer(name).is_some_and(|answer| !answer.unconfirmed);
-        if (!force || is_routed) && !self.is_restored(name, meant) {
-            return Ok(None);
-        }
+    ) -> Result<u64, Error> {
         let (boot, attempt) = self.term.ok_or_else(no_server)?;
         let seen = self.record(name).map_or(0, |record| record.seen.0);
         let created = self.creations.get(name).map_or(0, |generation| generation.0);
         let parts = [boot, attempt, seen, created, self.force_tickets.serial(name, now)];
-        Ok(Some(xxh3_64(parts.map(u64::to_le_bytes).as_flattened())))
+        Ok(xxh3_64(parts.map(u64::to_le_bytes).as_flattened()))
     }
 
-    /// Whether `meant` is the present tenant, and may have been deleted once already. A tombstone above
-    /// its incarnation shows that at once. If the records have lost that, its floor's era shows it.
-    fn is_restored(&self, name: &TenantName, meant: Incarnation) -> bool {
-        let Some(record) = self.record(name) else { return false };
-        let is_present = matches!(
-            record.life,
-            Life::Attaching(it) | Life::Attached(it) | Life::Deleting(it) if it == meant
-        );
-        let first = Generation(meant.0);
-        let has_era = record.floors.iter().any(|it| it.generation >= first && it.era() > 0);
-        is_present && (record.seen > first || has_era)
-    }
-
-    /// The ticket that `request` lacks to go on, if it has ordered nothing yet and its tenant has been
-    /// restored. It is asked before each step, since the tenant may come back while the request waits.
+    /// The ticket that `request` lacks, if its next step would give its first order.
+    /// None is demanded earlier, so a request that has to wait long is redirected only once, at the end.
     pub(crate) fn missing_ticket(
         &mut self,
         name: &TenantName,
@@ -119,12 +100,24 @@ impl Placement {
         shown: Option<u64>,
         now: Instant,
     ) -> Result<Option<u64>, Error> {
-        match request.meant {
-            Some(meant) if request.ordered_in.is_none() && self.is_restored(name, meant) => {
-                let ticket = self.ticket_to_delete(name, meant, request.force, now)?;
-                Ok(ticket.filter(|_| ticket != shown))
-            }
-            _ => Ok(None),
+        if request.ordered_in.is_some() || !self.would_order(name, request) {
+            return Ok(None);
+        }
+        let ticket = self.ticket_to_delete(name, now)?;
+        Ok((shown != Some(ticket)).then_some(ticket))
+    }
+
+    /// True wherever [`Placement::delete`] gives an order or shares one.
+    fn would_order(&self, name: &TenantName, request: &Deletion) -> bool {
+        let Some(record) = self.record(name) else { return false };
+        let is_meant = |present| request.meant.is_none_or(|meant| meant == present);
+        match (record.life, self.index_damage(name)) {
+            (Life::Deleted, _) => false,
+            (_, Some(_)) => request.force,
+            (Life::Attaching(_), None) => request.force && !self.may_have_room(name, record.server),
+            (Life::Attached(present), None) => is_meant(present) && self.is_confirmed(name),
+            (Life::Deleting(present), None) => is_meant(present),
+            _ => false,
         }
     }
 
@@ -187,7 +180,7 @@ impl Placement {
     }
 
     /// Takes the next step of a deletion. True once the tenant is gone, and false while the request
-    /// must wait for the record to change.
+    /// must wait for the record to change. The caller asks [`Placement::missing_ticket`] first.
     pub(crate) fn delete(
         &mut self,
         name: &TenantName,

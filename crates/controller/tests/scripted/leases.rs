@@ -60,7 +60,7 @@ async fn a_tombstone_that_is_not_the_owners_own_is_confirmed_only_once_every_lea
     let rig = Rig::new(TIMELESS).await;
     let mut server = rig.add_server(0).await;
     rig.create(&mut server).await;
-    let deleting = rig.start("DELETE", "/v1/tenants/a?incarnation=1", Value::Null);
+    let deleting = rig.delete("/v1/tenants/a?incarnation=1");
     let (order, found) = (server.expect(DELETE_PATH, Some(1)).await, Instant::now());
     order.answer(json!({"outcome": "deleted", "stored": 5}));
     assert_eq!(deleting.await.unwrap().status, 200);

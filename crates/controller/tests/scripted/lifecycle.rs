@@ -5,8 +5,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use tidewell_controller::Timing;
 use tidewell_protocol::control::{
-    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, FLOORS_PATH, PUBLISH_HEAT_PATH, PURGE_PATH,
-    WARM_PATH,
+    ATTACH_PATH, CENSUS_PATH, DELETE_PATH, DETACH_PATH, PUBLISH_HEAT_PATH, PURGE_PATH, WARM_PATH,
 };
 use tokio::time::Instant;
 
@@ -62,7 +61,7 @@ async fn a_delete_is_answered_at_the_tombstone_and_its_purge_survives_a_restart(
     let mut rig = Rig::new(TIMELESS).await;
     let mut server = rig.add_server(0).await;
     rig.create(&mut server).await;
-    let deleting = rig.start("DELETE", &format!("{TENANT}?incarnation=1"), Value::Null);
+    let deleting = rig.delete(&format!("{TENANT}?incarnation=1"));
     let tombstone = server.expect(DELETE_PATH, Some(1)).await;
     // Until the tombstone is confirmed the tenant may live on, so it is neither routed nor denied.
     let routes = rig.ask("POST", "/v1/routes", json!(["a"])).await;
@@ -93,7 +92,7 @@ async fn a_create_that_races_a_delete_neither_revives_nor_adopts_the_old_tenant(
     let mut server = rig.add_server(0).await;
     let first = rig.start("PUT", TENANT, Value::Null);
     let attach = server.expect(ATTACH_PATH, Some(1)).await;
-    let deleting = rig.start("DELETE", &format!("{TENANT}?incarnation=1"), Value::Null);
+    let deleting = rig.delete(&format!("{TENANT}?incarnation=1"));
     // Only an owner deletes, so the creation is finished first. Its state is never told.
     attach.answer(attached(1));
     let mut unanswered = Vec::new();
@@ -232,7 +231,7 @@ async fn a_delete_that_finds_a_later_tenant_spares_it_and_says_so() {
     let rig = Rig::new(TIMELESS).await;
     let mut server = rig.add_server(0).await;
     rig.create(&mut server).await;
-    let deleting = rig.start("DELETE", &format!("{TENANT}?incarnation=1"), Value::Null);
+    let deleting = rig.delete(&format!("{TENANT}?incarnation=1"));
     server.expect(DELETE_PATH, Some(1)).await.answer(json!({"outcome": "superseded", "stored": 2}));
     // No order is raised past the index. The tenant is attached again, and its new owner is asked.
     server.attaches(3, 1).await;
@@ -272,9 +271,8 @@ async fn a_delete_that_comes_late_spares_a_later_tenant_than_it_names() {
     let created = rig.start("PUT", TENANT, Value::Null);
     server.expect(ATTACH_PATH, Some(1)).await.answer(json!({"outcome": "superseded", "stored": 4}));
     let attach = server.expect(ATTACH_PATH, Some(5)).await;
-    let delete = async |meant| {
-        rig.ask("DELETE", &format!("{TENANT}?incarnation={meant}"), Value::Null).await.status
-    };
+    let delete =
+        async |meant| rig.delete(&format!("{TENANT}?incarnation={meant}")).await.unwrap().status;
     assert_eq!([delete(0).await, delete(3).await], [409; 2], "while it is being created");
     attach.answer(attached(5));
     drop(created);
@@ -288,7 +286,7 @@ async fn a_delete_that_comes_late_spares_a_later_tenant_than_it_names() {
 }
 
 #[tokio::test]
-async fn a_deletion_with_an_old_ticket_is_redirected_although_it_needs_none() {
+async fn a_deletion_with_an_old_ticket_is_redirected_to_the_present_one() {
     let rig = Rig::new(TIMELESS).await;
     let mut server = rig.add_server(0).await;
     rig.create(&mut server).await;
@@ -298,20 +296,19 @@ async fn a_deletion_with_an_old_ticket_is_redirected_although_it_needs_none() {
             reply = late => reply.unwrap(),
             order = server.requests.recv() => panic!("it went on with {}", order.unwrap().path),
         };
-        assert_eq!(reply.location, Some(format!("http://{}{TENANT}?{query}", rig.address)));
+        let location = reply.location.unwrap();
+        let (asked, ticket) = location.split_once("&ticket=").unwrap();
+        assert_eq!(asked, format!("http://{}{TENANT}?{query}", rig.address));
+        assert_ne!(ticket, "7");
     }
 }
 
 #[tokio::test]
-async fn a_restored_tenant_is_deleted_only_by_a_sender_that_follows_a_redirect() {
+async fn a_tenant_is_deleted_only_by_a_sender_that_follows_a_redirect() {
     for force in ["", "&force=true"] {
         let rig = Rig::new(TIMELESS).await;
         let mut server = rig.add_server(0).await;
         rig.create(&mut server).await;
-        let floor = json!([1, tidewell_types::start_of_era_in(tidewell_types::Generation(1))]);
-        let report = json!({"server": 0, "boot": 1, "floors": [["a", floor]]});
-        assert_eq!(rig.ask("POST", FLOORS_PATH, report).await.status, 200);
-
         let mut path = format!("{TENANT}?incarnation=1{force}");
         let base = format!("http://{}", rig.address);
         // A ticket that expires on the way only costs another round.

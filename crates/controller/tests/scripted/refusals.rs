@@ -102,7 +102,7 @@ async fn a_forced_deletion_goes_ahead_once_the_attach_has_found_no_room() {
     rig.create(&mut old).await;
     let _moving = rig.start("POST", "/v1/tenants/a/migrate", json!({"server": 1, "force": true}));
     let attach = full.expect(ATTACH_PATH, Some(2)).await;
-    let deleted = rig.start("DELETE", "/v1/tenants/a?incarnation=1&force=true", Value::Null);
+    let deleted = rig.delete("/v1/tenants/a?incarnation=1&force=true");
     attach.refuse(NO_ROOM_FOR_TENANT);
     let order = loop {
         let request = tokio::select! {

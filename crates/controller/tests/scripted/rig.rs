@@ -83,6 +83,17 @@ pub struct Reply {
     pub body: Value,
 }
 
+impl Reply {
+    async fn to(request: reqwest::RequestBuilder) -> Reply {
+        let response = request.send().await.unwrap();
+        let location = response.headers().get("location");
+        let location = location.map(|value| value.to_str().unwrap().to_owned());
+        let status = response.status().as_u16();
+        let text = response.text().await.unwrap();
+        Reply { status, location, body: serde_json::from_str(&text).unwrap_or(text.into()) }
+    }
+}
+
 impl Rig {
     pub async fn new(timing: Timing) -> Rig {
         let http = reqwest::Client::builder()
@@ -135,13 +146,19 @@ impl Rig {
         let url = format!("http://{}{path}", self.address);
         let request = self.http.request(method.parse().unwrap(), url);
         let request = if body.is_null() { request } else { request.body(body.to_string()) };
+        tokio::spawn(Reply::to(request))
+    }
+
+    /// Starts a deletion whose sender follows redirects.
+    pub fn delete(&self, path: &str) -> JoinHandle<Reply> {
+        let (http, mut url) = (self.http.clone(), format!("http://{}{path}", self.address));
         tokio::spawn(async move {
-            let response = request.send().await.unwrap();
-            let location = response.headers().get("location");
-            let location = location.map(|value| value.to_str().unwrap().to_owned());
-            let status = response.status().as_u16();
-            let text = response.text().await.unwrap();
-            Reply { status, location, body: serde_json::from_str(&text).unwrap_or(text.into()) }
+            loop {
+                match Reply::to(http.delete(url)).await {
+                    Reply { location: Some(next), .. } => url = next,
+                    reply => return reply,
+                }
+            }
         })
     }
 

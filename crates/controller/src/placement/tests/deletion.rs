@@ -1,5 +1,4 @@
-use tidewell_protocol::control::{FloorReport, Held};
-use tidewell_types::{Floor, start_of_era_in};
+use tidewell_protocol::control::Held;
 
 use super::*;
 use crate::records::Forced;
@@ -166,9 +165,9 @@ fn a_deletion_that_names_no_incarnation_waits_for_a_creation_and_frees_it_from_i
     assert_eq!(world.placement.incarnation_to_delete(&tenant), Ok(bucket.tenant));
 }
 
-/// What a forced deletion that names no incarnation must carry now.
+/// What a deletion must carry now.
 fn ticket(world: &mut World, tenant: &TenantName) -> u64 {
-    world.placement.ticket_to_delete(tenant, Incarnation(0), true, world.now).unwrap().unwrap()
+    world.placement.ticket_to_delete(tenant, world.now).unwrap()
 }
 
 #[test]
@@ -328,12 +327,6 @@ fn missing_ticket(world: &mut World, incarnation: u64, shown: Option<u64>) -> Op
     world.placement.missing_ticket(&name("a"), &request, shown, world.now).unwrap()
 }
 
-fn report_floor(world: &mut World, generation: u64, sequence: u64) {
-    let floors = vec![(name("a"), Floor::from((Generation(generation), sequence)))];
-    let report = FloorReport { server: ServerId(0), boot: world.boots[0], floors };
-    assert!(world.placement.note_floors(&report, world.now));
-}
-
 #[test]
 fn a_late_deletion_spares_a_tenant_that_has_been_brought_back() {
     let (mut world, mut bucket, tenant) = with_a_purged_tenant();
@@ -343,8 +336,7 @@ fn a_late_deletion_spares_a_tenant_that_has_been_brought_back() {
     let lookup = world.next_call(&tenant).unwrap();
     world.placement.answered(&lookup, bucket.run(&lookup), world.now);
     let _consent = world.placement.accept_rollback(&tenant).unwrap();
-    let early = missing_ticket(&mut world, 1, None);
-    assert!(early.is_some());
+    let early = Some(ticket(&mut world, &tenant));
     world.converge(&mut bucket);
     assert!(missing_ticket(&mut world, 1, early).is_some());
     let expired = missing_ticket(&mut world, 1, None);
@@ -363,21 +355,26 @@ fn a_late_deletion_spares_a_tenant_that_has_been_brought_back() {
 }
 
 #[test]
-fn a_later_era_calls_for_a_ticket_but_not_for_the_names_next_tenant() {
+fn a_deletion_that_waits_longer_than_a_ticket_lasts_is_redirected_once() {
     let (mut world, mut bucket, tenant) = with_a_tenant();
-    report_floor(&mut world, 1, 5);
-    assert_eq!(missing_ticket(&mut world, 1, None), None);
-    report_floor(&mut world, 1, start_of_era_in(Generation(1)));
-    assert!(missing_ticket(&mut world, 1, None).is_some());
-    world.delete(&tenant).unwrap();
+    let early = missing_ticket(&mut world, 1, None);
+    assert!(early.is_some());
+    world.placement.migrate(&tenant, &Migrate { server: ServerId(1), force: true }).unwrap();
+    world.now += 3 * TICKET_LIFE;
+    assert_eq!(missing_ticket(&mut world, 1, early), None);
+    let mut request = Deletion::new(Some(Incarnation(1)), false);
+    assert_eq!(world.placement.delete(&tenant, &mut request), Ok(false));
     world.converge(&mut bucket);
-    assert!(world.create(&tenant, None));
-    world.converge(&mut bucket);
-    assert_eq!(missing_ticket(&mut world, bucket.tenant.unwrap().0, None), None);
+    let present = missing_ticket(&mut world, 1, early);
+    assert!(present.is_some());
+    assert_eq!(missing_ticket(&mut world, 1, present), None);
+
+    // To share that order takes a ticket too, since whoever shares it repeats it if it fails.
+    assert_eq!(world.placement.delete(&tenant, &mut request), Ok(false));
+    assert!(missing_ticket(&mut world, 1, early).is_some());
 }
 
 #[test]
-#[should_panic(expected = "a late deletion needed no ticket")]
 fn a_late_deletion_spares_a_restored_tenant_whose_records_have_just_been_lost() {
     // The owner claims a tenant that was brought back in generation 4, and has yet to report its floor.
     let (mut world, incarnation) = (World::new(1), Incarnation(1));
