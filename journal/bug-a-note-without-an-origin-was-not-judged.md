@@ -23,7 +23,8 @@ A floor without an origin that raises the record is *foreign* unless an owner th
 | Above the tenant's | It has the tenant attached above the floor as soon as the owner on record is attached and confirmed. A later leader sees in the record that this is still to be done. |
 
 The last case waits because old records look the same when the true owner reports before it claims the tenant. The owner on record is then never confirmed, and the true owner keeps the tenant.
-The leader remembers who reported a floor that came before the name had a record. A deletion that is under way is left to finish.
+The leader remembers who reported a floor that came before the name had a record. A later leader does not know who reported a floor that is above the record's generation, and takes it as foreign
+if an owner then claims that very generation. That can cost a sound tenant one attach on the same server. A deletion that is under way is left to finish.
 
 **It terminates.** A floor is judged once, and only if it has raised the record. The attach is in a generation above it. The floors that its order spreads to other notes are therefore of lower generations, and those that it
 writes come from the owner. Neither kind causes another attach.
@@ -41,7 +42,3 @@ They are in `placement/tests/floors.rs`, from `a_note_without_an_origin_has_the_
 - A record is saved once more for each foreign floor. After lost records, a sound tenant is attached once more if another server's note is reported before the owner's own floor of that generation.
 - A floor without an origin holds whatever the origin (rule F6). If a restore has removed the name and it has been created again, such a note now makes the new tenant `corrupt` at once instead of at its next move.
 - Servers, records and the protocol are unchanged.
-
-## What remains
-
-Only the leader's memory says who reported a floor. If a note of the tenant's own generation comes while the records name no owner, and the leader changes before the owner claims the tenant, the note is judged only by the next attach.

@@ -36,7 +36,7 @@ pub(super) struct FloorKeeping {
     /// Who reported the early floor that has no origin.
     early_reporters: BTreeMap<TenantName, ServerId>,
     /// The generation of each floor without an origin that the tenant's owner may not have reached, and who
-    /// reported it, until it has been judged. A record does not say who reported its floor.
+    /// reported it, until it has been judged. A record does not say who reported its floor, so that counts as foreign.
     foreign: BTreeMap<TenantName, (Generation, Option<ServerId>)>,
     pub(super) lineages: Lineages,
 }
@@ -161,8 +161,7 @@ impl Placement {
         let Some(&(generation, reporter)) = self.floors.foreign.get(name) else { return };
         let Some(mut record) = self.record(name).cloned() else { return };
         let is_above = generation > record.generation;
-        let is_rival =
-            generation == record.generation && reporter.is_some_and(|it| it != record.server);
+        let is_rival = generation == record.generation && reporter != Some(record.server);
         let needs_attach = match record.life {
             _ if !is_above && !is_rival => false,
             Life::Deleted if self.has_census => false,

@@ -462,6 +462,18 @@ fn a_later_leader_has_the_tenant_attached_above_such_a_note() {
 }
 
 #[test]
+fn so_it_does_if_the_owner_claims_the_notes_own_generation_only_then() {
+    let (mut world, lost) = (World::new(2), witnessed(3, 9));
+    let census = Census { living: vec![name("a")], ..<_>::default() };
+    world.placement.accept_census(&census, ServerId(0));
+    tell_from_another(&mut world, &[name("a")], lost);
+    world.change_leader(&mut Records::default());
+    world.claim(0, (1, 3));
+    assert_eq!(world.next_call(&name("a")).map(|call| call.generation), Some(Generation(4)));
+    assert_eq!(world.placement.floors_to_order(&name("a")).0, Some(lost));
+}
+
+#[test]
 fn an_owner_that_old_records_do_not_know_keeps_its_tenant_although_it_reports_first() {
     let mut world = World::new(2);
     world.claim(0, (1, 3));
