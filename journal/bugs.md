@@ -651,6 +651,7 @@ Both were found by reading, before the queue was merged. Neither changes an answ
 ## In a test
 
 - [The replica's test raced with a heartbeat](bug-the-replicas-test-raced-with-a-heartbeat.md)
+- [The simulation's last reads can ask too much](bug-the-simulations-last-reads-can-ask-too-much.md) (open)
 - [Three tests left an order open](bug-three-tests-left-an-order-open.md)
 
 `a_large_answer_over_http_is_charged_until_it_is_taken` failed now and then. It left pipelined answers untaken, and waited for the server
