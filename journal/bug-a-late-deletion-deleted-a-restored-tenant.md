@@ -37,3 +37,9 @@ The scripted tests and the fuzzer were such callers, and now follow it. No forma
 ## What remains
 
 A request that [arrives within its ticket's 10 s](bug-a-late-forced-deletion-deleted-a-restored-tenant.md#what-remains) is carried out even if its sender has given up.
+
+## The attack on the fix
+
+An independent tester attacked its first form, which demanded a ticket only for a tenant that was known to be restored. A deletion that could not proceed was redirected without end and never told why, and a forced one that waited
+could outlive its ticket. Both went when the ticket came to be checked just before the order. A further tester reran those cases and nine others, also with tokens, TLS, etcd and the earlier command line, and found no loop or hang.
+Behind a proxy that adds TLS to a plain controller a deletion now fails, as a creation already did, because the redirect says `http://`.

@@ -40,3 +40,7 @@ a damaged index in those seconds, and has not yet run `accept-rollback`, a force
 This is given up. The leader is not told of a restore, nor that a sender has given up, so it receives the same bytes at the same time as from a sender that is still waiting and means the deletion.
 One more round trip would only move the delay to the last request, and a shorter life only shortens the time. Wait 10 s after an unanswered deletion before you restore the tenant.
 `a_late_deletion_within_its_tickets_life…` shows it, and is expected to fail.
+
+## The attack on the fix
+
+An independent tester attacked it together with [the next fix](bug-a-late-deletion-deleted-a-restored-tenant.md#the-attack-on-the-fix).

@@ -29,3 +29,7 @@ A change of the protocol: a caller that asks the owner directly, and neither nam
 
 A server still takes its other requests without `incarnation` to mean the present tenant, so a direct caller [should add it](../docs/protocol.md#http).
 Of those, only [settings without a ticket](bug-late-settings-undid-a-later-retention.md#what-remains) can erase history.
+
+## The attack on the fix
+
+An independent tester asked in eight ways on eight clusters of mixed versions, with and without TLS, and found nothing.

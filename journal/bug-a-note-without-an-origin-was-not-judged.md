@@ -42,3 +42,8 @@ They are in `placement/tests/floors.rs`, from `a_note_without_an_origin_has_the_
 - A record is saved once more for each foreign floor. After lost records, a sound tenant is attached once more if another server's note is reported before the owner's own floor of that generation.
 - A floor without an origin holds whatever the origin (rule F6). If a restore has removed the name and it has been created again, such a note now makes the new tenant `corrupt` at once instead of at its next move.
 - Servers, records and the protocol are unchanged.
+
+## The attack on the fix
+
+An independent tester found no loop and no new false `corrupt` in about 110 restarts, failovers, moves and losses of records, and one further cost. If the records are set back to before the tenants moved, and the leader restarts again within about 0.3 s of its start,
+the next leader takes the owners' own floors for a rival's. Then 40 to 60 of 60 writing tenants were attached once more, on the same server. As at any attach, their writers must send their undurable log again.

@@ -28,3 +28,7 @@ The deleter counts its 2 s from the sending of the root. The purge needed no cha
 
 A sweep makes no more requests than before. A deletion whose commit took over 2 s costs one more GET and one more listing, and is left to the next sweep if the tenant has moved meanwhile.
 The [two cases that no server can prevent](bug-a-queued-deletion-removed-restored-layers.md#what-remains) remain.
+
+## The attack on the fix
+
+An independent tester made 38 restores and 561 sweeps under load. No sweep was refused wrongly. A deletion that is sent within 2 s of its commit still [removes layers that were restored meanwhile](bug-a-queued-deletion-removed-restored-layers.md#what-remains).

@@ -28,3 +28,7 @@ An accepted rollback reads the root once more and the chunks twice, if the index
 
 A command that times out, or whose chunk is removed between the two reads, can still have taken effect, since the PUT cannot be undone. The index was whole when it was accepted, and the operator's request was running.
 `an_acceptance_whose_chunk_is_removed_between_its_reads_has_accepted_nothing` (`remote`) shows the second case, and is expected to fail.
+
+## The attack on the fix
+
+An independent tester tried four kinds of missing or damaged chunk, and about 25 timings. No command that blamed a chunk had taken effect.

@@ -41,3 +41,7 @@ They are in `placement/tests/floors.rs`, from `an_acknowledged_note_is_judged_by
 ## What remains
 
 Once a server has dropped an acknowledged note, the records are its only copy, as they are for any floor of a tenant that has left a server. If they are lost once more before the tenant is attached, the floor survives nowhere.
+
+## The attack on the fix
+
+An independent tester found no loop, no false `corrupt`, and no more saves with 1,500 tenants on etcd. The tester did find [a kind of note that was not judged](bug-a-note-without-an-origin-was-not-judged.md), which has been fixed since.

@@ -20,3 +20,7 @@ Once the entries are durable, the command succeeds. If it cannot print, it warns
 ## What the fix cost
 
 A script that reads the report can find it missing or cut short after an exit code of 0.
+
+## The attack on the fix
+
+An independent tester raced 583 commands, with full, closed and read-only outputs and 19 kills. Each confirmed entry was applied once.

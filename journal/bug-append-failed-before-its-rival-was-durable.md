@@ -22,3 +22,7 @@ it says that the entries may or may not be saved.
 ## What the fix cost
 
 The loser of a race waits for the winner's flush. If that takes longer than its `--timeout`, or 5 s without that flag, it gives up, and is then left in doubt.
+
+## The attack on the fix
+
+An independent tester raced 583 commands beside 19 kills. None of the 105 entries that were refused with a conflict was applied.

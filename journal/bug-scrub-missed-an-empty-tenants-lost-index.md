@@ -20,3 +20,7 @@ If `floors/` cannot be listed, the report says that it is unchecked.
 ## What it cost
 
 One more listing in a `scrub` of the whole bucket, of a few keys for each name.
+
+## The attack on the fix
+
+An independent tester scrubbed 129 names with 40 lost indexes and short listings, and made 286 scrubs of a sound bucket under load, and found nothing.

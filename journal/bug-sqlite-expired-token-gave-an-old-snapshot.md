@@ -23,3 +23,7 @@ Asking for the marks once more would also have told the two apart, but not if th
 ## What the fix cost
 
 Such a statement now fails until the token is renewed, as the next one did already.
+
+## The attack on the fix
+
+An independent tester tried ten ways for a token to expire or change in an outage. Only read tokens saw the old row.

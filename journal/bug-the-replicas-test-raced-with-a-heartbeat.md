@@ -21,3 +21,7 @@ The test itself, which gives the same result with pauses of 2 s and of 7 s after
 ## What it cost
 
 Nothing.
+
+## The review
+
+Somebody else read the change, and found the test as strict as before. It passed 81 runs with random delays, of the kind that had made the old test fail.

@@ -20,3 +20,7 @@ The tests themselves, which now pass with those delays. They demand what they di
 ## What it cost
 
 Nothing.
+
+## The review
+
+Somebody else checked the three changes, and found each test as strict as before.
