@@ -15,4 +15,4 @@ A developer's runs on fresh seeds found it. Three seeds of about 9,500 failed af
 ## What remains
 
 This is open, and the simulation's limits are unchanged. The first two would need an auditor that reads in pieces, and the third a way to run such work on the simulated thread. Neither was tried.
-`known-issues/load/outrun_simulation.py` replays the first two. The third seed has taken another course since, and no seed is known to show it now.
+`known-issues/load/outrun_simulation.py` replays the first two. The third has taken another course since, so it replays 3076675525014775, which fails with the same message.

@@ -53,7 +53,7 @@ The bugs that are still open are in [the README](../README.md#known-issues).
 - [Old records gave a confirmed route to a deleted incarnation](bug-confirmed-route-to-a-deleted-incarnation.md)
 - [A creation landed after its name had been denied](bug-creation-landed-after-its-name-was-denied.md)
 - [A creation that the records had forgotten landed after a lookup had denied its name](bug-forgotten-creation-landed-after-a-lookup.md)
-- [A drain was answered from records that nobody had checked](bug-drain-answered-from-unchecked-records.md)
+- [A drain was answered from records that nobody had checked](bug-drain-answered-from-unchecked-records.md) (partly open)
 - [A move whose target failed got a final conflict](bug-move-blamed-another-request.md)
 - [Tenants were moved to a server that refused the controller](bug-move-into-a-server-that-refused.md)
 - [A detach that had to be repeated was never sent](bug-repeated-detach-never-sent.md)

@@ -553,3 +553,45 @@ A directed search found one bug, which [cost only space](bug-one-index-stopped-a
 
 The suite's own history check once failed on the cluster with etcd, at a load average of about 190 on 32 cores. It broke no promise, but in 11 minutes had checked no route during a drain, which its coverage demands.
 The leader had changed over 20 times, and only one drain had been answered. The test is unchanged.
+
+## Both forms, after deletions came to need a ticket
+
+Somebody who had written no fix ran these once, on the release build of `e1dd3db` and fresh seeds, at load averages of up to 192 on 32 cores. **In the runs with random faults no page was wrong and no durable log was lost.**
+
+| Check | Clusters | Without a violation | Seconds of faults | Faults | Pages checked | Appends acknowledged | Routes | Answers of `lsn-at` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Unchanged | 4 | 4 | 789 | 540 | 7,932,476 | 138,617 | 103,572 | 5,658 |
+| Extended | 4 | 3 | 632 | 365 | 1,873,112 | 77,453 | 30,975 | 2,047 |
+
+The unchanged check did not pass as a whole. 18 of its 19 directed cases held, and that of a lost only copy could not set itself up, as before: a server of 500 MB holds its writer back after 41 of 164 MB of log in an outage. With 1,500 MB it passes.
+Its seeds were 405441648, 1683644850, 890453725 and 1752100428. Its faults include 37 restarts after exits that the check allows: etcd's, or a server's that starts with a clock far off.
+
+The extended clusters were `latest-etcd` (seed 292625197), `names` (92722951), `names-etcd` (839609631) and `replays` (1867893463). Its five directed cases for earlier fixes held. Its other clusters and directed cases were not run.
+
+| Violation, in the extension | Count | Cause |
+|---|--:|---|
+| `lsn-at` was too old (seed 1867893463). | 1 | The system's, and a known issue: the index was copied back about 9 s after its last commit. |
+
+The check allows reads that are refused as `overloaded`. It counted 333 unchanged, and none extended.
+
+Eight scripts that had shown bugs since `42adfe8` were run again. Six passed unchanged. The other two could not set themselves up, and passed once they had been adapted:
+
+| Script | Why it could not | Adapted |
+|---|---|---|
+| A late deletion of a restored tenant | Its first deletion follows no redirect. | It follows the redirect, and later repeats both requests. It passes in four variants, and fails at `42adfe8`. |
+| A late forced deletion of a restored tenant | It waits for a ticket to delete a deleted name, which now gets `no_such_tenant` at once. | It holds a request that was sent while the tenant lived, and passes in both variants. That is weaker, since the tombstone alone ends that ticket. The original still fails on a build from before the fix. |
+
+Two more scripts, of a deletion that was redirected for ever and of a forced one that outlived its ticket, passed unchanged.
+
+The new redirects needed no change to either check, whose client already follows them. 428 deletions were confirmed unchanged and 750 extended, and no violation named a loop.
+In a directed case, a `horizon` that was sent straight to the owner took one redirect and needed no controller, and old requests of both kinds spared a later tenant of the name.
+
+Two things differ from the frozen list, and lose no data. "Redirects cannot loop" (P73) no longer holds for a caller that takes over 10 s to follow each redirect of a deletion: at 11 s it got four in a row, and deleted nothing.
+And a caller that follows no redirect can no longer delete a tenant, or raise a horizon at the owner without naming the incarnation. For deletions, both are [a recorded cost](bug-a-late-deletion-deleted-a-restored-tenant.md#what-it-cost).
+
+At `cc0f6e0`, `scripts/check-promises 1800` (seed 3230188080) ran at load averages of 100 to 190, and **failed** on the cluster with a lone controller. No page was wrong and no durable log was lost.
+
+| Violation | Cause |
+|---|---|
+| A route named a drained server. | [New, and open](bug-drain-answered-from-unchecked-records.md#what-remains): the drain of a server that was cut off was answered from old records. |
+| One tenant did not answer within 120 s while it was flushed, read back and compacted at the end. | Its layers are of 16 KiB, and the store shows over 1,400 of them written in the last minute before that deadline. We infer that the compaction which the check asks for was [slow with such layers](bug-a-tenant-is-held-for-a-whole-compaction.md), and not stuck. The tenant then came back from the store and failed over. |

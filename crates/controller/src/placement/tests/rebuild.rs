@@ -314,6 +314,19 @@ fn a_server_is_not_called_drained_before_it_has_told_this_leader_what_it_holds()
     assert_eq!(world.placement.is_drained(server, world.now), Ok(false));
 }
 
+/// Still open: a server that is only cut off passes for a dead one.
+#[test]
+#[should_panic(expected = "it was called drained")]
+fn a_server_that_is_cut_off_is_not_called_drained_from_old_records() {
+    let (mut world, server) = (World::new(2), ServerId(0));
+    let backup = world.placement.take_changed();
+    world.restore(backup);
+    world.placement.drain(server).unwrap();
+    let is_drained = world.placement.is_drained(server, world.now + SILENCE).unwrap();
+    assert_eq!(world.claim(0, (1, 1)).len(), 1);
+    assert!(!is_drained, "it was called drained while it served a tenant");
+}
+
 #[test]
 fn a_tenant_on_a_server_that_old_records_call_removed_is_failed_over() {
     use super::failover::Seems::{Dead, Well};
