@@ -595,3 +595,5 @@ At `cc0f6e0`, `scripts/check-promises 1800` (seed 3230188080) ran at load averag
 |---|---|
 | A route named a drained server. | [New, and open](bug-drain-answered-from-unchecked-records.md#what-remains): the drain of a server that was cut off was answered from old records. |
 | One tenant did not answer within 120 s while it was flushed, read back and compacted at the end. | Its layers are of 16 KiB, and the store shows over 1,400 of them written in the last minute before that deadline. We infer that the compaction which the check asks for was [slow with such layers](bug-a-tenant-is-held-for-a-whole-compaction.md), and not stuck. The tenant then came back from the store and failed over. |
+
+Its second half, on etcd, was stopped after 11 minutes to free the machine, and has no verdict.

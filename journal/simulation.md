@@ -346,3 +346,5 @@ caught in only 1 seed of 50, so the bulk writer now writes 800 KB a second in pl
 ## After the last fixes
 
 At `b526380`, the 29,132 fresh seeds from 869,164,275,000,000 on passed, which was all that fitted in 40 minutes on a busy machine.
+
+At `e1dd3db`, 43,666 of the 43,668 fresh seeds from 3,076,675,525,000,000 on passed in 35 minutes. The other two, 3076675525014775 and 3076675525027061, stopped because [a process started a thread](bug-the-simulations-last-reads-can-ask-too-much.md).
